@@ -298,7 +298,7 @@ impl Intake {
                         let logged = run.log(shared, payloads, &new).map_err(|_| Rebuff::Unavailable);
                         logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
                     } else if self.loads.contains_key(&conn) {
-                        self.uploads.park(payloads, (conn, space, standing), batch, large)
+                        self.uploads.park(payloads, (conn, space, standing), batch, large, shared.now)
                     } else {
                         Err(Rebuff::Unavailable)
                     };
@@ -436,6 +436,14 @@ impl Intake {
                 (&batch, Foresight::default()),
                 second_copies,
             );
+        }
+    }
+
+    /// A co-owner has no room for the second copy. If none has, the device is told, and can go on with its other uploads.
+    pub fn not_held(&mut self, shared: &mut Shared, peers: &Peers, link: ConnId, key: &PayloadKey) {
+        let place = shared.place(key.space);
+        if self.uploads.note_no_room(key, link, peers.sinks(shared.me(), &place).map(|shipper| shipper.conn)) {
+            turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
         }
     }
 

@@ -50,10 +50,12 @@ pub(crate) enum Message {
     Uploading(PayloadKey),
     /// Follower: that payload is durable here.
     Held(PayloadKey),
+    /// Follower: it has no room for that payload.
+    NoRoomFor(PayloadKey),
     /// Follower: asks whether the shipper has a large payload that does not come.
     WhetherHeld(PayloadKey),
     /// Shipper: the answer, or `None` if its disk cannot tell.
-    Holding(PayloadKey, Option<bool>),
+    Holding(PayloadKey, Option<instep_rules::Holding>),
     /// Shipper: it has got this payload, which it may have denied.
     Arrived(PayloadKey),
     /// The follower asks for parts of a large payload, and the shipper answers.

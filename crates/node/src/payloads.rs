@@ -8,9 +8,11 @@ mod appeals;
 mod lacks;
 mod roll;
 mod searches;
+mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    io::ErrorKind,
     time::Duration,
 };
 
@@ -23,6 +25,7 @@ use instep_wire::{ConnId, Now, PayloadKey};
 pub(crate) use lacks::Lacking;
 use lacks::Lacks;
 use roll::Roll;
+use witness::Witness;
 
 use crate::{log::start_of, message::Message, peers::Peers, second_look::Urgency, shared::Shared};
 
@@ -53,6 +56,7 @@ pub(crate) struct Payloads {
     roll: Roll,
     lacks: Lacks,
     appeals: Appeals,
+    witness: Witness,
     /// Each of the `lacks` is in one of the next four.
     missing: BTreeMap<PayloadKey, Missing>,
     untried: VecDeque<(SpaceId, Offset)>,
@@ -95,6 +99,7 @@ impl Payloads {
             roll: Roll::open(shared),
             lacks: Lacks::default(),
             appeals: Appeals::default(),
+            witness: Witness::default(),
             missing: BTreeMap::new(),
             untried: VecDeque::new(),
             stuck: VecDeque::new(),
@@ -180,7 +185,10 @@ impl Payloads {
 
     /// Takes a peer's `Hold`.
     pub fn hold(&mut self, shared: &mut Shared, conn: ConnId, key: PayloadKey) {
-        if self.holds.len() < HOLDS
+        // A fetch that waits for room meets no further setback, which would bring this answer.
+        if self.fetcher.waits_for_room(&key) {
+            shared.send(conn, &Message::NoRoomFor(key));
+        } else if self.holds.len() < HOLDS
             && shared.place(key.space).is_owner(shared.me())
             && self.fetcher.want(&key, conn, true)
             && self.holds.entry(key.clone()).or_default().insert(conn)
@@ -254,6 +262,7 @@ impl Payloads {
 
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         self.missing.remove(key).into_iter().flat_map(|it| it.starts).for_each(|it| self.lacks.remove(key.space, it));
+        self.witness.forget(key);
         Self::tell_of_arrival(shared, peers, key);
         let (me, place) = (shared.me(), shared.place(key.space));
         let may_hear = |conn: &ConnId| {
@@ -265,8 +274,16 @@ impl Payloads {
     }
 
     pub fn set_back(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey, setback: &Setback) {
-        if matches!(setback, Setback::NoRoom) {
-            self.holds.remove(key);
+        let is_full = matches!(setback, Setback::Disk(error) if error.kind() == ErrorKind::StorageFull);
+        if is_full {
+            self.fetcher.give_way(key, shared.now);
+        }
+        if is_full || matches!(setback, Setback::NoRoom) {
+            self.holds
+                .remove(key)
+                .into_iter()
+                .flatten()
+                .for_each(|it| shared.send(it, &Message::NoRoomFor(key.clone())));
         }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
@@ -313,8 +330,10 @@ impl Payloads {
         if peers.is_short_of_payloads() {
             self.hurry_unsaved(shared, peers);
         }
-        // A fetch that has no room, or nobody to ask, meets no further setbacks.
-        let idle = Vec::from_iter(self.missing.keys().filter(|key| self.fetcher.is_idle(key)).cloned());
+        // A fetch that has no room, or nobody to ask, meets no further setbacks. One of a lost payload meets few.
+        let is_idle =
+            |key: &&PayloadKey| self.fetcher.is_idle(key) || self.witness.testifies(key, &shared.ledger.layout);
+        let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
         idle.iter().for_each(|key| self.search(shared, peers, key));
         self.appeals.advance(shared, peers, &self.lacks, devices);
         if self.newly_lost > 0 && shared.now >= self.warn_at {

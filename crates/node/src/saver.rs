@@ -250,10 +250,17 @@ impl Saver {
                 self.enforce_closure();
             }
             Message::HandOver(parcel) => return self.take_parcel(conn, *parcel),
-            Message::Words(words) if lane.1 == Lane::Kept => peers.hear_words(shared, lane.0, *words),
+            Message::Words(words) if lane.1 == Lane::Kept => {
+                if words.asks_for_note(|third| {
+                    peers.is_all_whole() && shared.ledger.pledges.notes.contains(&(lane.0, third))
+                }) {
+                    self.payloads.doubt_losses(shared);
+                }
+                peers.hear_words(shared, lane.0, *words);
+            }
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
-            Message::Holding(key, has_it) => self.payloads.hear_holder(shared, peers, lane.0, &key, has_it),
+            Message::Holding(key, holding) => self.payloads.hear_holder(shared, peers, lane.0, &key, holding),
             Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {
@@ -281,9 +288,10 @@ impl Saver {
             Message::Held(_) if !peers.shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
             Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
+            Message::NoRoomFor(key) => self.intake.not_held(shared, peers, conn, &key),
             Message::WhetherHeld(key) => {
-                let has_it = self.payloads.files.holds(&key);
-                shared.send(conn, &Message::Holding(key, has_it));
+                let holding = self.payloads.holding(shared, peers, lane.0, &key);
+                shared.send(conn, &Message::Holding(key, holding));
             }
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));

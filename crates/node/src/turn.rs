@@ -291,6 +291,9 @@ impl Saver {
         let Self { shared, peers, intake, timers, .. } = self;
         shared.leave_damaged_log(peers);
         intake.keep_time(shared, peers, &self.payloads);
+        if timers.is_disk_failing() {
+            self.payloads.fetcher.clear_remains();
+        }
         self.payloads.on_beat(shared, peers, &self.devices);
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.
         let paused = intake.paused;

@@ -20,6 +20,8 @@ use crate::{
 
 /// The most parts of one payload that are kept in pieces. A source sends one at a time on each connection.
 const BEGUN_PARTS: usize = 16;
+/// What is written again when a download resumes is fsynced this often.
+const SYNC_CHUNKS: u32 = 128;
 
 /// Why a part was not stored.
 pub(crate) enum Rejected {
@@ -75,10 +77,6 @@ impl Parts {
 
     pub(crate) fn has_file(&self) -> bool {
         self.listed
-    }
-
-    pub(crate) fn stored_chunks(&self) -> u32 {
-        self.stored
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {
@@ -213,7 +211,7 @@ fn whole(part: PayloadPart) -> PayloadPart {
 ///
 /// What is sound is written again. An earlier process may have died between a failed fsync and removing the file, and
 /// the system then reads back bytes that no later fsync would take to the disk.
-pub(crate) fn count_sound_chunks(file: &dyn File, key: &PayloadKey) -> io::Result<Option<u32>> {
+pub(crate) fn count_sound_chunks(files: &Files, file: &dyn File, key: &PayloadKey) -> io::Result<Option<u32>> {
     let mut sound = None;
     let mut buffer = Vec::new();
     let checked = read_hashes(file, key).and_then(|hashes| {
@@ -221,7 +219,8 @@ pub(crate) fn count_sound_chunks(file: &dyn File, key: &PayloadKey) -> io::Resul
         (0..chunk_count(key.len) as u32).try_for_each(|chunk| {
             sound = Some(chunk);
             read_chunk(file, key, chunk, &mut buffer)?;
-            file.write_at(chunk_span(key, chunk).0, &buffer)
+            file.write_at(chunk_span(key, chunk).0, &buffer)?;
+            if (chunk + 1).is_multiple_of(SYNC_CHUNKS) { sync_partial(files, key) } else { Ok(()) }
         })
     });
     match checked {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use instep_disk::{Disk, RealDisk, SimDisk};
+use instep_disk::{Disk, Job, RealDisk, SimDisk};
 use instep_model::{SpaceId, TreeId, TypeName, limits::CHUNK_BYTES};
 use instep_payload::{Fetcher, Files, Output, Setback};
 use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage, PayloadPart};
@@ -51,6 +51,8 @@ struct Rig {
     mute: Option<ConnId>,
     /// The source turns a request away at once while another is open.
     is_crowded: bool,
+    /// While this is set, no job runs.
+    held_jobs: Option<Vec<Job>>,
     bytes_received: usize,
     longest_queue: Duration,
     fetched: Vec<(PayloadKey, Now)>,
@@ -70,6 +72,7 @@ impl Rig {
             liar: None,
             mute: None,
             is_crowded: false,
+            held_jobs: None,
             bytes_received: 0,
             longest_queue: Duration::ZERO,
             fetched: Vec::new(),
@@ -110,7 +113,10 @@ impl Rig {
             while let Some(output) = self.fetcher.poll(self.now) {
                 match output {
                     Output::Send { conn, message } => self.answer(conn, message),
-                    Output::Job(job) => job.run(),
+                    Output::Job(job) => match &mut self.held_jobs {
+                        Some(held) => held.push(job),
+                        None => job.run(),
+                    },
                     Output::Fetched(key) => self.fetched.push((key, self.now)),
                     Output::Setback(_, setback) => self.setbacks.push(setback),
                 }
@@ -401,4 +407,40 @@ fn once_its_folders_are_synced_asking_for_a_payload_waits_for_no_fsync() {
         assert!(files.has(&key));
         assert_eq!(disk.syncs() == syncs, is_synced);
     }
+}
+
+#[test]
+fn downloads_wait_for_a_disk_that_is_slower_than_the_link() {
+    for lengths in [&[100 * MIB][..], &[5 * MIB; 20]] {
+        let ((_, source), (_, target)) = (sim_files(0), sim_files(1));
+        let mut rig = Rig::new(&source, &target, 1000.0, 1);
+        for (seed, len) in (0..).zip(lengths) {
+            rig.fetcher.want(&store(&source, &noise(seed, *len)), ConnId(1), false);
+        }
+        rig.held_jobs = Some(Vec::new());
+        rig.run(10.0);
+        assert!(rig.bytes_received < 45 * MIB, "{}", rig.bytes_received);
+        rig.held_jobs.take().into_iter().flatten().for_each(Job::run);
+        rig.run(10.0);
+        assert_eq!(rig.fetched.len(), lengths.len());
+    }
+}
+
+#[test]
+fn a_payload_goes_back_to_the_faster_of_two_sources_and_stays_there() {
+    let ((_, source), (_, target)) = (sim_files(0), sim_files(1));
+    let (key, [fast, slow]) = (store(&source, &noise(0, 20 * MIB)), [ConnId(1), ConnId(2)]);
+    let mut rig = Rig::new(&source, &target, 16.0, 20);
+    rig.fetcher.want(&key, fast, false);
+    rig.run(2.0);
+    rig.mute = Some(slow);
+    rig.fetcher.want(&key, slow, false);
+    rig.fetcher.turn_to_if_faster(&key, slow, rig.now);
+    rig.run(0.5);
+    rig.fetcher.turn_to_if_faster(&key, fast, rig.now);
+    for _ in 0..10 {
+        rig.run(1.0);
+        rig.fetcher.turn_to_if_faster(&key, slow, rig.now);
+    }
+    assert_eq!(rig.fetched.len(), 1);
 }

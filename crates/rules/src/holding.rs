@@ -4,6 +4,8 @@
 //! Two things excuse it, and both rest on what the other holders say of their own disks. A fetch that fails, however
 //! often and for however long, excuses nothing.
 
+use serde::{Deserialize, Serialize};
+
 /// Some of the nodes that keep a space, by their places among all that do: three owners, or up to six while it moves.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Holders(u8);
@@ -30,6 +32,20 @@ impl FromIterator<usize> for Holders {
     }
 }
 
+/// What a holder says of a payload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// It is there, whole and fsynced.
+    Has,
+    /// It is not.
+    Lacks,
+    /// The holder is a *witness*: it has found the payload lost under this map, and has not had it since.
+    Lost,
+    /// It is a witness, and holds the asker's note, which it gave only after such a finding. The asker has saved nothing
+    /// without it since, so that makes the asker a witness too, whatever it has forgotten.
+    LostForBoth,
+}
+
 /// What is known of a payload that the node lacks. It holds for one boot, and for one stage of the map.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Finding {
@@ -38,7 +54,7 @@ pub enum Finding {
     Owed,
     /// The node has no room for it, and these others have it.
     Elsewhere(Holders),
-    /// There was an instant at which no holder had it, and none has had it since, as far as the node knows.
+    /// There was an instant at which no holder had it. It has not been saved since, as far as the node knows.
     Lost,
 }
 
@@ -60,6 +76,9 @@ impl Finding {
 /// Their answers are made at different times, and meanwhile the payload may pass from one that has yet to answer to one
 /// that has said no. So it counts as lost only after two rounds in which every holder has said no, each on one link
 /// and without having had it in between. None of them had it, then, when the second round began.
+///
+/// That finding would be out of reach for as long as one holder is dead. But saving the payload anew takes two owners, so
+/// two witnesses among the three show that it still stands.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Search {
     pub(crate) awaited: Holders,
@@ -67,6 +86,9 @@ pub struct Search {
     lacks: Holders,
     /// Those that said no in the round before.
     pub(crate) lacked: Holders,
+    /// The witnesses of this round, and whether one has spoken for this node too.
+    witnesses: Holders,
+    is_vouched_for: bool,
     finding: Finding,
 }
 
@@ -81,14 +103,17 @@ impl Search {
     pub fn begin_round(&mut self, asked: Holders) {
         assert!(!self.is_asking(), "an answer to the last round could pass for one to this");
         (self.awaited, self.lacked) = (asked, std::mem::take(&mut self.lacks));
+        (self.witnesses, self.is_vouched_for) = Default::default();
     }
 
     /// Takes one `holder`'s answer.
-    pub fn hear(&mut self, holder: Holders, has_it: bool) {
+    pub fn hear(&mut self, holder: Holders, holding: Holding) {
         if self.awaited.covers(holder) {
             self.awaited.set(holder, false);
-            self.has.set(holder, has_it);
-            self.lacks.set(holder, !has_it);
+            self.has.set(holder, holding == Holding::Has);
+            self.lacks.set(holder, holding != Holding::Has);
+            self.witnesses.set(holder, matches!(holding, Holding::Lost | Holding::LostForBoth));
+            self.is_vouched_for |= holding == Holding::LostForBoth;
         }
     }
 
@@ -107,6 +132,23 @@ impl Search {
     /// Whether an answer is still to come.
     pub fn is_asking(&self) -> bool {
         !self.awaited.is_empty()
+    }
+
+    /// Takes a round that has ended for proof of a loss, if each set of `owners` that may have saved anything under this map
+    /// has two witnesses. `me` is this node, and it may be one by itself. Call this before [`Search::conclude`].
+    pub fn count_witnesses(&mut self, me: Holders, is_witness: bool, mut owners: impl Iterator<Item = Holders>) {
+        self.witnesses.set(me, is_witness || self.is_vouched_for);
+        if owners.all(|owners| (owners.0 & self.witnesses.0).count_ones() >= 2) {
+            self.finding = Finding::Lost;
+        }
+    }
+
+    /// Has a loss proved again, by answers that are still to come.
+    pub fn doubt_loss(&mut self) {
+        (self.lacks, self.lacked, self.witnesses, self.is_vouched_for) = Default::default();
+        if self.finding == Finding::Lost {
+            self.finding = Finding::Owed;
+        }
     }
 
     /// Draws the conclusion from a round that has ended. `others` are all holders but this node and any that an operator

@@ -12,7 +12,7 @@ mod pledging;
 mod sides;
 mod voting;
 
-pub use holding::{Finding, Holders, Search};
+pub use holding::{Finding, Holders, Holding, Search};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use sides::{Side, Sides};
 pub use voting::Vote;

@@ -76,10 +76,14 @@ fn pack(files: &Files, key: &PayloadKey) -> io::Result<Bytes> {
     Ok(piece.into())
 }
 
-/// The taker's end: checks and durably stores the payloads in these pieces, which have lost their marks.
+/// The taker's end: checks and durably stores the payloads in these pieces, which have lost their marks. Those that
+/// would not leave the disk its headroom are left out.
 pub(super) fn store(files: &Files, pieces: &[Bytes]) -> io::Result<()> {
     let payloads: Result<Vec<_>, _> = pieces.iter().map(|piece| unpack(piece)).collect();
-    files.store_all(&payloads.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?)
+    match files.store_all(&payloads.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?) {
+        Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+        stored => stored,
+    }
 }
 
 fn unpack(piece: &[u8]) -> Result<(PayloadKey, &[u8]), Malformed> {

@@ -15,6 +15,9 @@ const PAYLOADS: usize = 8192;
 /// How much memory the waiting batches may take, in all and from one connection.
 const BYTES: usize = 512 << 20;
 const CONN_BYTES: usize = 128 << 20;
+/// Slow links hold their places for long. So half of both is kept for connections that have no batch waiting, and each of
+/// those is asked for this many payloads at a time.
+const PAYLOADS_IN_A_CROWD: usize = 2;
 
 /// A batch's connection, and its last change.
 type Name = (ConnId, ChangeId);
@@ -44,6 +47,8 @@ struct Upload {
     batches: Vec<Name>,
     /// Once the payload is here: when the co-owners were last asked to hold it.
     asked: Option<Now>,
+    /// The links on which they have answered that they have no room.
+    without_room: BTreeSet<ConnId>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -72,9 +77,13 @@ impl Uploads {
         (conn, space, standing): (ConnId, SpaceId, Option<Standing>),
         batch: &[Record],
         mut payloads: Vec<PayloadKey>,
+        now: Now,
     ) -> Result<(), Rebuff> {
         let (name, fetcher) = ((conn, super::last_id(batch)), &mut store.fetcher);
-        if self.parked.contains_key(&name) {
+        if let Some(parked) = self.parked.get(&name) {
+            // The device has waited in vain, perhaps while a slower one was asked for the same payloads.
+            let own = parked.awaited.iter().filter(|key| self.payloads.get(key).is_some_and(|it| it.batches.len() > 1));
+            own.for_each(|key| fetcher.turn_to_if_faster(key, conn, now));
             return Ok(());
         } else if !fetcher.has_room_for(&payloads) {
             return Err(Rebuff::NoRoom);
@@ -82,12 +91,14 @@ impl Uploads {
             return Err(Rebuff::Unavailable);
         }
         let bytes = super::weight(batch.iter().map(super::bulk_of).sum(), batch.len());
+        let at_a_time = if 2 * self.total.payloads < PAYLOADS { BATCH_PAYLOADS } else { PAYLOADS_IN_A_CROWD };
         let (load, own) =
-            (Load { payloads: payloads.len().min(BATCH_PAYLOADS), bytes }, self.loads.entry(conn).or_default());
+            (Load { payloads: payloads.len().min(at_a_time), bytes }, self.loads.entry(conn).or_default());
+        let share = if own.payloads == 0 { 1 } else { 2 };
         let fits = |taken: &Load, payloads, bytes| {
             taken.payloads + load.payloads <= payloads && taken.bytes + load.bytes <= bytes
         };
-        if !fits(own, OFFERED_PAYLOADS, CONN_BYTES) || !fits(&self.total, PAYLOADS, BYTES) {
+        if !fits(own, OFFERED_PAYLOADS, CONN_BYTES) || !fits(&self.total, PAYLOADS / share, BYTES / share) {
             return Err(Rebuff::Unavailable);
         }
         for taken in [own, &mut self.total] {
@@ -104,7 +115,7 @@ impl Uploads {
     }
 
     fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {
-        while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < BATCH_PAYLOADS)
+        while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < batch.load.payloads)
             && let Some(key) = batch.unasked.pop()
         {
             // What is on its way from other owners need not go up again.
@@ -158,6 +169,13 @@ impl Uploads {
             }
         }
         ready
+    }
+
+    /// Notes that a co-owner has no room for a payload, and says whether that goes for all of these `links`.
+    pub fn note_no_room(&mut self, key: &PayloadKey, link: ConnId, mut links: impl Iterator<Item = ConnId>) -> bool {
+        let Some(upload) = self.payloads.get_mut(key) else { return false };
+        upload.without_room.insert(link);
+        links.all(|link| upload.without_room.contains(&link))
     }
 
     /// Takes out the batches that wait for a payload and came on the chosen connections.

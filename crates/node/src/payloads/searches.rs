@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::NodeIndex;
-use instep_rules::Finding;
+use instep_rules::{Finding, Holding};
 use instep_wire::PayloadKey;
 
 use super::{CROWD, Payloads, lacks::holders};
@@ -25,6 +25,34 @@ impl Payloads {
         self.end_round(shared, peers, key);
     }
 
+    /// The answer to an `asker`'s search, or `None` if the disk cannot tell.
+    pub fn holding(&self, shared: &Shared, peers: &Peers, asker: NodeIndex, key: &PayloadKey) -> Option<Holding> {
+        let (layout, place) = (&shared.ledger.layout, shared.peek_place(key.space));
+        let is_noted = |third: NodeIndex| shared.ledger.pledges.notes.contains(&(asker, third));
+        // A note from its own disk counts only once the node is whole.
+        let holds_note =
+            place.is_owner(asker) && peers.is_whole(shared.me(), &place) && place.co_owners(shared.me()).any(is_noted);
+        Some(match (self.files.holds(key)?, self.witness.testifies(key, layout)) {
+            (true, _) => Holding::Has,
+            (false, false) => Holding::Lacks,
+            (false, true) if holds_note && !layout.is_sealed() => Holding::LostForBoth,
+            (false, true) => Holding::Lost,
+        })
+    }
+
+    /// Has every loss proved again before a note is written. The pledger may have saved the payload with the third since.
+    pub fn doubt_losses(&mut self, shared: &Shared) {
+        let lost = |space| self.lacks.with(space, Finding::Lost, 0).map(move |start| (space, start));
+        for (space, start) in Vec::from_iter(self.lacks.spaces().flat_map(lost)) {
+            self.lacks.set(space, start, Finding::Owed);
+        }
+        for missing in self.missing.values_mut() {
+            missing.search.doubt_loss();
+            missing.search_at = shared.now;
+        }
+        self.untried.append(&mut self.excused);
+    }
+
     /// Takes a `peer`'s word on whether it has a payload, which is `None` if it cannot tell.
     pub fn hear_holder(
         &mut self,
@@ -32,12 +60,12 @@ impl Payloads {
         peers: &Peers,
         peer: NodeIndex,
         key: &PayloadKey,
-        has_it: Option<bool>,
+        holding: Option<Holding>,
     ) {
         let Some(missing) = self.missing.get_mut(key).filter(|it| it.search.is_asking()) else { return };
         let holder = holders(&shared.place(key.space), |node| node == peer);
-        match has_it {
-            Some(has_it) => missing.search.hear(holder, has_it),
+        match holding {
+            Some(holding) => missing.search.hear(holder, holding),
             None => missing.search.pass_over(holder),
         }
         self.end_round(shared, peers, key);
@@ -70,12 +98,19 @@ impl Payloads {
         let Some(missing) = self.missing.get_mut(key).filter(|it| !it.search.is_asking()) else { return };
         let (place, lacks_room) = (shared.place(key.space), self.fetcher.lacks_room_for(key));
         let others = holders(&place, |node| node != shared.me() && !peers.is_gone(shared, node));
-        let (before, finding) = (missing.search.finding(), missing.search.conclude(others, lacks_room));
+        let (layout, me) = (&shared.ledger.layout, holders(&place, |node| node == shared.me()));
+        let is_witness = self.witness.testifies(key, layout);
+        let owners = [place.old, place.owners()].map(|owners| holders(&place, |node| owners.contains(&node)));
+        missing.search.count_witnesses(me, is_witness, owners.into_iter());
+        let finding = missing.search.conclude(others, lacks_room);
         if missing.search.wants_second_round(others) {
             return self.search(shared, peers, key);
         }
-        if finding == Finding::Lost && before != finding {
-            self.newly_lost += 1;
+        if finding == Finding::Lost {
+            self.newly_lost += u64::from(!is_witness);
+            self.witness.note_lost(key, layout);
+        } else if missing.search.is_held_by_any(others) {
+            self.witness.forget(key);
         }
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
         missing.search_at = shared.now + if finding == Finding::Owed { PAUSE } else { LONG_PAUSE };

@@ -31,6 +31,16 @@ pub(crate) struct Words {
     pub(super) said: Said,
 }
 
+impl Words {
+    /// Whether they have a pledge that earns a note, beside a third owner for which none `is_noted` yet.
+    pub fn asks_for_note(&self, is_noted: impl Fn(NodeIndex) -> bool) -> bool {
+        self.said
+            .beside
+            .iter()
+            .any(|(third, word)| word.pledge == Some(instep_rules::Pledged::Whole) && !is_noted(*third))
+    }
+}
+
 /// All that one node has to tell another about voting.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Said {

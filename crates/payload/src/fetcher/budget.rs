@@ -8,6 +8,10 @@ use super::{Attempt, Fetch};
 use crate::{Files, download::Parts, files::partial_path};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Finding a limit that the disk does not tell of wastes all that was fetched up to it. So it is believed for as long as
+/// keeps that waste to this rate, and for an hour at most.
+const WASTED_BYTES_PER_S: u64 = 256 << 10;
+const LONGEST_BELIEF: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub(super) struct Budget {
@@ -16,6 +20,8 @@ pub(super) struct Budget {
     promised_bytes: u64,
     /// What each fetch that found no room needs.
     waiting: BTreeMap<Attempt, u64>,
+    /// The longest payload that is taken to fit under such a limit, and until when.
+    hidden_limit: Option<(u64, Now)>,
     look_at: Now,
 }
 
@@ -31,7 +37,14 @@ pub(super) struct Look {
 
 impl Budget {
     pub fn spare_bytes(&self, files: &Files) -> u64 {
-        files.disk.room().spare_bytes().saturating_sub(self.promised_bytes)
+        let spare = files.disk.room().spare_bytes().saturating_sub(self.promised_bytes);
+        self.hidden_limit.map_or(spare, |(bytes, _)| spare.min(bytes))
+    }
+
+    /// Notes that the disk was full after so many `bytes` of one payload. Half of those are left to other writes.
+    pub fn note_hidden_limit(&mut self, bytes: u64, now: Now) {
+        let belief = Duration::from_secs(bytes / WASTED_BYTES_PER_S).clamp(LOOK_EVERY, LONGEST_BELIEF);
+        self.hidden_limit = Some((bytes / 2, now + belief));
     }
 
     /// Lets a fetch go on, or has it wait and says how many more bytes it needs.
@@ -82,8 +95,8 @@ impl Budget {
             return None;
         }
         self.look_at = now + LOOK_EVERY;
-        let room = files.disk.room();
-        let mut spare = room.spare_bytes().saturating_sub(self.promised_bytes);
+        self.hidden_limit.take_if(|(_, until)| *until <= now);
+        let (room, mut spare) = (files.disk.room(), self.spare_bytes(files));
         let fitting =
             self.waiting.extract_if(.., |_, bytes| spare.checked_sub(*bytes).map(|left| spare = left).is_some());
         let fitting = fitting.map(|(attempt, _)| attempt).collect();

@@ -5,7 +5,7 @@ use std::io;
 use instep_disk::{Job, Ticket, folder_of};
 use instep_wire::Now;
 
-use super::{Attempt, Fetcher, Output};
+use super::{Attempt, Fetch, Fetcher, Output};
 use crate::{
     download::{self, Parts},
     files::partial_path,
@@ -38,11 +38,22 @@ pub(super) struct Running {
 }
 
 impl Fetcher {
-    pub(super) fn checkpoint(&mut self, attempt: Attempt) {
-        let (files, key) = (self.files.clone(), self.fetches[&attempt].key.clone());
-        self.start_job(CHECKPOINT_JOB, vec![attempt], move || {
-            download::sync_partial(&files, &key)?;
-            files.disk.sync_dir(folder_of(&partial_path(&key))).map(|()| Done::Checkpointed)
+    /// Has the downloads that are under way fsynced, if enough has come of them.
+    pub(super) fn checkpoint_if_due(&mut self) {
+        let is_open = |fetch: &Fetch| !fetch.in_job && fetch.parts.as_ref().is_some_and(|parts| !parts.is_complete());
+        let attempts = self.unsynced.due(|attempt| self.fetches.get(&attempt).is_some_and(is_open));
+        if attempts.is_empty() {
+            return;
+        }
+        attempts.iter().for_each(|attempt| self.unsynced.begin_sync(*attempt));
+        let (files, keys) =
+            (self.files.clone(), Vec::from_iter(attempts.iter().map(|it| self.fetches[it].key.clone())));
+        self.start_job(CHECKPOINT_JOB, attempts, move || {
+            for key in &keys {
+                download::sync_partial(&files, key)?;
+                files.disk.sync_dir(folder_of(&partial_path(key)))?;
+            }
+            Ok(Done::Checkpointed)
         });
     }
 
@@ -81,11 +92,15 @@ impl Fetcher {
     fn job_ended(&mut self, attempt: Attempt, result: &io::Result<Done>, now: Now) {
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
         fetch.in_job = false;
+        if !self.unsynced.has_room() {
+            self.ready.extend(self.links.keys());
+        }
+        self.unsynced.end_sync(attempt);
         match result {
             Ok(Done::Checkpointed) if fetch.cancelled => self.shelve(attempt),
             _ if fetch.cancelled => drop(self.remove(attempt)),
             Ok(Done::Counted(sound)) => fetch.parts = Some(Parts::new(&fetch.key, *sound)),
-            Ok(Done::Checkpointed) => {}
+            Ok(Done::Checkpointed) => self.checkpoint_if_due(),
             Ok(Done::Published) => {
                 self.trouble.note_published();
                 self.finish(attempt);

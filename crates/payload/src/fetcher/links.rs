@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use instep_wire::{ConnId, Now, PayloadMessage, PayloadPart, RequestId};
+use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
 use super::{Attempt, Fetch, Fetcher, Output, Setback};
 use crate::{
@@ -19,8 +19,8 @@ const WINDOW_BYTES: u64 = 6 << 20;
 const LANE_REQUESTS: usize = 16;
 /// A payload goes to the back of the queue after this many chunks, so that a huge one holds up no others.
 const TURN_CHUNKS: u32 = 16;
-/// A long download is fsynced this often, which bounds both the last fsync and what a power cut undoes.
-const CHECKPOINT_CHUNKS: u32 = 128;
+/// A source that has sent nothing for this long is no reason to keep a payload from another.
+const LULL: Duration = Duration::from_secs(1);
 /// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
 /// one that sends whole chunks over a thin link gets one through in the end.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
@@ -32,6 +32,7 @@ pub(super) struct Link {
     pub requests: BTreeMap<RequestId, (Attempt, PayloadPart, Flight)>,
     /// The last answer, or the request that ended a time with none outstanding.
     pub moved_at: Now,
+    has_been_asked: bool,
     patience: Duration,
     /// So many more `Missing`s are taken for answers that were lost with a lane, and are simply asked for again.
     losable: usize,
@@ -39,8 +40,16 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new() -> Self {
-        let (queue, requests, moved_at) = Default::default();
-        Self { window: Window::new(WINDOW_BYTES), queue, requests, moved_at, patience: FIRST_PATIENCE, losable: 0 }
+        let (queue, requests, moved_at, has_been_asked) = Default::default();
+        Self {
+            window: Window::new(WINDOW_BYTES),
+            queue,
+            requests,
+            moved_at,
+            has_been_asked,
+            patience: FIRST_PATIENCE,
+            losable: 0,
+        }
     }
 }
 
@@ -98,14 +107,12 @@ impl Fetcher {
         let Some(parts) = &mut fetch.parts else { return };
         let setback = match bytes.map(|bytes| parts.store(&self.files, &fetch.key, part, &bytes)) {
             Some(Ok(())) => {
-                let stored = parts.stored_chunks();
                 self.budget.note_left(attempt, fetch.key.len.saturating_sub(parts.stored_bytes()));
+                self.unsynced.note_stored(attempt, download::part_bytes(&fetch.key, part));
                 if part != PayloadPart::Hashes && self.trouble.note_stored() {
                     self.ready.extend(self.links.keys());
                 }
-                if stored > 0 && stored % CHECKPOINT_CHUNKS == 0 && !parts.is_complete() && !fetch.in_job {
-                    self.checkpoint(attempt);
-                }
+                self.checkpoint_if_due();
                 self.note_progress(attempt, now);
                 return self.advance(attempt, part == PayloadPart::Hashes);
             }
@@ -141,6 +148,17 @@ impl Fetcher {
         parts.add_piece(key, part, bytes).inspect(|()| self.note_progress(attempt, now)).is_ok()
     }
 
+    /// [`Fetcher::turn_to`], unless the payload is coming from a source that is known to be faster. One that has never
+    /// been asked gets its chance.
+    pub fn turn_to_if_faster(&mut self, key: &PayloadKey, source: ConnId, now: Now) {
+        let present = self.fetch_of(key).and_then(|fetch| self.links.get(fetch.sources.front()?));
+        let present = present.filter(|link| now < link.moved_at + LULL).map_or(0.0, |link| link.window.rate());
+        let offered = self.links.get(&source).filter(|link| link.has_been_asked);
+        if offered.is_none_or(|link| link.window.rate() >= present) {
+            self.turn_to(key, source);
+        }
+    }
+
     /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
     pub fn closed(&mut self, conn: ConnId) {
         self.lanes.remove(&conn);
@@ -169,6 +187,7 @@ impl Fetcher {
         while let Some(link) = self.links.get_mut(&conn)
             && link.window.has_room()
             && !self.is_held
+            && self.unsynced.has_room()
             && self.trouble.may_ask(link.requests.len())
             && let Some(attempt) = link.queue.pop_front()
         {
@@ -196,7 +215,7 @@ impl Fetcher {
                 link.moved_at = now;
                 self.watch_at.get_or_insert(now + FIRST_PATIENCE);
             }
-            self.serial += 1;
+            (self.serial, link.has_been_asked) = (self.serial + 1, true);
             let flight = link.window.sent(download::part_bytes(&fetch.key, part), now);
             link.requests.insert(self.serial, (attempt, part, flight));
             let message = PayloadMessage::Want { request: self.serial, key: fetch.key.clone(), part };

@@ -5,6 +5,7 @@ mod jobs;
 mod links;
 mod remains;
 mod trouble;
+mod unsynced;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,6 +24,7 @@ use self::{
     links::Link,
     remains::Remains,
     trouble::Trouble,
+    unsynced::Unsynced,
 };
 use crate::{
     Files,
@@ -118,8 +120,10 @@ pub struct Fetcher {
     /// When to look for links that have stopped answering.
     watch_at: Option<Now>,
     complete: Vec<Attempt>,
+    unsynced: Unsynced,
     progressed: BTreeSet<Attempt>,
-    shelved: VecDeque<(PayloadKey, Parts)>,
+    /// Each with how much of it is not fsynced.
+    shelved: VecDeque<(PayloadKey, Parts, u64)>,
     jobs: Vec<Running>,
     budget: Budget,
     remains: Remains,
@@ -146,6 +150,7 @@ impl Fetcher {
             pauses: BTreeSet::new(),
             watch_at: None,
             complete: Vec::new(),
+            unsynced: Unsynced::default(),
             progressed: BTreeSet::new(),
             shelved: VecDeque::new(),
             jobs: Vec::new(),
@@ -270,11 +275,12 @@ impl Fetcher {
     }
 
     fn shelve(&mut self, attempt: Attempt) {
+        let unsynced_bytes = self.unsynced.of(attempt);
         let Some(Fetch { key, parts: Some(mut parts), .. }) = self.remove(attempt) else { return };
         if parts.stored_bytes() > 0 && !parts.is_complete() {
             parts.put_all_back();
             self.shelved.truncate(SHELVED - 1);
-            self.shelved.push_front((key, parts));
+            self.shelved.push_front((key, parts, unsynced_bytes));
         }
     }
 
@@ -321,6 +327,24 @@ impl Fetcher {
         short_by == 0
     }
 
+    /// Takes back what a payload has filled the disk with, and all remains of others. A quota shows only when a write fails,
+    /// and must be left to the writes that cannot wait. Nothing as long is tried again for a while.
+    pub fn give_way(&mut self, key: &PayloadKey, now: Now) {
+        self.clear_remains();
+        let Some(&attempt) = self.attempts.get(key).filter(|it| !self.fetches[it].in_job) else { return };
+        let Some(fetch) = self.remove(attempt) else { return };
+        // If this fails, the file is among the remains.
+        _ = self.files.disk.remove(&partial_path(key));
+        self.budget.note_hidden_limit(key.len.saturating_sub(fetch.bytes_left()), now);
+        let attempt = self.add(Fetch { parts: None, queued_on: None, paused: false, ..fetch });
+        self.advance(attempt, false);
+    }
+
+    /// Has what abandoned fetches have left removed, since another write has found the disk full.
+    pub fn clear_remains(&mut self) {
+        self.remains.want_all_room();
+    }
+
     /// Whether a fetch waits because the disk has no room for it.
     pub fn lacks_room(&self) -> bool {
         self.budget.is_waited_for() || self.trouble.is_full() && !self.fetches.is_empty()
@@ -328,7 +352,12 @@ impl Fetcher {
 
     /// Whether this fetch does.
     pub fn lacks_room_for(&self, key: &PayloadKey) -> bool {
-        self.attempts.get(key).is_some_and(|attempt| self.budget.holds_up(*attempt) || self.trouble.is_full())
+        self.waits_for_room(key) || self.attempts.contains_key(key) && self.trouble.is_full()
+    }
+
+    /// Whether this fetch has had [`Setback::NoRoom`], and still does not fit.
+    pub fn waits_for_room(&self, key: &PayloadKey) -> bool {
+        self.attempts.get(key).is_some_and(|attempt| self.budget.holds_up(*attempt))
     }
 
     /// Whether a payload is not being asked for, for want of room or of a source.
@@ -404,6 +433,10 @@ impl Fetcher {
         self.attempts.remove(&fetch.key);
         self.progressed.remove(&attempt);
         self.budget.release(attempt);
+        if !self.unsynced.has_room() {
+            self.ready.extend(self.links.keys());
+        }
+        self.unsynced.forget(attempt);
         if fetch.parts.as_ref().map_or_else(|| self.files.disk.open(&partial_path(&fetch.key)).is_ok(), Parts::has_file)
         {
             self.remains.note(&fetch.key);
@@ -416,18 +449,21 @@ impl Fetcher {
     fn advance(&mut self, attempt: Attempt, under_way: bool) {
         let Some(fetch) = self.fetches.get_mut(&attempt).filter(|fetch| !fetch.paused) else { return };
         if fetch.parts.is_none()
-            && let Some(place) = self.shelved.iter().position(|(key, _)| *key == fetch.key)
+            && let Some(place) = self.shelved.iter().position(|(key, ..)| *key == fetch.key)
         {
             let is_current = |parts: &Parts| !self.files.has(&fetch.key) && parts.is_on_disk(&self.files, &fetch.key);
-            fetch.parts = self.shelved.remove(place).map(|(_, parts)| parts).filter(is_current);
+            if let Some((_, parts, unsynced_bytes)) = self.shelved.remove(place).filter(|(_, it, _)| is_current(it)) {
+                fetch.parts = Some(parts);
+                self.unsynced.note_stored(attempt, unsynced_bytes);
+            }
         }
         match &fetch.parts {
             None if fetch.in_job => {}
             None if self.files.has(&fetch.key) => self.finish(attempt),
             None => match self.files.disk.open(&partial_path(&fetch.key)) {
                 Ok(file) => {
-                    let key = fetch.key.clone();
-                    let count = move || download::count_sound_chunks(&*file, &key).map(Done::Counted);
+                    let (files, key) = (self.files.clone(), fetch.key.clone());
+                    let count = move || download::count_sound_chunks(&files, &*file, &key).map(Done::Counted);
                     self.start_job("resume a payload", vec![attempt], count);
                 }
                 Err(_) => {
@@ -437,6 +473,7 @@ impl Fetcher {
             },
             Some(parts) if parts.is_complete() => {
                 if !std::mem::replace(&mut fetch.in_job, true) {
+                    self.unsynced.begin_sync(attempt);
                     self.complete.push(attempt);
                 }
             }

@@ -22,6 +22,8 @@ pub(super) struct Remains {
     job: Option<Ticket<Vec<PayloadKey>>>,
     /// The least room that would help a payload which found none.
     wanted_bytes: Option<u64>,
+    /// Whether a write has failed for want of room, whatever the disk says that it has.
+    is_all_wanted: bool,
     swept_at: Now,
 }
 
@@ -38,6 +40,10 @@ impl Remains {
         self.wanted_bytes = self.wanted_bytes.into_iter().chain((bytes > 0).then_some(bytes)).min();
     }
 
+    pub fn want_all_room(&mut self) {
+        self.is_all_wanted = true;
+    }
+
     /// A job for those that have expired or are in the way, or for all if the disk `is_cramped`.
     pub fn sweep(
         &mut self,
@@ -47,6 +53,7 @@ impl Remains {
         now: Now,
     ) -> Option<Job> {
         self.swept_at = now;
+        let is_cramped = is_cramped || self.is_all_wanted;
         if let Some(job) = &self.job {
             for key in job.take()?.into_iter().filter(|key| !is_fetching(key)) {
                 self.left.entry(key).or_default();
@@ -58,6 +65,7 @@ impl Remains {
             let files = files.clone();
             return Some(self.start("find remains of payloads", move || files.partial_keys()));
         }
+        self.is_all_wanted = false;
         let is_stale = |left: &Now| now >= *left + KEPT_IN_A_CROWD;
         let stale_bytes = || self.left.iter().filter(|(_, left)| is_stale(left)).map(|(key, _)| key.len).sum::<u64>();
         let would_help = self.wanted_bytes.take().is_some_and(|wanted| wanted <= stale_bytes());

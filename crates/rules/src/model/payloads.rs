@@ -8,10 +8,11 @@
 use stateright::{Checker, Model, Property};
 
 use super::{
+    explore::first_failure,
     steps::only_if,
     world::{ALL, Id, Set, Stage, Trio},
 };
-use crate::{Finding, Holders, Search};
+use crate::{Finding, Holders, Holding, Search};
 
 /// One part of the rule, left out.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +31,10 @@ enum Flaw {
     ArrivalIsNotTold,
     /// A node without room goes on as soon as anybody has the payload.
     NoRoomExcuses,
+    /// One witness shows that a payload is still lost.
+    OneWitnessIsEnough,
+    /// Two witnesses among the old owners show that after the seal too.
+    OldWitnessesAreEnough,
     /// What was found under the old owners serves under the new.
     FindingOutlivesOwners,
 }
@@ -54,6 +59,9 @@ struct World {
     word: Option<(Id, Id)>,
     /// Any node may search, but one at a time shows all that a search can get wrong.
     search: Option<(Id, Search)>,
+    /// Those who have found it lost and have not had it since, and those of them who found that after the seal.
+    witnesses: Set,
+    late_witnesses: Set,
     /// Those who have got the payload, and whose word of that is still on its way to the searcher.
     arrivals: Set,
     /// Whether the author has been told that the change is saved. Until then it keeps the bytes.
@@ -74,6 +82,8 @@ enum Step {
     Rot(Id),
     /// The starter reads its co-owners, which ends their links to its earlier boot.
     ReadBack,
+    /// The node finds, by a search of its own, that nobody has the payload.
+    FindLost(Id),
     BeginRound(Id),
     /// With whether the searcher lacks room.
     Answer(Id, bool),
@@ -106,17 +116,28 @@ impl World {
         self.starter == Some(Starter { id, has_record: None })
     }
 
+    fn add_witness(&mut self, id: Id) {
+        self.witnesses = self.witnesses.with(id);
+        if self.stage == Stage::Sealed {
+            self.late_witnesses = self.late_witnesses.with(id);
+        }
+    }
+
     fn is_finishing(&self, id: Id) -> bool {
         self.stage == Stage::Sealed && self.owners().has(id) && !self.done.has(id)
     }
 }
 
 #[derive(Debug, Clone, Copy)]
-struct Rule(Option<Flaw>);
+struct Rule {
+    flaw: Option<Flaw>,
+    /// Whether there are witnesses, in place of full disks and of files that go. All together would be too many states.
+    has_witnesses: bool,
+}
 
 impl Rule {
     fn has(&self, flaw: Flaw) -> bool {
-        self.0 == Some(flaw)
+        self.flaw == Some(flaw)
     }
 
     /// Lets a node go on beside these sets of owners, if it has the payload or an excuse.
@@ -145,7 +166,8 @@ impl Rule {
                     search.hear_of_arrival(holders([from]));
                 }
                 world.arrivals = world.arrivals.without(from);
-                search.hear(holders([from]), world.copies.has(from));
+                let lack = if world.witnesses.has(from) { Holding::Lost } else { Holding::Lacks };
+                search.hear(holders([from]), if world.copies.has(from) { Holding::Has } else { lack });
             }
             Step::Fail(from) if is_awaited(from) => search.pass_over(holders([from])),
             _ => return None,
@@ -154,8 +176,18 @@ impl Rule {
             if self.has(Flaw::OneRoundIsEnough) {
                 search.lacked = others;
             }
+            let trios = match world.stage {
+                Stage::Sealed if !self.has(Flaw::OldWitnessesAreEnough) => &[Trio::Old, Trio::New][..],
+                Stage::Steady => &[Trio::New],
+                _ => &[Trio::Old],
+            };
+            let is_witness = world.witnesses.has(id) || self.has(Flaw::OneWitnessIsEnough);
+            search.count_witnesses(holders([id]), is_witness, trios.iter().map(|trio| holders(trio.nodes().iter())));
             let is_short_cut = self.has(Flaw::SomeDenialsAreEnough) && !search.lacked.is_empty();
-            search.conclude(if is_short_cut { search.lacked } else { others }, matches!(step, Step::Answer(_, true)));
+            let others = if is_short_cut { search.lacked } else { others };
+            if search.conclude(others, matches!(step, Step::Answer(_, true))) == Finding::Lost && self.has_witnesses {
+                world.add_witness(id);
+            }
         }
         world.search = Some((id, search));
         Some(())
@@ -183,7 +215,7 @@ impl Rule {
                 world.word.take_if(|(to, _)| *to == id);
             }
             Step::Rot(id) => {
-                only_if(world.is_told && world.copies.has(id) && world.starter.is_none())?;
+                only_if(!self.has_witnesses && world.is_told && world.copies.has(id) && world.starter.is_none())?;
                 (world.copies, world.starter) =
                     (world.copies.without(id), Some(Starter { id, has_record: Some(true) }));
             }
@@ -193,6 +225,11 @@ impl Rule {
                 world.word.take_if(|(_, second)| *second == id && !self.has(Flaw::WordOutlivesLink));
                 world.search.iter_mut().for_each(|(_, search)| search.pass_over(holders([id])));
             }
+            Step::FindLost(id) => {
+                only_if(self.has_witnesses && world.keepers().has(id) && world.copies.count() == 0)?;
+                world.add_witness(id);
+            }
+            Step::Answer(_, true) if self.has_witnesses => return None,
             Step::BeginRound(_) | Step::Answer(..) | Step::Fail(_) => self.search(world, step)?,
             Step::BecomeWhole => {
                 let Starter { id, has_record } = world.starter.take()?;
@@ -212,11 +249,15 @@ impl Rule {
             }
             Step::Advance => self.advance(world)?,
         }
+        for id in world.copies.iter() {
+            (world.witnesses, world.late_witnesses) = (world.witnesses.without(id), world.late_witnesses.without(id));
+        }
         // A and B are alike, so A need not search.
         let is_waiting = |id| world.is_starting(id) || world.is_finishing(id) || self.has(Flaw::FindingOutlivesOwners);
         let may_search = |id| id != Id::A && world.keepers().has(id) && !world.copies.has(id) && is_waiting(id);
         world.search = world.search.filter(|(id, _)| may_search(*id));
-        if world.search.is_none() {
+        // Without files that go, a word of an arrival changes nothing.
+        if world.search.is_none() || self.has_witnesses {
             world.arrivals = Set::default();
         }
         Some(())
@@ -232,6 +273,7 @@ impl Rule {
         // The change may end without one new owner.
         only_if(world.done.count() >= 2)?;
         (world.stage, world.done, world.copies) = (Stage::Steady, Set::default(), world.copies.without(Id::C));
+        world.witnesses = std::mem::take(&mut world.late_witnesses).without(Id::C);
         world.starter.take_if(|starter| starter.id == Id::C);
         Some(())
     }
@@ -249,7 +291,8 @@ impl Model for Rule {
         steps.extend([Step::Tell, Step::ReadBack, Step::BecomeWhole, Step::Advance]);
         for id in ALL.iter() {
             steps.extend(
-                [Step::Fetch, Step::Lose, Step::Rot, Step::BeginRound, Step::Fail, Step::FinishStage].map(|it| it(id)),
+                [Step::Fetch, Step::Lose, Step::Rot, Step::FindLost, Step::BeginRound, Step::Fail, Step::FinishStage]
+                    .map(|it| it(id)),
             );
             steps.extend([false, true].map(|lacks_room| Step::Answer(id, lacks_room)));
             steps.extend(ALL.without(id).iter().map(|second| Step::Upload(id, second)));
@@ -270,9 +313,15 @@ impl Model for Rule {
             Property::sometimes("it is saved through a change of owners", |_, world: &World| {
                 world.is_told && world.stage == Stage::Steady
             }),
-            Property::sometimes("a node without room goes on", |_, world: &World| {
-                world.is_told && matches!(world.excuse, Some(Finding::Elsewhere(_)))
-            }),
+            Property::sometimes(
+                "a node goes on without room, or on the word of witnesses",
+                |rule: &Rule, world: &World| match rule.has_witnesses {
+                    true => world.search.is_some_and(|(_, it)| {
+                        it.finding() == Finding::Lost && it.lacked.is_empty() && !it.is_asking()
+                    }),
+                    false => world.is_told && matches!(world.excuse, Some(Finding::Elsewhere(_))),
+                },
+            ),
             Property::sometimes("a payload is found lost, and then saved", |_, world: &World| {
                 world.is_told && world.search.is_some_and(|(_, search)| search.finding() == Finding::Lost)
             }),
@@ -280,28 +329,23 @@ impl Model for Rule {
     }
 }
 
-fn explore(flaw: Option<Flaw>) -> (impl Checker<Rule>, Option<String>) {
-    super::explore::first_failure(Rule(flaw))
-}
-
 #[test]
 fn a_payload_that_is_called_saved_keeps_two_copies() {
-    let (explored, counterexample) = explore(None);
-    assert_eq!(counterexample, None);
-    explored.assert_properties();
+    for has_witnesses in [false, true] {
+        let (explored, counterexample) = first_failure(Rule { flaw: None, has_witnesses });
+        assert_eq!(counterexample, None);
+        explored.assert_properties();
+    }
 }
 
 #[test]
 fn each_part_of_the_rule_for_payloads_is_needed() {
     use Flaw::*;
     let of_verdicts = [RecordIsEnough, WordOutlivesLink, WordOutlivesOwners];
-    for flaw in of_verdicts.into_iter().chain([
-        SomeDenialsAreEnough,
-        OneRoundIsEnough,
-        ArrivalIsNotTold,
-        NoRoomExcuses,
-        FindingOutlivesOwners,
-    ]) {
-        println!("{flaw:?}: {}", explore(Some(flaw)).1.unwrap_or_else(|| panic!("{flaw:?} does no harm")));
+    let of_searches = [SomeDenialsAreEnough, OneRoundIsEnough, ArrivalIsNotTold, NoRoomExcuses, FindingOutlivesOwners];
+    let of_witnesses = [OneWitnessIsEnough, OldWitnessesAreEnough];
+    for flaw in [&of_verdicts[..], &of_searches, &of_witnesses].concat() {
+        let rule = Rule { flaw: Some(flaw), has_witnesses: of_witnesses.contains(&flaw) };
+        println!("{flaw:?}: {}", first_failure(rule).1.unwrap_or_else(|| panic!("{flaw:?} does no harm")));
     }
 }

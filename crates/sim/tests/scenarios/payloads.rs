@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, Role};
-use instep_replica::SaveState;
+use instep_replica::{Problem, SaveState, Target};
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 use instep_wire::ToDevice;
 
@@ -315,4 +315,74 @@ fn a_damaged_payload_is_counted_for_the_operator() {
     world.flip_payload_byte(a, change);
     world.wait_until("it is mended", secs(60), |world| world.is_durable_on(change, a));
     assert_eq!(world.node(a).status().counters.repaired_trees, 1);
+}
+
+#[test]
+fn an_upload_over_a_quota_gives_its_room_back_and_is_not_sent_again_and_again() {
+    let (mut world, space, owners) = cluster(Options::large(13));
+    let [office, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
+    owners.into_iter().for_each(|node| world.set_quota(node, 20 * MB as u64));
+    photo(&mut world, office, 30 * MB);
+    world.run_for(secs(60));
+    assert!(world.traffic(office).bytes_up < 70 * MB, "each owner may find its limit once");
+    fill(&mut world, tablet, "photo", 100, Some(10_000));
+    saved_photo(&mut world, tablet, MB);
+    world.settle();
+}
+
+#[test]
+fn uploads_that_fit_on_one_owner_alone_hold_up_none_that_fits_on_two() {
+    let (mut world, space, [_, b, c]) = cluster(Options::large(14));
+    let camera = world.join(space, &["photo"]);
+    [b, c].into_iter().for_each(|node| world.set_free_bytes(node, Some(MB as u64 / 2)));
+    (0..140).for_each(|_| _ = photo(&mut world, camera, MB / 2));
+    for _ in 0..5 {
+        world.run_for(secs(5));
+        let small = photo(&mut world, camera, 20_000);
+        assert!(world.wait_saved(small) < secs(5));
+    }
+    assert_eq!(world.status(camera).problem, Some(Problem::ClusterFull(MB as u64 / 2)));
+}
+
+#[test]
+fn slow_uploads_leave_a_place_for_another_devices() {
+    let (mut world, space, [a, ..]) = cluster(Options::large(15));
+    let desk = world.join(space, &["photo"]);
+    world.reach_only(desk, a);
+    for _ in 0..9 {
+        let tablet = world.join(space, &["scan"]);
+        world.reach_only(tablet, a);
+        world.set_link(tablet, link(0.25, 50));
+        let batch = || (0..64).map(|_| (Target::Create("scan".parse().unwrap()), Some(17_000))).collect();
+        (0..16).for_each(|_| drop(world.write_batch(tablet, batch()).unwrap()));
+    }
+    for _ in 0..5 {
+        world.run_for(secs(5));
+        let change = photo(&mut world, desk, 100_000);
+        assert!(world.wait_saved(change) < secs(1));
+    }
+}
+
+#[test]
+fn a_lost_payload_holds_up_neither_a_restart_beside_a_dead_owner_nor_its_replacement() {
+    let (mut world, space, owners @ [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(16) });
+    let camera = world.join(space, &["photo", "order"]);
+    saved_photo(&mut world, camera, 20_000);
+    world.select(camera, &["order"]);
+    world.settle();
+    let backups = world.back_up_cluster();
+    backups.iter().for_each(|disk| payload_files(disk).iter().for_each(|path| disk.remove(path).unwrap()));
+    world.restore_cluster(&backups);
+    wait_ready(&mut world, &owners);
+    world.run_for(secs(10));
+    assert_eq!(owners.map(|node| world.node(node).status().missing_payloads), [1; 3]);
+
+    world.crash(c, Crash::Kill);
+    for node in [a, b] {
+        world.run_for(secs(10));
+        restart(&mut world, node);
+        wait_ready(&mut world, &[a, b]);
+    }
+    world.change_map(true, Some(c));
+    world.wait_until("the change ends", secs(120), World::is_map_in_force);
 }

@@ -1,0 +1,14 @@
+# Under a quota, one upload stopped every space
+
+**Found by** a model testing platforms.
+
+**How it showed.** A 150 MiB file went to nodes with quotas of 100 MiB. Each kept 99 MiB of it, and small writes in another space were unsaved two minutes later.
+
+**Cause.** Remains were cleared only when the file system said that it was nearly full. A quota shows only as a failed write.
+
+**Fix.** When a payload's write finds the disk full, the node removes what it has of it, and all remains of other uploads. A failed write of the log clears remains too.
+The node then takes nothing longer than half of what did fit, for as long as keeps the wasted traffic to 256 KiB/s.
+
+**Test.** `payloads::an_upload_over_a_quota_gives_its_room_back…`.
+
+**Cost.** After a quota is raised, that upload can wait up to an hour, or until a restart. Payloads that each fit can still fill a quota to its end, since it hides the headroom.
