@@ -23,6 +23,11 @@ build_instep() {
   PATH=$programs:$PATH
 }
 
+# Makes the step's release builds go without LTO and debug information, which take minutes. All steps share them.
+use_quick_releases() {
+  export CARGO_TARGET_DIR=$target/steps/release CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
+}
+
 # Cargo lets one build at a time into a target folder. Beside other steps, this gives the step's further builds their own.
 build_apart() {
   [ -z "${SIDE_BY_SIDE:-}" ] || export CARGO_TARGET_DIR=$target/steps/${0##*/}

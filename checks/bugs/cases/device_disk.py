@@ -1,0 +1,268 @@
+"""A device's disk and its host: it freezes, stops for good, or does not give room back."""
+
+import os
+import random
+import shutil
+import time
+from pathlib import Path
+
+from catalogue import Seen, case
+from disks import Exfat, Ext4
+from processes import Device
+from rig import Rig
+from waits import NEVER, after, aside, has_answered, need, shell, timed, waited
+
+HUNG = "delay_enter=120s"
+
+
+def _payloads(rig: Rig, device: Device) -> list[int]:
+    """The sizes of its payload files."""
+    return [path.stat().st_size for path in device.data.glob(f"payloads/{rig.space}/*/*")]
+
+
+@case(60)
+def hung_fsync_freezes_a_device_with_unsaved_photos(rig: Rig) -> Seen:
+    """The photos are from before a restart. The control has no restart."""
+    rig.start()
+    office, tablet = rig.device("office"), rig.device("tablet")
+    rig.offline(tablet)
+    photos = [tablet.create("photo", os.urandom(200_000))["id"] for _ in range(200)]
+    if not rig.is_control:
+        tablet.restart()
+    with tablet.faulty_fsyncs(HUNG):
+        rig.online(tablet)
+        aside(tablet.wake)
+        time.sleep(40)
+        calls = [aside(tablet.status), aside(lambda: tablet.get(photos[0]))]
+        time.sleep(10)
+        office.sync()
+        saved, answers = office.held("photo"), sum(map(has_answered, calls))
+    return (saved, answers) != (200, 2), f"{saved} of 200 photos are saved, and {answers} of 2 reads were answered"
+
+
+@case(80)
+def select_on_a_hung_disk_freezes_the_device(rig: Rig) -> Seen:
+    """The control does not select."""
+    rig.start()
+    office, tablet = rig.device("office"), rig.device("tablet", ["order", "photo"])
+    rig.offline(tablet)
+    order = tablet.create("order", {"title": "axle"})["id"]
+    with tablet.faulty_fsyncs(HUNG):
+        aside(tablet.create, "order", {"n": 1})
+        time.sleep(32)
+        need(tablet.call("POST", f"{tablet.base}/objects?type=order", {"n": 2})[0] == 500, "the disk is known to hang")
+        if not rig.is_control:
+            aside(tablet.select, ["order"])
+        time.sleep(1)
+        rig.online(tablet)
+        calls = [aside(tablet.status), aside(lambda: tablet.get(order))]
+        took = waited(lambda: office.has(order), 40)
+        time.sleep(1)
+        answers = sum(map(has_answered, calls))
+    return took == NEVER or answers < 2, f"an earlier write was saved {after(took)}; {answers} of 2 reads were answered"
+
+
+@case(20)
+def large_edit_freezes_reads_during_its_fsync(rig: Rig) -> Seen:
+    """Each fsync takes 3 s, and the reads are in another space. In the control the bytes make a new object."""
+    rig.start()
+    spaces = rig.spaces(2)
+    tablet = rig.device("tablet", spaces=spaces)
+    other = tablet.at(spaces[1])
+    photo, order = tablet.save("photo", os.urandom(1 << 20))["id"], other.save("order", {"n": 1})["id"]
+    tablet.sync()
+    time.sleep(2)
+    with tablet.faulty_fsyncs("delay_enter=3s"):
+        data, longest = os.urandom(1 << 20), 0.0
+        write = aside(tablet.create, "photo", data) if rig.is_control else aside(tablet.edit, photo, data)
+        while not write.done():
+            longest = max(longest, timed(lambda: need(other.has(order), "the order can be read")))
+            time.sleep(0.05)
+        write.result()
+    return longest > 2, f"the longest read took {longest:.1f} s"
+
+
+@case(85)
+def one_refused_thread_stops_a_device_for_good(rig: Rig) -> Seen:
+    """For 3 s it may start no thread. It should go on, or else end, so that it can be restarted."""
+    rig.start()
+    office, tablet = rig.device("office"), rig.device("tablet")
+    tablet.stop()
+    # The limit counts all threads of a user, and does not hold for root.
+    user = random.randrange(100_000, 1_000_000)
+    as_user = ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+    tablet.program = Path(shutil.copy(rig.program, rig.folder))
+    shell("chown", "-R", user, tablet.data)
+    tablet.prefix = [*as_user]
+    tablet.start()
+    tablet.sync()
+    time.sleep(14)  # until the idle threads of its pools have ended
+    if not rig.is_control:
+        shell(*as_user, "prlimit", "--pid", tablet.pid, f"--nproc={len(os.listdir(f'/proc/{tablet.pid}/task'))}:")
+    office.batch([{"type": "note", "patch": {"n": number}} for number in range(200)])
+    time.sleep(3)
+    if not tablet.is_running():
+        return False, "the process has ended"
+    shell(*as_user, "prlimit", "--pid", tablet.pid, "--nproc=10000:")
+    took = waited(lambda: tablet.call("GET", tablet.base)[1].get("digest") == office.status()["digest"], 65)
+    return took == NEVER and tablet.is_running(), f"once the limit was lifted it was in step {after(took)}"
+
+
+def _narrows(tablet: Device, tries: int) -> bool:
+    return waited(lambda: tablet.call("PUT", tablet.base, {"types": ["order"]})[0] == 200, 2 * tries - 1, 2) < NEVER
+
+
+@case(25)
+def narrowing_with_pins_fails_on_a_full_disk(rig: Rig) -> Seen:
+    """1.5 of the type's 40 MB are pinned. In the control nothing is."""
+    rig.start()
+    disk, office = rig.disk(Ext4, 200), rig.device("office")
+    logs = office.fill("log", 4000, 10_000, step=500)
+    office.sync()
+    tablet = rig.device("tablet", ["order"], disk=disk)
+    for log in [] if rig.is_control else logs[:150]:
+        tablet.ok("POST", f"{tablet.base}/objects/{log['id']}/fetch")
+    tablet.select(["order", "log"])
+    tablet.sync()
+    time.sleep(2)
+    disk.fill()
+    time.sleep(2)
+    if not (has_narrowed := _narrows(tablet, 3)):
+        tablet.restart()
+        has_narrowed = _narrows(tablet, 3)
+    return not has_narrowed, f"the tablet selects {tablet.status()['types']}, and {disk.free()} bytes are free"
+
+
+@case(45)
+def joining_again_spends_the_reserve_for_narrowing(rig: Rig) -> Seen:
+    """On a full disk, an app writes, restarts and joins its space, seven times. The control does not join again."""
+    rig.start()
+    disk, office = rig.disk(Ext4, 200), rig.device("office")
+    office.fill("photo", 400, 100_000, step=100)
+    office.sync()
+    tablet = rig.device("tablet", ["order", "photo"], disk=disk)
+    rig.offline(tablet)
+    time.sleep(2)
+    disk.fill()
+    for _ in range(7):
+        while waited(lambda: tablet.call("POST", f"{tablet.base}/objects?type=order", {"n": 1})[0] == 200, 2) < NEVER:
+            pass
+        tablet.restart()
+        if not rig.is_control:
+            tablet.call("PUT", tablet.base, {"types": ["order", "photo"]})
+    return not _narrows(tablet, 4), f"the tablet selects {tablet.status()['types']}, and {disk.free()} bytes are free"
+
+
+@case(20)
+def killed_batch_leaves_its_payloads(rig: Rig) -> Seen:
+    """In the control the kill comes after the answer."""
+    rig.start()
+    tablet = rig.device("tablet", ["photo"])
+
+    def files() -> int:
+        return len(list(tablet.data.glob(f"payloads/{rig.space}/*/*")))
+
+    for _ in range(4):
+        before, batch = files(), aside(tablet.fill, "photo", 120, 80_000)
+        while not batch.done() and (rig.is_control or files() < before + 60):
+            time.sleep(0.001)
+        tablet.kill()
+        batch.exception()
+        tablet.start()
+    tablet.sync()
+    tablet.stop()
+    rig.instep("verify", "--repair", tablet.data)
+    tablet.start()
+    time.sleep(10)
+    tablet.sync()
+    return files() > tablet.held("photo"), f"it has {tablet.held('photo')} photos and {files()} payload files"
+
+
+@case(35)
+def leaving_does_not_free_the_index(rig: Rig) -> Seen:
+    """`instep leave` is given to a stopped device with 100,000 stubs. In the control it is running."""
+    rig.start()
+    office = rig.device("office", ["log"])
+    for _ in range(10):
+        office.batch([{"type": "log", "patch": {"a": 1}}] * 10_000)
+    office.sync()
+    office.stop()
+    tablet = rig.device("tablet", ["order"])
+    time.sleep(4)
+
+    def size() -> int:
+        return sum(it.stat().st_size for table in ("stubs", "roots") for it in tablet.data.glob(f"store/*/{table}-*"))
+
+    before = size()
+    need(before > 3e6, "the index is on the disk")
+    if not rig.is_control:
+        tablet.stop()
+    rig.instep("leave", "--space", "yard", "--device", tablet.data)
+    for _ in range(2):
+        if not tablet.is_running():
+            tablet.start()
+        time.sleep(10)
+        tablet.stop()
+    return size() > before / 2, f"the index took {before} bytes before, and takes {size()} after two more runs"
+
+
+@case(10)
+def narrowing_keeps_saved_payloads_beside_an_unsaved_one(rig: Rig) -> Seen:
+    """In the control the unsaved edit is small."""
+    rig.start()
+    office = rig.device("office")
+    drawing = office.create("cad", os.urandom(1 << 20))["id"]
+    for _ in range(39):
+        office.edit(drawing, os.urandom(1 << 20))
+    office.sync()
+    tablet = rig.device("tablet", ["order", "cad"])
+    rig.offline(tablet)
+    tablet.edit(drawing, os.urandom(2000 if rig.is_control else 20_000))
+    tablet.select(["order"])
+    time.sleep(5)
+    kept = sum(_payloads(rig, tablet)) >> 20
+    return kept > 1, f"{kept} of 40 MiB of saved payloads are still on the disk"
+
+
+@case(50)
+def moved_folder_offers_no_large_payload(rig: Rig) -> Seen:
+    """The folder of a running device is moved while a photo is unsaved. The control leaves it."""
+    rig.start()
+    office, tablet = rig.device("office"), rig.device("tablet")
+    rig.offline(tablet)
+    tablet.create("order", {"title": "axle"})
+    photo = tablet.create("photo", os.urandom(100_000))["id"]
+    tablet.edit(photo, {"caption": "crack"})
+    if not rig.is_control:
+        tablet.data.rename(rig.folder / "moved")
+    rig.online(tablet)
+    tablet.call("POST", "/v1/wake")
+    took = waited(lambda: office.get(photo).get("value") == {"caption": "crack"}, 45)
+    return took == NEVER, f"the photo and its caption were saved {after(took)}"
+
+
+@case(80)
+def on_exfat_sound_files_are_called_removed(rig: Rig) -> Seen:
+    """Their inode numbers change once the kernel has forgotten them. The control does not make it forget."""
+    rig.start()
+    card, office, tablet = rig.disk(Exfat, 1024), rig.device("office"), rig.enrol("tablet")
+    # `device init` cannot set permissions on this exFAT.
+    (card.path / "tablet").mkdir()
+    for file in tablet.data.iterdir():
+        shutil.copyfile(file, card.path / "tablet" / file.name)
+    tablet.data = card.path / "tablet"
+    tablet.start()
+    tablet.select("all")
+    objects = [it["id"] for it in office.batch([{"type": f"type{n}", "patch": {"n": n}} for n in range(200)])]
+    office.sync()
+    tablet.sync()
+    need(all(map(tablet.has, objects)), "all objects can be read at first")
+    if not rig.is_control:
+        card.forget_inodes()
+    time.sleep(2)
+    office.batch([{"object": it, "patch": {"done": True}} for it in objects])
+    office.sync()
+    is_synced, (status, _) = tablet.syncs(65), tablet.call("POST", f"{tablet.base}/objects?type=type0", {})
+    readable = sum(map(tablet.has, objects))
+    seen = f"sync returned: {is_synced}; a write gives {status}; {readable} of 200 objects can be read"
+    return (is_synced, status, readable) != (True, 200, 200), seen
