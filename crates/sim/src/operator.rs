@@ -223,6 +223,14 @@ impl World {
         self.nodes.last().copied().filter(|_| add).inspect(|node| self.start(*node))
     }
 
+    /// Starts to move a restored cluster past the maps that it has lost, of which the operator's file is `known`.
+    pub(crate) fn begin_era(&mut self, known: u64) {
+        let map = self.map().begin_era(&self.admin, known, 0).expect("the same nodes");
+        self.trace(OPERATOR, format_args!("ERA {}", map.version));
+        self.maps.push(map.clone());
+        self.instruct_operator(|operator| (operator.proposal, operator.accepts_loss) = (Some(map), false));
+    }
+
     /// Whether the newest map is in force on all its nodes, with no change under way.
     pub fn is_map_in_force(&mut self) -> bool {
         let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else { return false };

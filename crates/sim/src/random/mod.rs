@@ -6,6 +6,7 @@
 mod behind;
 mod payloads;
 mod pledged;
+mod restores;
 mod single_files;
 mod strikes;
 mod work;
@@ -145,6 +146,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     if seed.is_multiple_of(7) {
         world.verify_disks();
     }
+    if seed % 16 == 13 {
+        run.restore_across_maps();
+    }
     run.outcome(converged_in)
 }
 
@@ -158,7 +162,7 @@ impl Run {
         let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
         let mut faults: Vec<_> = faults.map(|(fault, _, weight)| (fault, weight)).collect();
         if faults.iter().any(|(fault, _)| *fault == Fault::RestoredCluster) {
-            // A backup is of use only under the map that it was taken in, and the operator forgets no edit.
+            // `restores` has the changes of map. The operator forgets no edit.
             faults
                 .retain(|(fault, _)| !matches!(fault, Fault::MapChange | Fault::ReplacedDeadNode | Fault::RoleChange));
             // The backup has to be a sound one.

@@ -1,0 +1,135 @@
+//! The loss of a whole cluster whose map has changed, and its restore from backups of before and after.
+
+use instep_disk::SimDisk;
+use instep_model::ChangeId;
+
+use super::Run;
+use crate::{Crash, Host, World, machine::Kind, secs};
+
+/// Enough spaces that some move away from all their owners.
+const FURTHER_SPACES: usize = 12;
+
+/// A backup of each node of one map, with the saved changes that it has of its own spaces.
+struct Backups {
+    map: usize,
+    nodes: Vec<(Host, SimDisk, Vec<ChangeId>)>,
+}
+
+impl World {
+    fn nodes_in_map(&self) -> Vec<Host> {
+        self.nodes.iter().copied().filter(|node| self.is_in_map(*node)).collect()
+    }
+
+    fn is_owners_copy(&self, change: ChangeId, node: Host) -> bool {
+        self.owners(self.record.changes[&change].author.space).contains(&node) && self.is_durable_on(change, node)
+    }
+
+    fn take_backups(&self) -> Backups {
+        let back_up = |node| {
+            let held = self.record.saved.iter().copied().filter(|change| self.is_owners_copy(*change, node));
+            (node, self.disk(node).snapshot(), held.collect())
+        };
+        Backups { map: self.maps.len() - 1, nodes: self.nodes_in_map().into_iter().map(back_up).collect() }
+    }
+}
+
+impl Run {
+    /// Plays it all, from a world at rest to another.
+    pub(super) fn restore_across_maps(&mut self) {
+        if self.world.record.cluster_restored || self.world.machines.iter().any(|it| it.corrupted || it.has_bad_sectors)
+        {
+            return;
+        }
+        self.count(format_args!("RestoreAcrossMaps"));
+        self.undos.clear();
+        self.world.settle();
+        (0..FURTHER_SPACES).for_each(|_| _ = self.world.create_space());
+        let mut rounds = vec![self.world.take_backups()];
+        for change in 0..self.pick(&[1, 3, 4, 5]) {
+            let listed = self.world.nodes_in_map();
+            let leaver = (change == 0 && self.chance(30)).then(|| self.pick(&listed));
+            self.world.change_map(true, leaver);
+            self.work_a_little();
+            self.world.settle();
+            self.work_a_little();
+            rounds.push(self.world.take_backups());
+        }
+        let lost_version = self.world.map().version;
+        rounds.truncate(self.pick(&[1, 2, 4, 6, 6]));
+        let (expected, absent) = self.restore_some_of(&rounds);
+        self.wait_while_closed();
+        for change in expected {
+            let is_back = self.world.nodes.iter().any(|node| self.world.is_owners_copy(change, *node));
+            assert!(is_back, "a restored backup has {change:?}, and no owner has it in the end");
+        }
+
+        // The chosen backups may lack a whole space.
+        self.world.repeat_member_edits();
+        self.world.begin_era(lost_version);
+        self.world.wait_until("the era has begun", secs(60), World::is_map_in_force);
+        self.world.open_cluster();
+        self.work_a_little();
+        absent.into_iter().for_each(|node| self.world.machines[node.0].retired = false);
+        self.world.settle();
+        for node in self.world.nodes_in_map() {
+            assert_eq!(&self.world.node(node).status().map, self.world.map(), "a lost map has come back");
+        }
+    }
+
+    fn work_a_little(&mut self) {
+        for _ in 0..8 {
+            self.work();
+            let pause = self.up_to(&[1, 50, 500]);
+            self.world.run_for(pause);
+        }
+    }
+
+    /// Restores the nodes of the last round's map: one from that round, and each other from any, or from none. Gives the
+    /// changes that have to come back, and the nodes of later maps, which are out of reach but have their disks.
+    fn restore_some_of(&mut self, rounds: &[Backups]) -> (Vec<ChangeId>, Vec<Host>) {
+        let last = rounds.last().expect("a round of backups");
+        let (world, mut expected) = (&mut self.world, Vec::new());
+        let absent =
+            Vec::from_iter(world.nodes_in_map().into_iter().filter(|it| last.nodes.iter().all(|of| of.0 != *it)));
+        for node in world.nodes.clone() {
+            world.crash(node, Crash::PowerLoss);
+            world.machines[node.0].retired = true;
+        }
+        world.maps.push(world.maps[last.map].clone());
+        world.record.cluster_restored = true;
+        world.record.resubscribed.clear();
+        let latest = self.pick(&self.world.nodes_in_map());
+        for node in self.world.nodes_in_map() {
+            let round =
+                if node == latest { last } else { self.pick(&[&rounds[0], &rounds[0], &rounds[rounds.len() / 2]]) };
+            let backup = round.nodes.iter().find(|(of, ..)| *of == node);
+            expected.extend(backup.into_iter().flat_map(|(.., held)| held));
+            self.world.restore(node, backup.map_or(&SimDisk::new(0), |(_, disk, _)| disk), true);
+            let machine = &mut self.world.machines[node.0];
+            (machine.kind, machine.retired) = (Kind::Node { first_map: last.map, recover: true }, false);
+        }
+        (expected, absent)
+    }
+
+    /// Starts the nodes at odd times, crashes some, and checks that nothing written meanwhile is saved.
+    fn wait_while_closed(&mut self) {
+        let (nodes, before) = (self.world.nodes_in_map(), Vec::from_iter(self.world.record.changes.keys().copied()));
+        for node in nodes.iter().copied() {
+            self.world.start(node);
+            let pause = self.up_to(&[0, 100, 3000]);
+            self.world.run_for(pause);
+        }
+        for _ in 0..self.pick(&[0, 4]) {
+            let (node, downtime, pause) = (self.pick(&nodes), self.up_to(&[10, 2000]), self.up_to(&[10, 100, 1000]));
+            self.world.crash_for(node, Crash::PowerLoss, downtime);
+            self.world.run_for(pause);
+        }
+        self.work_a_little();
+        self.world.wait_until("the restored nodes are ready", secs(60), |world| {
+            nodes.iter().all(|node| world.try_node(*node).is_some_and(|node| node.status().ready))
+        });
+        self.world.run_for(secs(3));
+        let saved = self.world.record.saved.iter().find(|change| before.binary_search(change).is_err());
+        assert_eq!(saved, None, "a restored cluster has saved a new change before it was opened");
+    }
+}
