@@ -1,5 +1,7 @@
 //! The operator's commands, run as an operator runs them, against real node processes.
 
+mod restoring;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;

@@ -60,6 +60,10 @@ impl Disk for ForgivingDisk {
         self.0.lock()
     }
 
+    fn born(&self, path: &str) -> io::Result<Option<u64>> {
+        self.0.born(path)
+    }
+
     fn room(&self) -> Room {
         self.0.room()
     }

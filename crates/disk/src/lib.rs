@@ -63,6 +63,11 @@ pub trait Disk: Debug + Send + Sync {
     /// The room that is left. A quota may not show, so a write can still find the disk full.
     fn room(&self) -> Room;
 
+    /// When a file or folder was made, in hundredths of a second, if the file system keeps that. A copy is born anew.
+    fn born(&self, _path: &str) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// Opens a file, creating it empty if it is missing.
     fn open_or_create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         match self.open(path) {

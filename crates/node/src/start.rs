@@ -12,7 +12,7 @@ use crate::{
     layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
     log::{Log, replay::is_index_of_this_log},
-    restore::LossId,
+    restore::{Birthmark, LossId},
     salvage::Salvaged,
     shared::Shared,
 };
@@ -51,6 +51,10 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         imprint.correct(&mut ledger);
         lost = true;
     }
+    if ledger.birthmark.take_if(|mark| !mark.is_on(&**disk)).is_some() {
+        tracing::warn!("this folder is a copy, so it may be from a backup");
+        lost = true;
+    }
     let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
     if has_old_holes || store.has_old_repairs() {
         damage::set_apart(&store, &ledger)?;
@@ -77,6 +81,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         ledger.boots.forget_emptied();
     }
 
+    // A full disk must not stop a start. The last mark then serves on.
+    ledger.birthmark = Birthmark::make(&**disk, ledger.boots.current().0).unwrap_or(ledger.birthmark);
+
     let mut shared = Shared {
         now,
         log: Log::new(store, config.map.admin, config.shipment_bytes),
@@ -100,6 +107,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
     shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
+    if let Some(Err(error)) = shared.ledger.birthmark.as_ref().map(|mark| mark.remove_others(&**disk)) {
+        tracing::warn!(%error, "cannot remove the marks of earlier starts");
+    }
     catch_up_index(&mut shared, damaged || is_index_foreign)?;
     shared.imprint_ledger();
     Ok(shared)

@@ -185,6 +185,14 @@ impl Disk for RealDisk {
         self.claim.confirm()
     }
 
+    fn born(&self, path: &str) -> io::Result<Option<u64>> {
+        let born = fs::metadata(self.root.join(path))?.created().ok();
+        // exFAT keeps no finer time, so that is all that is sure to outlast the system's cache.
+        Ok(born
+            .and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
+            .map(|born| (born.as_millis() / 10) as u64))
+    }
+
     fn room(&self) -> Room {
         let Some(system) = rustix::fs::statvfs(&self.root).ok().filter(|system| system.f_blocks > 0) else {
             return Room::UNKNOWN;

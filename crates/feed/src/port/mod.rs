@@ -293,7 +293,11 @@ impl Port {
 
     /// Queues a message behind all streams' frames so far, or ahead of them if it belongs to none.
     pub(crate) fn push(&self, message: &ToDevice) {
-        let is_urgent = matches!(message, ToDevice::Verdicts { .. } | ToDevice::Payload(PayloadMessage::Want { .. }));
+        // A verdict must not overtake the map that explains it, since a command hangs up once it has its verdicts.
+        let is_urgent = matches!(
+            message,
+            ToDevice::Verdicts { .. } | ToDevice::Map(_) | ToDevice::Payload(PayloadMessage::Want { .. })
+        );
         self.push_frame(Frame::of(message), is_urgent);
     }
 

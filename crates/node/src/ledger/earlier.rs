@@ -97,3 +97,9 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
     };
     Some((generation, ledger))
 }
+
+#[test]
+fn a_node_that_0_7_0_had_restored_and_not_opened_has_a_loss() {
+    let (_, ledger) = super::parse(include_bytes!("../../tests/fixtures/ledger-format-3-closed")).unwrap().unwrap();
+    assert!(!ledger.lossy && ledger.losses.own.is_some_and(|loss| loss.is_certain));
+}

@@ -4,10 +4,12 @@
 //! until the operator has opened it, and `watch` tells the peers and acts on what they tell. Backups may also be of
 //! different maps, so `handover` brings the spaces of former owners to the present ones meanwhile.
 
+mod birthmark;
 mod closure;
 mod handover;
 mod watch;
 
+pub(crate) use birthmark::Birthmark;
 pub use closure::{Closure, LossId};
 pub(crate) use closure::{Losses, OwnLoss};
 pub(crate) use handover::{Handover, Parcel};

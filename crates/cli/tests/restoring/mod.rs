@@ -1,0 +1,111 @@
+//! Restoring a cluster, and the commands that change its map.
+
+use std::fs;
+use std::process::Command;
+
+use instep_model::SpaceId;
+use instep_net::{generate_key, read_cluster};
+use instep_server::testing::{reserve_port, wait_for};
+use serde_json::json;
+
+use crate::{ACCESS, Shell, three_nodes};
+
+fn in_shell(shell: &Shell, script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(shell.path("")).status().unwrap().success());
+}
+
+#[test]
+fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let stolen = generate_key().id();
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    drop(nodes);
+    in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup");
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create new {ACCESS}"));
+    assert_eq!(shell.json("cluster status c --wait 30")["closed"], false);
+    drop(nodes);
+
+    // With no flag, only the folders' birth times tell this from a restart.
+    in_shell(&shell, "rm -r d0 d1 d2; cp -a backup/. .");
+    if fs::metadata(shell.path("d0")).unwrap().created().is_err() {
+        return eprintln!("this file system keeps no birth times");
+    }
+    let _first = [0, 1].map(&start);
+    let is_closed = || shell.command("cluster status c").output().unwrap().stdout.windows(5).any(|it| it == b"\"old\"");
+    wait_for("the space to be listed", || is_closed().then_some(()));
+    shell.fails(1, "cluster open c", "nodes [2] do not answer");
+    let _last = start(2);
+    assert_eq!(shell.json("cluster status c --wait 30")["closed_spaces"][0]["name"], "old");
+    shell.run(&format!("space revoke new {stolen} {ACCESS}"));
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 2\n");
+
+    let status = shell.json("cluster status c --wait 30");
+    let version = read_cluster(&shell.path("c/cluster.toml")).unwrap().version;
+    assert!(version > 1_000_000 && json!([status["closed"], status["map_version"]]) == json!([false, version]));
+    shell.fails(3, &format!("space revoke other {stolen} {ACCESS}"), "space list");
+}
+
+#[test]
+fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let [stopped, _staying @ ..] = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    let [(_first, first), (_second, second)] = [(); 2].map(|()| reserve_port());
+    shell.run(&format!("cluster add-node c {first}@east --no-wait"));
+    // With two of four nodes away, the next proposal cannot be chosen.
+    drop(stopped);
+    for _ in 0..2 {
+        assert_eq!(
+            shell.run(&format!("cluster add-node c {second} --no-wait")),
+            "map version 3 is proposed, with 5 nodes\n"
+        );
+    }
+    assert!(!shell.path("c/node-5.key").exists());
+    let mut removal = shell.command("cluster remove-node c 1 --no-wait").spawn().unwrap();
+    let _later = [0, 3, 4].map(&start);
+    assert!(removal.wait().unwrap().success());
+    shell.run("cluster remove-node c 1");
+
+    let (_third, third) = reserve_port();
+    shell.run(&format!("cluster replace-node c 3 --address {third} --no-wait"));
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let nodes = Vec::from_iter(map.nodes.iter().map(|node| (node.index, &*node.zone)));
+    assert_eq!((map.version, nodes), (5, vec![(0, ""), (2, ""), (4, ""), (5, "east")]));
+}
+
+#[test]
+fn a_local_cluster_starts_the_node_that_it_was_removing_when_it_was_stopped() {
+    let shell = Shell::new();
+    let up = shell.start("cluster up c --nodes 4", "ready");
+    shell.run(&format!("space create depot {ACCESS}"));
+    drop(up);
+    in_shell(&shell, "mkdir before; cp -a c/node-3 before");
+    let up = shell.start("cluster up c", "ready");
+    shell.run("cluster remove-node c 3");
+    drop(up);
+    assert_eq!(shell.start("cluster up c", "ready").nodes.len(), 3);
+    in_shell(&shell, "rm -r c/node-3; mv before/node-3 c");
+    assert_eq!(shell.start("cluster up c", "ready").nodes.len(), 4);
+}
+
+#[test]
+fn spaces_are_created_with_a_cluster_file_whose_only_remaining_node_does_not_own_them() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    fs::copy(shell.path("c/cluster.toml"), shell.path("first.toml")).unwrap();
+    let ports = [(); 3].map(|()| reserve_port());
+    for (at, (_, address)) in ports.iter().enumerate() {
+        let command = ["replace-node c 0 --address", "replace-node c 1 --address", "add-node c"][at];
+        shell.run(&format!("cluster {command} {address}"));
+    }
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let is_elsewhere = |name: &String| !map.owners(&SpaceId::named(&map.admin, name)).contains(&2);
+    for name in (0..).map(|number| format!("s{number}")).filter(is_elsewhere).take(3) {
+        shell.run(&format!("space create {name} --cluster first.toml --admin c/admin.key"));
+    }
+}
