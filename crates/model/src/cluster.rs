@@ -170,6 +170,14 @@ impl ClusterMap {
         firsts.into_iter().chain(rest).map(|node| node.index).collect()
     }
 
+    /// Whether some space may have both nodes as owners. Two of one zone have none, if there are zones enough.
+    pub fn may_share_a_space(&self, a: NodeIndex, b: NodeIndex) -> bool {
+        let Some((a, b)) = self.node(a).zip(self.node(b)) else { return false };
+        let mut zones = BTreeSet::new();
+        let firsts = self.nodes.iter().filter(|node| node.zone.is_empty() || zones.insert(&node.zone));
+        a.zone.is_empty() || a.zone != b.zone || firsts.count() < OWNERS
+    }
+
     /// The nodes that keep the space: the first of its [`ClusterMap::ranking`]. It hashes once per node, so keep the result.
     pub fn owners(&self, space: &SpaceId) -> [NodeIndex; OWNERS] {
         let ranking = self.ranking(space);

@@ -116,8 +116,12 @@ impl Losses {
         // A node that is being added has had nothing to lose.
         let has_lost = |(loss, node): &(OwnLoss, NodeIndex)| loss.is_certain || layout.origin().node(*node).is_some();
         let is_news = |(loss, _): &(OwnLoss, NodeIndex)| !self.closure.nodes.contains_key(&loss.id);
-        if both.iter().all(has_lost) && both.iter().any(is_news) {
-            let (nodes, maps) = (both.map(|(loss, node)| (loss.id, node)), [layout.origin(), layout.target()]);
+        let maps = [layout.origin(), layout.target()];
+        if both.iter().all(has_lost)
+            && both.iter().any(is_news)
+            && maps.iter().any(|map| map.may_share_a_space(me, peer))
+        {
+            let nodes = both.map(|(loss, node)| (loss.id, node));
             self.close(&Closure { nodes: nodes.into(), maps: maps.map(Clone::clone).into(), ..Closure::default() });
         }
     }

@@ -90,11 +90,14 @@ impl Peers {
 
     /// Forgets the own loss once it is made up for, which is before the node says that it is ready.
     fn review_loss(&mut self, shared: &mut Shared) {
-        if !self.is_all_whole() || shared.ledger.lossy {
-            return;
+        let ledger = &shared.ledger;
+        let has_recovered = self.is_all_whole() && !ledger.lossy;
+        if has_recovered {
+            self.heard_losses.0.clear();
         }
-        self.heard_losses.0.clear();
-        if shared.ledger.losses.own.is_some() {
+        // An empty node that finds itself being added has lost nothing, unless a peer turns out to remember it.
+        let is_new = |own: OwnLoss| !own.is_certain && ledger.layout.origin().node(ledger.index).is_none();
+        if ledger.losses.own.is_some_and(|own| has_recovered || is_new(own)) {
             self.change_losses(shared, |losses| losses.own = None);
             // Otherwise a restart would bring the loss back, and a later one of a peer's would close spaces.
             if let Err(error) = shared.try_save_ledger() {

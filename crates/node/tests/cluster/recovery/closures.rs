@@ -1,13 +1,13 @@
 //! Two owners that lose data together, and restores across changes of map.
 
 use instep_disk::SimDisk;
-use instep_model::{MemberEdit, Role, Root, SpaceId};
+use instep_model::{ClusterMap, MemberEdit, NodeInfo, Role, Root, SpaceId};
 use instep_node::AdminRequest;
 use instep_wire::{End, Refusal, Verdict};
 
 use crate::{
     client::{child, first, writer},
-    network::{Cluster, admin, key, seconds},
+    network::{Cluster, admin, info, key, seconds},
 };
 
 impl Cluster {
@@ -116,7 +116,7 @@ fn giving_up_the_peer_that_a_restored_node_waits_for_closes_their_spaces() {
     let backups = cluster.back_up();
     cluster.stop(1);
     cluster.restore(&[0], &backups);
-    cluster.map = cluster.map.successor(&admin(), [0, 2, 3].map(crate::network::info).into()).unwrap();
+    cluster.map = cluster.map.successor(&admin(), [0, 2, 3].map(info).into()).unwrap();
     let new = cluster.add_machine();
     cluster.start(new);
     cluster.ask(0, &admin(), &AdminRequest::ProposeAcceptingLoss(cluster.map.clone()));
@@ -226,4 +226,20 @@ fn the_nodes_of_a_lost_map_leave_a_restored_cluster_that_has_begun_an_era() {
     cluster.until("they have left", seconds(5), |it| (3..6).all(|node| it.status(node).removed));
     assert!(cluster.has_changed_map());
     spaces.into_iter().for_each(|space| assert_eq!(cluster.read(1, space), Ok(3)));
+}
+
+#[test]
+fn the_nodes_of_one_zone_share_no_space_and_are_restored_together_with_nothing_closed() {
+    let mut cluster = Cluster::cold(4, 0);
+    let zoned = |node: usize| NodeInfo { zone: ["east", "east", "west", ""][node].into(), ..info(node) };
+    cluster.map = ClusterMap::new(&admin(), (0..4).map(zoned).collect()).unwrap();
+    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    let backups = cluster.back_up();
+    for (restored, closes) in [([0, 1], false), ([1, 2], true)] {
+        cluster.restore(&restored, &backups);
+        cluster.until_ready();
+        assert_eq!(cluster.status(3).closure.is_empty(), !closes);
+    }
 }
