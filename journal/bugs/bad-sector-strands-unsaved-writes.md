@@ -6,8 +6,8 @@
 
 **Cause.** Only nodes took `EIO` for damage, the two files had one copy, and lost spaces were looked for only in the index.
 
-**Fix.** [second copies](../second-copies.md) stand in, and bad pages are written again whole. In what can be fetched again, `EIO` is damage. A space is joined if it has any unsaved or refused write.
+**Fix.** [second copies](../second-copies.md) stand in, and bad pages are written again whole. In what can be fetched again, `EIO` is damage. An unsaved payload that stays unreadable was offered for ever; it is now refused, and kept for a retry. A space is joined if it has any unsaved or refused write.
 
 **Cost.** A disk that fails reads of the index or content for a moment has the device fetch those parts again.
 
-**Test.** `spares::no_fault_in_one_file…`, `an_unreadable_sector…` and `a_disk_that_fails_reads_of_both_copies…` in `crates/store`; `damage::a_space_whose_joining_is_lost…` in `crates/replica`.
+**Test.** `spares::no_fault_in_one_file…`, `an_unreadable_sector…` and `a_disk_that_fails_reads_of_both_copies…` in `crates/store`; `damage::a_space_whose_joining_is_lost…` and `an_unreadable_payload…` in `crates/replica`.

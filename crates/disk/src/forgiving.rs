@@ -70,7 +70,7 @@ impl Disk for ForgivingDisk {
 }
 
 /// Whether the medium has failed a read.
-pub fn is_bad_sector(outcome: &io::Result<()>) -> bool {
+pub fn is_bad_sector<T>(outcome: &io::Result<T>) -> bool {
     outcome.as_ref().is_err_and(|error| error.raw_os_error() == Some(EIO))
 }
 

@@ -39,6 +39,7 @@ struct State {
     /// Names that a thread has given, or is about to, and has not yet made durable.
     unsynced_names: Vec<String>,
     damaged: BTreeSet<PayloadKey>,
+    unreadable: BTreeSet<PayloadKey>,
     /// Payloads that are slowly arriving and may be passed on, each with the first bytes of a chunk that is not whole.
     arriving: BTreeMap<PayloadKey, Option<(u32, Bytes)>>,
 }
@@ -283,6 +284,9 @@ impl Files {
 
     /// Sets a payload aside if `result` shows it to be damaged. A fetch then resumes from its sound beginning.
     pub(crate) fn noting_damage<T>(&self, key: &PayloadKey, result: io::Result<T>) -> io::Result<T> {
+        if instep_disk::is_bad_sector(&result) && self.state().unreadable.len() < DAMAGED_LIMIT {
+            self.state().unreadable.insert(key.clone());
+        }
         if !result.as_ref().is_err_and(is_damage) {
             return result;
         }
@@ -297,6 +301,11 @@ impl Files {
     /// The payloads found damaged since the last call. They are no longer held: fetch them again.
     pub fn take_damaged(&self) -> BTreeSet<PayloadKey> {
         std::mem::take(&mut self.state().damaged)
+    }
+
+    /// The payloads of which the disk has failed a read since the last call. They stay, since it may recover.
+    pub fn take_unreadable(&self) -> BTreeSet<PayloadKey> {
+        std::mem::take(&mut self.state().unreadable)
     }
 
     /// The types of a space that have a folder.

@@ -264,7 +264,8 @@ impl World {
         self.nodes.clone().into_iter().for_each(|node| self.start(node));
     }
 
-    pub(crate) fn note_corruption(&mut self, host: Host) {
+    /// Allows a machine whose disk is harmed the failed reads and losses that follow from that.
+    pub fn note_corruption(&mut self, host: Host) {
         if self.nodes.contains(&host) {
             assert!(self.may_lose_data(host), "a second node may not lose data");
             self.record.lossy_node = Some(host);
