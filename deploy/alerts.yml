@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} stays behind the log of node {{ $labels.peer }}. Check its disk and network."
 
+      - alert: InstepClosed
+        expr: instep_closed == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Nodes have lost data together, so spaces admit no device. `instep cluster status` lists them, and says how to open them."
+
       - alert: InstepDiskDamage
         expr: max_over_time(instep_set_apart_bytes[1h]) > 0 or increase(instep_mended_blocks_total[1h]) > 0 or increase(instep_repaired_trees_total[1h]) > 0
         labels: { severity: warning }

@@ -87,6 +87,7 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
     vec![
         ("ready", "1 if the node has caught up and can save to every space it has.", status.ready.into()),
         ("recovering", "1 while the node reads back data that it lost.", status.recovering.into()),
+        ("closed", "1 while spaces wait for `instep cluster open`.", (!status.closure.is_empty()).into()),
         ("storage_full", "1 while the disk is full or failing.", status.storage_full.into()),
         ("storage_stalled", "1 while fsyncs do not return.", status.storage_stalled.into()),
         ("lacks_bbr", "1 if the node cannot use BBR, which slows devices on lossy links.", status.lacks_bbr.into()),

@@ -55,6 +55,11 @@ pub async fn run(folder: &ClusterFolder, reshape: Reshape, accept_loss: bool, wa
         if wait {
             let leavers = survey.nodes.values().map(|(node, _)| node).filter(|node| target.node(node.index).is_none());
             watch(&client, &target, &leavers.collect::<Vec<_>>(), accept_loss).await?;
+            if !Survey::take(&client, Depth::Nodes).await.closure().is_empty() {
+                note(
+                    "Spaces are closed to devices. `instep cluster status` lists them, and `instep cluster open` opens them.",
+                );
+            }
         }
         let state = if wait { "is in force" } else { "is proposed" };
         Ok(writeln!(io::stdout(), "map version {} {state}, with {} nodes", target.version, target.nodes.len())?)

@@ -1,0 +1,13 @@
+# `cluster open` opens spaces that were never listed
+
+**Found by** a model testing restores.
+
+**Symptom.** With one restored node slower than the others, status listed 3 of 12 spaces, and `open` opened all. A space made after the backup was not listed either, could not be revoked in, and came back with a revoked member.
+
+**Cause.** Status hid spaces whose owners were still reading, and `open` cleared a mark for the whole node. A device could create a space again from the admin's old edit.
+
+**Fix.** Status lists both kinds. `open` refuses until all has come back, and names the losses that it has seen. A space that a device brings back is closed, and `space revoke` creates a missing one while it is closed.
+
+**Cost.** A space that the backups lack can need a second `open`.
+
+**Test.** `opening_does_not_cover…` and `a_space_that_a_device_brings_back…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`.
