@@ -50,9 +50,10 @@ def main() -> bool:
     if options.upgrade_from and first.samefile(options.instep):
         parser.error("--upgrade-from and --instep are the same file, so nothing would be upgraded")
 
-    has_small_disks = options.small_disks and enter_own_mounts()
+    if options.small_disks and not enter_own_mounts():
+        parser.error("--small-disks needs a system that allows `unshare -rm`")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    rig = Rig(first.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")), has_small_disks)
+    rig = Rig(first.resolve(), Path(tempfile.mkdtemp(prefix="instep-promises-")), options.small_disks)
     print(f"seed {options.seed}; unless all holds, the record, logs and data stay in {rig.folder}")
     play(rig, options)
     passed = judge(rig.entries) and every_lie_is_caught(rig.entries)

@@ -115,6 +115,14 @@ class Cluster:
         for node in self.nodes:
             node.wait_until_whole()
 
+    def open_after_two_losses(self) -> None:
+        """The third owner may have missed a revocation, so the spaces must stay closed until an operator has looked."""
+        self.wait_until_whole()
+        if not json.loads(self.rig.must("cluster", "status", self.folder, "--json"))["closed_spaces"]:
+            raise Stalled("two owners have lost data together, and `cluster status` lists no closed space")
+        self.operate("open")
+        self.wait_until_whole()
+
     def owners(self, space_id: str) -> list[Node]:
         return [node for node in self.nodes if node.digest(space_id)]
 

@@ -45,25 +45,31 @@ class Deck(Moves):
         self.usual += [starts.stop_beside_silent_node, starts.recall_from_starter]
         self.usual += [ends.remove_folder, ends.remove_device_folder, ends.leave_logs_unread]
         self.usual += [relaying.hit_relays, relaying.hit_owners] * cluster.relays
-        self.skipped: list[Fault] = []
+        # Each with what it needs.
+        self.impossible: dict[Fault, str] = {}
         filling: list[Fault] = [ends.fill_disk, ends.fill_all_disks, ends.fill_pledged_disk]
         filling += [ends.upload_too_much, ends.widen_past_disk]
-        self._add_if(self.rig.has_small_disks, "--small-disks, and a system that allows `unshare -rm`", filling)
+        self._add_if(self.rig.has_small_disks, "--small-disks", filling)
         hanging: list[Fault] = [ends.hang_disk, ends.hang_after_start, ends.hang_two_disks]
         self._add_if(bool(self.rig.hang_library), "a C compiler", hanging)
         # Each with the seconds that must be left for it.
         self.slow: dict[Fault, int] = {faults.replace: 60, refills.scar_running_node: 60, starts.outlive_dead_node: 240}
 
     def _add_if(self, is_possible: bool, need: str, faults: list[Fault]) -> None:
-        (self.usual if is_possible else self.skipped).extend(faults)
-        if not is_possible:
-            print(f"skipped, for want of {need}: {', '.join(fault.__name__ for fault in faults)}")
+        if is_possible:
+            self.usual += faults
+        else:
+            self.impossible |= dict.fromkeys(faults, need)
+            print(f"not dealt, for want of {need}: {', '.join(fault.__name__ for fault in faults)}")
 
     def named(self, names: list[str]) -> list[Fault]:
-        known = {fault.__name__: fault for fault in [*self.opening, *self.usual, *self.slow, *self.skipped]}
+        known = {fault.__name__: fault for fault in [*self.opening, *self.usual, *self.slow, *self.impossible]}
         if unknown := set(names) - known.keys():
             raise SystemExit(f"no such fault: {', '.join(sorted(unknown))}. There are {', '.join(sorted(known))}")
-        return [known[name] for name in names if known[name] not in self.skipped]
+        for name in names:
+            if need := self.impossible.get(known[name]):
+                raise SystemExit(f"{name} needs {need}")
+        return [known[name] for name in names]
 
     def play(self, seconds: float, chosen: list[Fault], upgrade_to: Path | None) -> None:
         end = self.rig.now() + seconds

@@ -113,6 +113,7 @@ class Refills(Starts, Faults):
             self._linger(1)
         self._kill_now_and_then([scarred, wiped, third])
         self._wait_until_salvaged(scarred)
+        self.cluster.open_after_two_losses()
 
     def scar_before_upgrade(self, count: int) -> None:
         """The earlier program mends each owner in its own way, which the later one then finds in the folders."""

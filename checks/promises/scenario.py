@@ -164,7 +164,7 @@ class Scenario:
             node.wipe()
         for node in lost:
             node.start()
-        self.cluster.wait_until_whole()
+        self.cluster.open_after_two_losses()
         self._witness("after-two-losses", SPACES[:1])
 
     def _damage(self) -> None:
@@ -243,6 +243,8 @@ class Scenario:
             replaced = self.cluster.replace(holder, "--accept-loss")
         if replaced:
             self.cluster.operate("status", "--wait", 100)
+            # What was given up may have been a revocation.
+            self.cluster.operate("open")
             self.courier.client.select([RECEIPT])
             self.courier.save(RECEIPT, 200)
             self._witness(AFTER_LOSS, SPACES)
