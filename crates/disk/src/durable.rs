@@ -19,7 +19,16 @@ pub fn keep(draft: NamedTempFile, path: &Path) -> io::Result<()> {
 /// [`keep`], which fails if there is a file at `path`.
 pub fn keep_new(draft: NamedTempFile, path: &Path) -> io::Result<()> {
     draft.as_file().sync_all()?;
-    draft.persist_noclobber(path)?;
+    match draft.persist_noclobber(path) {
+        // exFAT has no links, and may have no rename that spares a file. The name is then taken first.
+        Err(refused)
+            if matches!(refused.error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported) =>
+        {
+            fs::File::create_new(path)?;
+            refused.file.persist(path)?
+        }
+        kept => kept?,
+    };
     sync_name(path)
 }
 

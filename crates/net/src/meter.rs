@@ -47,11 +47,19 @@ pub(crate) struct Metered {
     ahead: Vec<u8>,
     /// How much of `ahead` has been passed on.
     passed: usize,
+    /// See [`Metered::without_sigpipe`].
+    joins_slices: bool,
 }
 
 impl Metered {
     pub(crate) fn new(stream: Stream, traffic: Arc<Traffic>) -> Self {
-        Self { stream, traffic, given: Arc::default(), ahead: Vec::new(), passed: 0 }
+        Self { stream, traffic, given: Arc::default(), ahead: Vec::new(), passed: 0, joins_slices: false }
+    }
+
+    /// For the end that may run inside an app. On a broken connection, `writev` raises SIGPIPE, which kills a host that
+    /// does not ignore it. A plain write to a socket does not, so TLS's records are joined first.
+    pub(crate) fn without_sigpipe(self) -> Self {
+        Self { joins_slices: true, ..self }
     }
 
     fn count_sent(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -98,6 +106,12 @@ impl AsyncWrite for Metered {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.joins_slices {
+            return match slices {
+                [only] => self.poll_write(context, only),
+                _ => self.poll_write(context, &Vec::from_iter(slices.iter().map(|slice| &**slice)).concat()),
+            };
+        }
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
         self.count_sent(written)
     }

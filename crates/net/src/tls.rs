@@ -124,7 +124,7 @@ impl Endpoint {
             is_answered.store(true, Relaxed);
             // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
             let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
-            let stream = connector.connect(name, Metered::new(stream, self.traffic.clone())).await;
+            let stream = connector.connect(name, Metered::new(stream, self.traffic.clone()).without_sigpipe()).await;
             let connection = established(stream.map_err(hello::explain)?.into())?;
             if connection.peer != peer {
                 let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);

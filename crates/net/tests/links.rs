@@ -1,11 +1,14 @@
 //! Links over in-memory pipes, in virtual time.
 
+use std::io::{self, IoSlice};
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use instep_net::{Connection, Dialer, Dialing, Endpoint, Link, LinkError, LinkEvent, Stream, generate_key};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf};
 use tokio::sync::mpsc;
 
 /// Hands out one end of a pipe, once.
@@ -188,4 +191,47 @@ async fn a_slowly_arriving_frame_gives_signs_of_life() {
 fn report_to(events: &mpsc::UnboundedSender<LinkEvent>, event: LinkEvent) -> std::future::Ready<()> {
     let _ = events.send(event);
     std::future::ready(())
+}
+
+/// On a socket, a gathering write is `writev`, which raises SIGPIPE once the connection is broken.
+struct LikeSocket(DuplexStream);
+
+impl AsyncRead for LikeSocket {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, out)
+    }
+}
+
+impl AsyncWrite for LikeSocket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(self: Pin<&mut Self>, _: &mut Context<'_>, _: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        panic!("this could kill the app");
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_makes_no_write_that_could_raise_sigpipe() {
+    struct Socket(Pipe);
+    impl Dialer for Socket {
+        fn dial<'a>(&'a self, _: &'a str) -> Dialing<'a> {
+            Box::pin(async { Ok(Box::new(LikeSocket(self.0.0.lock().unwrap().take().unwrap())) as Stream) })
+        }
+    }
+    let ((near, far), node_key) = (pipe(), generate_key());
+    let (caller, node, dialer) = (Endpoint::new(&generate_key()), Endpoint::new(&node_key), Socket(near));
+    let (near, far) = tokio::join!(caller.connect(&dialer, "node:1", node_key.id()), node.accept(far));
+    let (mut near, mut far, frames) = (near.unwrap(), far.unwrap(), [Bytes::from_iter((0..100_000).map(|n| n as u8))]);
+    let (sent, received) = tokio::join!(near.send(&frames), far.receive());
+    assert!(sent.is_ok() && received.unwrap() == frames[0]);
 }

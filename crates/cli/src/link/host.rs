@@ -17,7 +17,7 @@ use super::{
 
 /// An open device, with its server.
 pub struct Host {
-    device: Device,
+    pub device: Device,
     server: Server,
     announced: Announcement,
     role: Lock,

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use instep_device::{Event, SpaceId};
+use instep_device::{Error, Event, SpaceId};
 
 pub use self::{
     client::{Client, Request},
@@ -36,6 +36,8 @@ use crate::{
 const POLL: Duration = Duration::from_millis(2);
 /// How often a command that has the device open looks out for a process to give way to.
 const GIVE_WAY_POLL: Duration = Duration::from_millis(50);
+/// How often `device run` looks whether its device is still running.
+const STOPPED_POLL: Duration = Duration::from_secs(1);
 /// After this long without a host, the user is told what the command is waiting for.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
 
@@ -70,7 +72,8 @@ impl Link {
         Ok(link)
     }
 
-    /// Serves the device on `listener` until a signal ends the process, and calls `ready` once it does.
+    /// Serves the device on `listener` until a signal ends the process, and calls `ready` once it does. Fails if the
+    /// device stops by itself, so that a service manager starts it again.
     pub fn run(&self, listener: TcpListener, ready: impl FnOnce()) -> Result<()> {
         self.folder.ensure_writable()?;
         let started = Instant::now();
@@ -84,15 +87,24 @@ impl Link {
             self.folder.try_run()
         })?;
         let hosting = wait_for(|| self.folder.try_host())?;
-        {
+        let device = {
             let mut role = self.role();
             signals::check()?;
-            *role = self.host(hosting, listener)?;
-        }
+            let host = self.host(hosting, listener)?;
+            let device = host.device.clone();
+            *role = Role::Host(host);
+            device
+        };
         ready();
-        loop {
+        while !matches!(device.spaces(), Err(Error::Closed)) {
+            thread::sleep(STOPPED_POLL);
+        }
+        // After a signal, the thread that has closed it ends the process.
+        while signals::exit_code().is_some() {
             thread::park();
         }
+        self.close()?;
+        bail!("the device has stopped")
     }
 
     /// The device's folder.
@@ -191,7 +203,7 @@ impl Link {
             return Ok(());
         }
         let Some(hosting) = self.folder.try_host()? else { return Ok(()) };
-        *role = self.host(hosting, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?;
+        *role = Role::Host(self.host(hosting, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
         self.give_way_to(Folder::is_run);
         Ok(())
     }
@@ -209,14 +221,14 @@ impl Link {
         });
     }
 
-    fn host(&self, hosting: Lock, listener: TcpListener) -> Result<Role> {
+    fn host(&self, hosting: Lock, listener: TcpListener) -> Result<Host> {
         let refusals = self.refusals.clone();
         let count_refusals = move |space, event: &Event| {
             if matches!(event, Event::Refused { .. }) {
                 *refusals.lock().unwrap_or_else(PoisonError::into_inner).entry(space).or_default() += 1;
             }
         };
-        Host::start(&self.folder, hosting, listener, Arc::new(count_refusals)).map(Role::Host)
+        Host::start(&self.folder, hosting, listener, Arc::new(count_refusals))
     }
 
     fn role(&self) -> MutexGuard<'_, Role> {
@@ -241,4 +253,17 @@ fn wait_saying<T>(reason: &str, mut attempt: impl FnMut() -> Result<Option<T>>) 
         }
         thread::sleep(POLL);
     }
+}
+
+#[test]
+fn device_run_ends_once_its_device_has_stopped() {
+    let (cluster, dir) = (instep_server::testing::TestCluster::start(3), tempfile::tempdir().unwrap());
+    instep_device::Device::init(&dir, cluster.folder().cluster_file()).unwrap();
+    let link = Link { folder: Folder::open(dir.path()).unwrap(), role: Role::Client.into(), refusals: Arc::default() };
+    let stop = || {
+        let Role::Host(host) = &*link.role() else { unreachable!("it is ready") };
+        host.device.abort();
+    };
+    let error = link.run(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(), stop).unwrap_err();
+    assert_eq!(error.to_string(), "the device has stopped");
 }

@@ -14,7 +14,7 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::identity::Identity;
+use super::identity::{Identity, Likeness, gone};
 
 /// Half of the lowest limit that systems set, which leaves the rest to sockets and the app.
 pub(crate) const USUAL_OPEN_FILES: usize = 128;
@@ -39,7 +39,6 @@ struct State {
 /// One file, which all its handles share.
 #[derive(Debug)]
 struct Entry {
-    identity: Identity,
     slot: Mutex<Slot>,
     /// Held for an fsync, so that none succeeds while another has yet to note its failure.
     syncing: Mutex<()>,
@@ -47,6 +46,8 @@ struct Entry {
 
 #[derive(Debug, Default)]
 struct Slot {
+    identity: Identity,
+    closed_as: Option<Likeness>,
     /// `None` once this disk has removed or replaced the file.
     path: Option<PathBuf>,
     /// It is not closed while a call has a clone.
@@ -93,7 +94,7 @@ impl Descriptors {
         self.close_down_to(self.most - 1);
         let mut state = locked(&self.state);
         let entry = match state.named.get(&path).cloned() {
-            Some(entry) if entry.identity == identity => entry,
+            Some(entry) if locked(&entry.slot).recognize(identity, &file) => entry,
             // Another thread has replaced it since it was opened.
             Some(_) if identity.confirm_at(&path).is_err() => Entry::new(identity, None),
             other => {
@@ -157,10 +158,11 @@ impl Descriptors {
         if let Some(file) = &slot.file {
             return Ok(file.clone());
         }
-        let path = slot.path.as_ref().ok_or(ErrorKind::NotFound)?;
-        let opened = self.options.open(path);
-        entry.identity.confirm_at(path)?;
-        let file = Arc::new(opened?);
+        let path = &slot.path.clone().ok_or(ErrorKind::NotFound)?;
+        let file = Arc::new(self.options.open(path).or_else(|error| slot.identity.confirm_at(path).and(Err(error)))?);
+        if !slot.recognize(Identity::of(&file)?, &file) {
+            return Err(gone(path));
+        }
         slot.file = Some(file.clone());
         state.open.push_back(entry.clone());
         Ok(file)
@@ -196,7 +198,7 @@ impl State {
                 self.open.push_front(entry.clone());
                 return Some((entry.clone(), slot.file.clone()?));
             } else {
-                slot.file = None;
+                slot.closed_as = slot.file.take().and_then(|file| Likeness::of(&file));
                 slot.path.iter().filter(|_| slot.is_done()).for_each(|path| self.forget(path, &entry));
             }
         }
@@ -205,6 +207,17 @@ impl State {
 }
 
 impl Slot {
+    /// Whether `file`, which has just been opened at its path, is this one.
+    fn recognize(&mut self, identity: Identity, file: &fs::File) -> bool {
+        if self.identity != identity
+            && self.file.is_none()
+            && self.closed_as.is_some_and(|it| Likeness::of(file) == Some(it))
+        {
+            self.identity = identity;
+        }
+        self.identity == identity
+    }
+
     fn is_done(&self) -> bool {
         let is_in_call = self.file.as_ref().is_some_and(|file| Arc::strong_count(file) > 1);
         self.handles == 0 && !self.is_dirty && !is_in_call && self.failure.is_none()
@@ -213,7 +226,7 @@ impl Slot {
 
 impl Entry {
     fn new(identity: Identity, path: Option<PathBuf>) -> Arc<Self> {
-        Arc::new(Self { identity, slot: Slot { path, ..Slot::default() }.into(), syncing: Mutex::default() })
+        Arc::new(Self { slot: Slot { identity, path, ..Slot::default() }.into(), syncing: Mutex::default() })
     }
 
     /// Fsyncs, and keeps any failure for the next caller.
@@ -258,8 +271,11 @@ impl Handle {
         };
         earlier.map_or_else(|| file.sync_data(), Err)?;
         let confirm = || {
-            let path = locked(&self.entry.slot).path.clone();
-            path.map_or(Ok(()), |path| self.entry.identity.confirm_at(&path))
+            let (identity, path) = {
+                let slot = locked(&self.entry.slot);
+                (slot.identity, slot.path.clone())
+            };
+            path.map_or(Ok(()), |path| identity.confirm_at(&path))
         };
         // The second look cannot fall in the middle of a rename.
         confirm().or_else(|_| (locked(&self.descriptors.state), confirm()).1)
@@ -303,6 +319,24 @@ mod tests {
         }
         drop(files);
         assert!(open_now(&disk) == 0 && locked(&disk.descriptors.state).named.is_empty());
+    }
+
+    #[test]
+    fn a_closed_file_is_known_under_a_new_inode_number_and_another_file_is_not() {
+        for is_same in [true, false] {
+            let folder = tempfile::tempdir().unwrap();
+            let (disk, path) = (RealDisk::open(folder.path()).unwrap().keeping_open(2), folder.path().join("file"));
+            let file = disk.create("file").unwrap();
+            file.write_at(0, b"data").unwrap();
+            let _others = Vec::from_iter((0..8).map(|number| disk.create(&number.to_string()).unwrap()));
+            let copy = tempfile::NamedTempFile::new_in(folder.path()).unwrap();
+            fs::copy(&path, &copy).unwrap();
+            let modified = path.metadata().unwrap().modified().unwrap();
+            copy.as_file().set_modified(if is_same { modified } else { std::time::UNIX_EPOCH }).unwrap();
+            copy.persist(&path).unwrap();
+            let used = file.read_at(0, &mut [0; 4]).and_then(|()| file.sync());
+            assert_eq!(used.err().map(|error| error.kind()), (!is_same).then_some(crate::GONE));
+        }
     }
 
     /// Leaves a failed write-back with the descriptor that is open now: its fsync fails, and that of a new one succeeds.

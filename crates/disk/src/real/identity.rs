@@ -5,10 +5,11 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::Path,
+    time::SystemTime,
 };
 
 /// A file's device and inode. No other file can have them while it is open.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Identity(u64, u64);
 
 impl Identity {
@@ -22,6 +23,17 @@ impl Identity {
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Err(error),
             _ => Err(gone(path)),
         }
+    }
+}
+
+/// What a file was like as it was closed. FAT, and many file systems in user space, give a closed file a new inode
+/// number whenever the kernel has forgotten it, so this has to tell it then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Likeness(u64, SystemTime);
+
+impl Likeness {
+    pub fn of(file: &fs::File) -> Option<Self> {
+        file.metadata().and_then(|metadata| Ok(Self(metadata.len(), metadata.modified()?))).ok()
     }
 }
 
