@@ -444,3 +444,19 @@ fn a_payload_goes_back_to_the_faster_of_two_sources_and_stays_there() {
     }
     assert_eq!(rig.fetched.len(), 1);
 }
+
+#[test]
+fn a_download_that_gives_way_frees_its_room_and_waits_while_shorter_ones_go_on() {
+    let ((_, source), (disk, target)) = (sim_files(0), sim_files(1));
+    let [long, short] = [30 * MIB, MIB].map(|len| store(&source, &noise(0, len)));
+    let mut rig = Rig::new(&source, &target, 80.0, 2);
+    rig.fetcher.want(&long, ConnId(1), false);
+    rig.run(2.0);
+    rig.fetcher.give_way(&long, rig.now);
+    assert_eq!(disk.used_bytes(), 0);
+    rig.fetcher.want(&short, ConnId(1), false);
+    rig.run(60.0);
+    assert!(target.has(&short) && rig.fetcher.waits_for_room(&long) && rig.bytes_received < 25 * MIB);
+    rig.run(60.0);
+    assert!(target.has(&long));
+}

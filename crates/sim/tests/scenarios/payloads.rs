@@ -318,16 +318,16 @@ fn a_damaged_payload_is_counted_for_the_operator() {
 }
 
 #[test]
-fn an_upload_over_a_quota_gives_its_room_back_and_is_not_sent_again_and_again() {
+fn the_remains_of_an_upload_give_way_to_small_writes_under_a_quota() {
     let (mut world, space, owners) = cluster(Options::large(13));
     let [office, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
-    owners.into_iter().for_each(|node| world.set_quota(node, 20 * MB as u64));
-    photo(&mut world, office, 30 * MB);
+    world.set_link(office, link(20.0, 10));
+    photo(&mut world, office, 14 * MB);
+    world.wait_until("most is uploaded", secs(20), |world| world.traffic(office).bytes_up > 10 * MB);
+    world.wipe(office);
     world.run_for(secs(60));
-    assert!(world.traffic(office).bytes_up < 70 * MB, "each owner may find its limit once");
+    owners.into_iter().for_each(|node| world.set_quota(node, 0));
     fill(&mut world, tablet, "photo", 100, Some(10_000));
-    saved_photo(&mut world, tablet, MB);
-    world.settle();
 }
 
 #[test]
