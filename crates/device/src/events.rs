@@ -13,8 +13,10 @@ use serde::Serialize;
 
 use crate::{Error, Progress, Result};
 
-/// The memory that kept events may take: room for about 30,000 changed objects.
-const LOG_BYTES: usize = 1 << 20;
+/// The most changed objects that kept events may name,
+const KEPT_IDS: usize = 32_768;
+/// and the most events. A lone write makes one that names it, and one when it is saved.
+const KEPT_EVENTS: usize = 2 * KEPT_IDS;
 
 /// Names one call of [`Space::start_sync`](crate::Space::start_sync).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -84,13 +86,8 @@ pub enum Event {
 }
 
 impl Event {
-    fn memory_bytes(&self) -> usize {
-        let owned = match self {
-            Self::Changed { objects, .. } => objects.capacity() * size_of::<TreeId>(),
-            Self::Refused { reason, .. } | Self::SyncDenied { reason, .. } => reason.capacity(),
-            _ => 0,
-        };
-        size_of::<(SpaceId, Self)>() + owned
+    fn changed_ids(&self) -> usize {
+        if let Self::Changed { objects, .. } = self { objects.len() } else { 0 }
     }
 }
 
@@ -134,8 +131,9 @@ pub(crate) struct EventLog {
 
 #[derive(Default)]
 struct Kept {
-    events: VecDeque<(SpaceId, Event)>,
-    bytes: usize,
+    /// `None` is where the space was left.
+    events: VecDeque<(SpaceId, Option<Event>)>,
+    ids: usize,
     /// How many events came before the first that is kept.
     dropped: u64,
     /// For each space, the earliest cursor that misses none of its events. A busy space does not break a quiet one's.
@@ -147,6 +145,19 @@ impl Kept {
     fn end(&self) -> u64 {
         self.dropped + self.events.len() as u64
     }
+
+    fn push(&mut self, space: SpaceId, event: Option<Event>) {
+        self.ids += event.as_ref().map_or(0, Event::changed_ids);
+        self.events.push_back((space, event));
+        while (self.ids > KEPT_IDS || self.events.len() >= KEPT_EVENTS)
+            && let Some((space, event)) = self.events.pop_front()
+        {
+            self.ids -= event.as_ref().map_or(0, Event::changed_ids);
+            self.dropped += 1;
+            let whole_from = self.whole_from.entry(space).or_default();
+            *whole_from = self.dropped.max(*whole_from);
+        }
+    }
 }
 
 impl EventLog {
@@ -154,17 +165,19 @@ impl EventLog {
         Self { opening: instep_net::fresh_random(), kept: Mutex::default(), grown: Condvar::new() }
     }
 
-    pub(crate) fn push(&self, space: SpaceId, event: Event) {
-        let kept = &mut *self.kept.lock();
-        kept.bytes += event.memory_bytes();
-        kept.events.push_back((space, event));
-        while kept.bytes > LOG_BYTES
-            && let Some((space, event)) = kept.events.pop_front()
-        {
-            kept.bytes -= event.memory_bytes();
-            kept.dropped += 1;
-            kept.whole_from.insert(space, kept.dropped);
+    pub(crate) fn push(&self, space: SpaceId, mut event: Event) {
+        if let Event::Changed { objects, .. } = &mut event {
+            objects.shrink_to_fit();
         }
+        self.kept.lock().push(space, Some(event));
+        self.grown.notify_all();
+    }
+
+    /// Has every cursor so far miss events of a space, since all its objects have gone at once.
+    pub(crate) fn break_off(&self, space: SpaceId) {
+        let kept = &mut *self.kept.lock();
+        kept.push(space, None);
+        kept.whole_from.insert(space, kept.end());
         self.grown.notify_all();
     }
 
@@ -196,7 +209,7 @@ impl EventLog {
             let events: Vec<_> = (seen + 1..)
                 .zip(kept.events.range((seen - kept.dropped) as usize..))
                 .filter(|(_, (of, _))| *of == space)
-                .map(|(seen, (_, event))| (EventCursor { seen, ..cursor }, event.clone()))
+                .filter_map(|(seen, (_, event))| Some((EventCursor { seen, ..cursor }, event.clone()?)))
                 .collect();
             let left = timeout.saturating_sub(started.elapsed());
             if events.is_empty() && kept.closed {
@@ -241,9 +254,20 @@ mod tests {
         (0..100).for_each(|_| log.push(BUSY, changed(1000)));
         log.push(QUIET, changed(1));
 
-        assert!(log.kept.lock().bytes <= LOG_BYTES);
+        assert!(log.kept.lock().ids <= KEPT_IDS);
         assert!(matches!(log.after(BUSY, start, Duration::ZERO), Err(Error::EventsMissed)));
         assert_eq!(log.after(QUIET, start, Duration::ZERO).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn thirty_thousand_lone_writes_are_kept_with_their_saves() {
+        let log = EventLog::new();
+        let (start, saved) = (log.cursor(), Event::Saved { object: TreeId::default(), change: ChangeId::default() });
+        (0..30_000).flat_map(|_| [changed(1), saved.clone()]).for_each(|event| log.push(BUSY, event));
+        assert_eq!(log.after(BUSY, start, Duration::ZERO).unwrap().len(), 60_000);
+
+        (0..10_000).for_each(|_| log.push(BUSY, saved.clone()));
+        assert!(matches!(log.after(BUSY, start, Duration::ZERO), Err(Error::EventsMissed)));
     }
 
     #[test]

@@ -85,11 +85,24 @@ impl Space {
     /// after a time-out.
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
         let started = Instant::now();
-        match self.entry(object)?.state {
-            State::Present => return self.get(object),
-            State::Skipped => self.pin(object)?,
-            State::Pending => {}
+        let mut state = self.entry(object)?.state;
+        if state == State::Skipped {
+            self.pin(object)?;
         }
+        loop {
+            if state != State::Present {
+                self.wait_present(object, started, timeout)?;
+            }
+            // Reading takes several steps, so the object may have moved on, or been dropped.
+            let read = self.get(object)?;
+            state = read.entry.state;
+            if state == State::Present {
+                return Ok(read);
+            }
+        }
+    }
+
+    fn wait_present(&self, object: TreeId, started: Instant, timeout: Duration) -> Result<()> {
         while let Some(wait) = self.driver.update(|core, now| match core.replica.entry(self.id, object)?.state {
             State::Present => Ok(None),
             State::Skipped => Err(Error::NotHeld("the object was unpinned or deselected while being fetched".into())),
@@ -101,7 +114,7 @@ impl Space {
         })? {
             self.driver.finish(wait, timeout.saturating_sub(started.elapsed()))?;
         }
-        self.get(object)
+        Ok(())
     }
 }
 
@@ -294,6 +307,9 @@ impl Space {
     }
 
     /// An object's held changes in the order they are replayed: the root first, and parents before children.
+    ///
+    /// `after` is the `next` of the page before. All pages are of the heads that the first had. If the device no longer
+    /// has or remembers those, as after a refusal, this fails with [`Error::CursorExpired`]: begin again.
     pub fn history(&self, object: TreeId, after: Option<ChangeId>, limit: usize) -> Result<Page<ChangeInfo, ChangeId>> {
         self.changes_since(object, &Heads::default(), after, limit)
     }
@@ -343,7 +359,9 @@ impl Space {
             let page = self.list(&query)?;
             for entry in page.items {
                 match self.get(entry.id) {
-                    Ok(object) if !object.conflicts.is_empty() => items.push(object),
+                    Ok(object) if object.entry.state == State::Present && !object.conflicts.is_empty() => {
+                        items.push(object)
+                    }
                     // It has gone since it was listed, or is damaged and so turns pending.
                     Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_)) => {}
                     Err(error) => return Err(error),
@@ -431,7 +449,8 @@ impl Space {
     /// A page is short only if there are no more for now.
     ///
     /// The cursor outlives restarts and crashes. No object is missed, and some may come more than once. The first call
-    /// has the device keep a log of the last million ids; a cursor beyond that fails with [`Error::CursorExpired`].
+    /// has the device keep a log of the last million ids; a cursor beyond that fails with [`Error::CursorExpired`]. So
+    /// does one that is newer than a copy from which the folder was restored.
     pub fn changed(&self, after: Option<&ChangedCursor>, limit: usize) -> Result<(Vec<Changed>, ChangedCursor)> {
         check_limit(limit)?;
         let first = || self.driver.update(|core, now| Ok(core.replica.first_changed_cursor(self.id, now)?));
@@ -462,7 +481,7 @@ impl Space {
 
     /// The events after `cursor`, each with its own cursor, waiting for one if need be. Empty on a time-out.
     ///
-    /// Fails with [`Error::EventsMissed`] if the cursor is too old or from an earlier opening.
+    /// Fails with [`Error::EventsMissed`] if the cursor is too old, from an earlier opening, or from before the space was left.
     pub fn events(&self, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
         self.driver.ensure_unforked()?;
         self.driver.events.after(self.id, cursor, timeout)

@@ -241,6 +241,7 @@ impl Space {
                 }
                 Damage::Content { ty, .. } => {
                     self.changed_log.add_type(&mut core.store, &ty)?;
+                    self.untold.add(&ty);
                     types.insert(ty);
                 }
                 Damage::Commit => self.set_outdated(&mut core.store, true)?,

@@ -1,9 +1,12 @@
 //! Reads: the index and the held content, with the outbox laid over both.
 
+mod bookmarks;
 mod likely;
 
 use std::{io, ops::Bound, sync::PoisonError};
 
+pub(crate) use bookmarks::Bookmarks;
+use bookmarks::HistoryMark;
 use instep_model::{
     Body, Change, ChangeId, DeviceId, Digest, Heads, Kind, Members, Payload, Prefix, SpaceId, TreeId, TypeName,
 };
@@ -59,6 +62,15 @@ impl Space {
         Err(match self.is_index_complete(core) {
             true => Error::NotFound("object"),
             false => Error::NotHeld("the object is not here, and the index is not complete yet"),
+        })
+    }
+
+    /// The type of a tree that has been listed, although its creation may have been refused or lost since.
+    fn type_of_listed(&self, core: &Core, tree: TreeId) -> Result<TypeName> {
+        let located = self.bookmarks.type_of(tree).map_or_else(|| self.locate(core, tree).map(|(ty, _)| ty), Ok);
+        located.or_else(|error| match self.refused.changes.iter().find(|(_, refused)| refused.tree == tree) {
+            Some((change, _)) => Ok(RefusedList::read(&core.store, self.id, *change)?.ty),
+            None => Err(error),
         })
     }
 
@@ -217,7 +229,8 @@ impl Replica {
         if entry.held_heads.is_empty() { Err(NO_CONTENT) } else { Ok(merged.opaque.filter(|_| !merged.deleted)) }
     }
 
-    /// Up to `limit` steps of an object's held history in replay order, root first, from just after `after`.
+    /// Up to `limit` steps of an object's held history in replay order, root first. `after` is the `next` of the page
+    /// before, and all pages are of the heads that the first had. It can also be a change, to go on from in today's order.
     pub fn history(
         &self,
         space: SpaceId,
@@ -242,13 +255,26 @@ impl Replica {
         let Entry { held_heads: heads, state, .. } = space.entry(ty.clone(), object, stub.clone());
         let mut replay = Replay::new(space, core, &ty, object, stub.as_ref(), &heads)?;
         let (root, first) = (object.as_change(), *replay.order().first().ok_or(NO_CONTENT)?);
-        let passed = after.filter(|id| *id != root).map_or(Some(0), |id| Some(replay.place(id)? + 1));
+        let mark = after.and_then(HistoryMark::from_id);
+        let listed_heads = mark.map_or(Some(heads.clone()), |mark| space.bookmarks.heads_of(mark, object, &heads));
+        let listed_heads = listed_heads.filter(|listed| listed.iter().all(|id| replay.place(*id).is_some()));
+        let listed_heads = listed_heads.ok_or(Error::CursorExpired)?;
+        // Leaving out the changes that have come since the first page leaves the others in the order that they had.
+        let newer = Vec::from_iter(replay.uncovered(&heads, &listed_heads, 0).filter_map(|id| replay.place(id)));
+        let passed = match mark {
+            Some(mark) => Some(newer.iter().fold(mark.passed, |at, newer| at.saturating_add(usize::from(*newer < at)))),
+            None => after.filter(|id| *id != root).map_or(Some(0), |id| Some(replay.place(id)? + 1)),
+        };
+        let passed = passed.filter(|passed| *passed <= replay.order().len());
         if since.iter().any(|id| *id != root && replay.place(*id).is_none()) {
             return Err(lacks_change(state));
         }
         let rest = replay.uncovered(&heads, since, passed.ok_or(Error::NotFound("change"))?);
+        let rest = rest.filter(|id| replay.place(*id).is_some_and(|place| newer.binary_search(&place).is_err()));
         let ids = (after.is_none() && since.is_empty()).then_some(root).into_iter().chain(rest);
-        let Page { items: ids, next } = page(ids, limit, |id| *id);
+        let Page { items: ids, next } = page(ids, limit, |id| replay.place(*id).map_or(0, |place| place + 1));
+        let next = next.map(|end| end - newer.partition_point(|place| *place < end));
+        let next = next.map(|passed| space.bookmarks.mark_history(object, listed_heads, passed));
         let (mut items, mut inline_bytes) = (Vec::with_capacity(ids.len()), 0);
         for id in ids {
             let change = replay.change(if id == root { first } else { id })?;
@@ -305,7 +331,7 @@ impl Replica {
         let (core, space) = (&self.core, self.space(space)?);
         space.check_index(core)?;
         let first_type = match (&filter.ty, after) {
-            (None, Some(after)) => Some(space.locate(core, after)?.0),
+            (None, Some(after)) => Some(space.type_of_listed(core, after)?),
             (ty, _) => ty.clone(),
         };
         // A scan passes over a damaged block, and only the store's doubt shows it.
@@ -320,9 +346,10 @@ impl Replica {
                 let entry = entry?;
                 let is_listed = filter.state.is_none_or(|state| state == entry.state);
                 if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
-                    return checked(Page { items, next: last });
+                    let next = last.map(|(id, ty)| (space.bookmarks.mark_list(id, ty), id).1);
+                    return checked(Page { items, next });
                 }
-                last = Some(entry.id);
+                last = Some((entry.id, entry.ty.clone()));
                 if is_listed { items.push(entry) } else { passed += 1 }
             }
         }

@@ -2,6 +2,7 @@
 
 mod pins;
 mod remains;
+mod telling;
 
 use std::collections::BTreeSet;
 
@@ -10,6 +11,7 @@ use instep_store::{Stub, Tip};
 use instep_wire::Record;
 pub(crate) use pins::Pins;
 use remains::Remains;
+pub(crate) use telling::Untold;
 
 use crate::{
     Commit, Counts, Error, Event, Result,
@@ -131,6 +133,7 @@ impl Space {
         let unwanted = |other: &TypeName, tree: TreeId| other == ty && !selected && !pinned.contains(&tree);
         self.drop_stashed(core, unwanted);
         self.wanted.retain(|tree, other| !unwanted(other, *tree));
+        self.untold.add(ty);
         self.reclaim.interrupt();
         self.reclaim.note(ty, !selected);
         self.search_for_pending(ty);

@@ -17,10 +17,10 @@ use crate::{
     core::Core,
     meta::{self, Joined, Table, undamaged},
     outbox::{Marks, Offers, Outbox, RefusedList, Unconfirmed},
-    read::LikelyTypes,
+    read::{Bookmarks, LikelyTypes},
     reclaim::Reclaim,
     route::{Backoff, Route},
-    selection::Pins,
+    selection::{Pins, Untold},
     status::Meter,
     stream::{Denial, Lacking, Session, Stash},
     syncs::Syncs,
@@ -62,7 +62,9 @@ pub(crate) struct Space {
     pub marks: Marks,
     pub refused: RefusedList,
     pub likely_types: LikelyTypes,
+    pub bookmarks: Bookmarks,
     pub changed_log: ChangedLog,
+    pub untold: Untold,
 
     pub route: Route,
     pub session: Option<Session>,
@@ -100,7 +102,9 @@ impl Space {
             marks: Marks::default(),
             refused: RefusedList::default(),
             likely_types: LikelyTypes::default(),
-            changed_log: ChangedLog::open(&core.store, id, core.config.changed_log_objects),
+            bookmarks: Bookmarks::default(),
+            changed_log: ChangedLog::open(core, id),
+            untold: Untold::default(),
             route: Route::new(core, id),
             session: None,
             denied: None,
@@ -169,6 +173,7 @@ impl Space {
         }
         self.store_verdicts(core);
         self.reclaim_payloads(core);
+        self.tell_untold(core);
         self.report_progress(core);
     }
 

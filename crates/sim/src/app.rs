@@ -38,6 +38,8 @@ pub(crate) struct App {
     unsynced: Vec<(Commit, ChangeId)>,
     /// The saved changes that each object's heads have covered since the last power cut.
     pub(crate) seen: BTreeMap<TreeId, BTreeSet<ChangeId>>,
+    /// The objects that events have named, once a test listens.
+    told: Option<BTreeSet<TreeId>>,
     /// Calls of `sync` that have not ended.
     syncs: BTreeMap<SyncToken, SyncCall>,
     /// How many changes were saved at the latest `sync` that has ended. No crash may take their heads away.
@@ -159,6 +161,11 @@ impl World {
     #[track_caller]
     pub fn patch_on(&mut self, tablet: Tablet, object: TreeId, parents: Option<Heads>, json: String) -> Written {
         self.write(tablet, Target::Append { object, parents }, Body::Patch(json.into())).expect("the write is taken")
+    }
+
+    /// Writes a patch, or without one a tombstone, where that may fail.
+    pub fn try_patch(&mut self, tablet: Tablet, target: Target, json: Option<String>) -> Result<Written> {
+        self.write(tablet, target, json.map_or(Body::Tombstone, |json| Body::Patch(json.into())))
     }
 
     /// Gives an object the opaque payload of an `earlier` change again.
@@ -350,9 +357,18 @@ impl World {
         }
     }
 
+    /// The objects that events have named since the last call. `None` at the first call after the tablet's start.
+    pub fn take_changed(&mut self, tablet: Tablet) -> Option<BTreeSet<TreeId>> {
+        self.apps.get_mut(&tablet)?.told.replace(BTreeSet::new())
+    }
+
     pub(crate) fn tell_app(&mut self, host: Host, event: Event) {
         if !matches!(event, Event::Progress { .. }) {
             self.trace(host, format_args!("{event:?}"));
+        }
+        if let Event::Changed { space, objects, .. } = &event {
+            let app = self.apps.get_mut(&Tablet { host, space: *space });
+            app.and_then(|app| app.told.as_mut()).into_iter().for_each(|told| told.extend(objects));
         }
         match event {
             Event::Durable(durable) => {

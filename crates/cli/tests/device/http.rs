@@ -36,8 +36,9 @@ fn an_object_is_written_merged_listed_and_deleted() {
     let page = api.call(&format!("GET /objects/{id}/changes?limit=2")).json(200);
     let [root, change] = &page["changes"].as_array().unwrap()[..] else { panic!("{page}") };
     assert_eq!([&root["id"], &root["parents"], &change["parents"]], [&json!(id), &json!([]), &json!([id])]);
-    assert_eq!([&change["author"], &change["size"], &page["next"]], [&json!(device.id), &json!(28), &json!(first)]);
-    let rest = api.call(&format!("GET /objects/{id}/changes?after={first}")).json(200);
+    assert_eq!([&change["author"], &change["size"], &change["id"]], [&json!(device.id), &json!(28), &json!(first)]);
+    let rest = api.call(&format!("GET /objects/{id}/changes?after={}", page["next"].as_str().unwrap())).json(200);
+    assert_eq!(api.call(&format!("GET /objects/{id}/changes?after={first}")).json(200), rest);
     assert_eq!([&rest["changes"][0]["id"], &rest["changes"][1]["id"]], heads);
     assert_eq!(rest["next"], Value::Null);
     assert_eq!(api.call(&format!("GET /objects/{id}/changes/{left}")).bytes(200), br#"{"crew": null}"#);

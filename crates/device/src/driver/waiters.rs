@@ -156,7 +156,10 @@ impl Waiters {
 
     /// Ends the waits in a space that has been left. Those for objects name no space, so all of them look again.
     pub(crate) fn forget_space(&mut self, space: SpaceId) {
-        self.reported.remove(&space);
+        let Reported { connected, in_step, .. } = self.reported.remove(&space).unwrap_or_default();
+        let ends = [(connected, Event::Connected { connected: false }), (in_step, Event::InStep { in_step: false })];
+        ends.into_iter().filter(|(was, _)| *was).for_each(|(_, event)| self.publish(space, event));
+        self.log.break_off(space);
         for topic in Vec::from_iter(self.waits.keys().map(|(topic, _)| *topic)) {
             match topic {
                 Topic::Synced(of, _) if of == space => self.end(topic, || Err(Error::NotJoined(space))),

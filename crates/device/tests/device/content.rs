@@ -75,3 +75,41 @@ fn narrowing_never_drops_an_unsaved_write() {
     office.sync(WAIT).unwrap();
     assert!(bytes_of(&office, photo.id) == pixels);
 }
+
+#[test]
+fn a_fetch_beside_an_unpin_gives_the_whole_object_or_an_error() {
+    let (_folder, _device, space) = alone();
+    let note = space.create("note", numbered(7)).unwrap().id;
+    space.select(only([])).unwrap();
+    std::thread::scope(|scope| {
+        let unpins = scope.spawn(|| (0..500).for_each(|_| space.unpin(note).unwrap()));
+        while !unpins.is_finished() {
+            match space.fetch(note, WAIT) {
+                Ok(object) => assert!(object.entry.state == State::Present && object.value["n"] == 7, "{object:?}"),
+                Err(error) => assert!(matches!(error, Error::NotHeld(_)), "{error}"),
+            }
+        }
+    });
+}
+
+#[test]
+fn narrowing_ends_a_fetch_that_waits() {
+    let site = Site::start();
+    let (_, office) = site.open("office", Selection::All);
+    let manual = create_many(&office, "manual", 1)[0].id;
+    office.sync(WAIT).unwrap();
+    site.open("tablet", only(["note"])).1.sync(WAIT).unwrap();
+
+    let (_device, tablet) = site.open_with("tablet", only(["note", "manual"]), offline());
+    std::thread::scope(|scope| {
+        let fetch = scope.spawn(|| tablet.fetch(manual, WAIT));
+        // This gives it time to begin. If it has not, it pins the object, and the unpinning ends it.
+        assert!(matches!(tablet.fetch(manual, Duration::from_millis(200)), Err(Error::TimedOut)));
+        tablet.select(only(["note"])).unwrap();
+        while !fetch.is_finished() {
+            tablet.entry(manual).unwrap().pinned.then(|| tablet.unpin(manual).unwrap());
+            std::thread::yield_now();
+        }
+        assert!(matches!(fetch.join().unwrap(), Err(Error::NotHeld(_))));
+    });
+}

@@ -86,3 +86,15 @@ fn leaving_ends_a_sync_that_waits() {
         assert!(matches!(sync.join().unwrap(), Err(Error::NotJoined(_))));
     });
 }
+
+#[test]
+fn a_reader_of_events_is_told_to_read_again_once_the_space_is_left() {
+    let (_folder, device, space) = alone();
+    let before = space.event_cursor();
+    space.leave().unwrap();
+    assert!(matches!(space.events(before, Duration::ZERO), Err(Error::EventsMissed)));
+
+    let (after, space) = (space.event_cursor(), device.join(space.id(), Selection::All).unwrap());
+    space.create("note", numbered(1)).unwrap();
+    assert!(!space.events(after, WAIT).unwrap().is_empty());
+}

@@ -1,6 +1,9 @@
 //! The stored log of which objects have changed. Each note is written in the commit that it tells of, so no crash parts them.
 //!
 //! A space has no log until an application first asks what has changed, and so pays nothing for it.
+//!
+//! A folder that is restored from a copy gives the same numbers to other notes. So each note has a random *stamp* of the
+//! opening that wrote it, and a cursor holds only while the last note that it knows of has the same stamp.
 
 use instep_model::{SpaceId, TreeId, TypeName};
 use instep_store::device::Store;
@@ -8,13 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Result,
+    core::Core,
     meta::{self, Table, undamaged},
 };
 
 /// The most objects in one note.
 const NOTE_OBJECTS: usize = 128;
-/// A note takes about as much room as this many ids, besides its own.
-const NOTE_WEIGHT: u64 = 2;
+/// The stamp of notes and cursors from before 0.8.0, and of the place before the first note.
+pub(super) const UNSTAMPED: u64 = 0;
 
 /// Which notes there are. It is read from the store at each use, so a commit that is rolled back leaves nothing behind.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -23,6 +27,7 @@ pub(super) struct Extent {
     pub epoch: u64,
     pub first: u64,
     pub end: u64,
+    /// How many ids they have.
     weight: u64,
 }
 
@@ -31,11 +36,14 @@ pub(super) struct Note {
     pub ty: TypeName,
     /// None stands for all of the type.
     pub objects: Vec<TreeId>,
+    stamp: u64,
 }
 
 impl Note {
     fn weight(&self) -> u64 {
-        NOTE_WEIGHT + self.objects.len() as u64
+        let ids = self.objects.len() as u64;
+        // Those without a stamp were counted in with two more.
+        if self.stamp == UNSTAMPED { ids + 2 } else { ids.max(1) }
     }
 }
 
@@ -45,30 +53,36 @@ pub(crate) struct ChangedLog {
     /// False only if the store is known to have no log.
     may_exist: bool,
     most_weight: u64,
+    stamp: u64,
 }
 
 impl ChangedLog {
-    /// The space's log, which keeps about the last `most_objects` that it is told of.
-    pub fn open(store: &Store, space: SpaceId, most_objects: u64) -> Self {
-        let may_exist = !matches!(store.meta(&Table::Changed.key(space, &[])), Ok(None));
-        Self { space, may_exist, most_weight: most_objects }
+    pub fn open(core: &Core, space: SpaceId) -> Self {
+        let may_exist = !matches!(core.store.meta(&Table::Changed.key(space, &[])), Ok(None));
+        Self { space, may_exist, most_weight: core.config.changed_log_objects, stamp: core.salt.max(UNSTAMPED + 1) }
     }
 
     pub fn may_exist(&self) -> bool {
         self.may_exist
     }
 
-    fn get<T: for<'a> Deserialize<'a>>(&self, store: &Store, name: &[u8]) -> Result<Option<T>> {
-        undamaged(Table::Changed.get(store, self.space, name).and_then(|value| meta::decode(&value)))
-    }
-
     pub(super) fn extent(&self, store: &Store) -> Result<Option<Extent>> {
-        self.get(store, &[])
+        undamaged(Table::Changed.get(store, self.space, &[]).and_then(|value| meta::decode(&value)))
     }
 
     /// `None` if it has been dropped, or is lost to damage.
     pub(super) fn note(&self, store: &Store, number: u64) -> Result<Option<Note>> {
-        self.get(store, &number.to_be_bytes())
+        let Some(value) = undamaged(Table::Changed.get(store, self.space, &number.to_be_bytes()))? else {
+            return Ok(None);
+        };
+        let unstamped = |_| meta::decode(&value).map(|(ty, objects)| Note { ty, objects, stamp: UNSTAMPED });
+        undamaged(meta::decode(&value).or_else(unstamped))
+    }
+
+    /// The stamp of the last note before `end`, if that is still here.
+    pub(super) fn stamp_before(&self, store: &Store, end: u64) -> Result<Option<u64>> {
+        let Some(last) = end.checked_sub(1) else { return Ok(Some(UNSTAMPED)) };
+        Ok(self.note(store, last)?.map(|note| note.stamp))
     }
 
     pub(super) fn begin(&mut self, store: &mut Store, epoch: u64) -> Result<Extent> {
@@ -107,11 +121,15 @@ impl ChangedLog {
             return Ok(());
         }
         let Some(mut extent) = self.extent(store)? else { return Table::Changed.remove(store, self.space, &[]) };
-        let note = Note { ty: ty.clone(), objects };
+        let note = Note { ty: ty.clone(), objects, stamp: self.stamp };
         Table::Changed.put(store, self.space, &extent.end.to_be_bytes(), &note)?;
         (extent.end, extent.weight) = (extent.end + 1, extent.weight + note.weight());
-        while extent.weight > self.most_weight && extent.first < extent.end {
-            let weight = self.note(store, extent.first)?.map_or(NOTE_WEIGHT, |oldest| oldest.weight());
+        while extent.weight > self.most_weight && extent.first + 1 < extent.end {
+            let weight = self.note(store, extent.first)?.map_or(1, |oldest| oldest.weight());
+            // The oldest cursor that must hold needs the note before it too.
+            if extent.weight.saturating_sub(weight) <= self.most_weight {
+                break;
+            }
             Table::Changed.remove(store, self.space, &extent.first.to_be_bytes())?;
             (extent.first, extent.weight) = (extent.first + 1, extent.weight.saturating_sub(weight));
         }

@@ -10,6 +10,7 @@ use std::{fmt, ops::Bound, str::FromStr};
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
 use instep_wire::Now;
 pub(crate) use log::ChangedLog;
+use log::UNSTAMPED;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub struct ChangedCursor {
     /// The first note that has not been read to its end.
     note: u64,
     within: Within,
+    /// Where the log ended when objects were last reported, which is as they were then, and the stamp there.
+    known: (u64, u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +50,9 @@ impl FromStr for ChangedCursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let cursor = hex::decode(text).ok().and_then(|bytes| meta::decode(&bytes).ok());
+        let unstamped = |(epoch, note, within)| Self { epoch, note, within, known: (note, UNSTAMPED) };
+        let decode = |bytes: Vec<u8>| meta::decode(&bytes).or_else(|_| meta::decode(&bytes).map(unstamped)).ok();
+        let cursor = hex::decode(text).ok().and_then(decode);
         cursor.ok_or_else(|| Error::Invalid("that is not a cursor of changed objects".into()))
     }
 }
@@ -73,11 +78,18 @@ impl Replica {
     pub fn first_changed_cursor(&mut self, space: SpaceId, now: Now) -> Result<ChangedCursor> {
         let (space, core) = self.enter(space, now)?;
         let (log, epoch) = (&mut space.changed_log, core.rng.random());
-        let extent = match log.extent(&core.store)? {
-            Some(extent) => extent,
-            None => core.commit(|core| log.begin(&mut core.store, epoch))?,
+        let extent = log.extent(&core.store)?;
+        let stamp = extent.map(|extent| log.stamp_before(&core.store, extent.end)).transpose()?.flatten();
+        let (extent, stamp) = match extent.zip(stamp) {
+            Some(sound) => sound,
+            None => (core.commit(|core| log.begin(&mut core.store, epoch))?, UNSTAMPED),
         };
-        Ok(ChangedCursor { epoch: extent.epoch, note: extent.end, within: Within::All(None) })
+        Ok(ChangedCursor {
+            epoch: extent.epoch,
+            note: extent.end,
+            within: Within::All(None),
+            known: (extent.end, stamp),
+        })
     }
 
     /// Moves the cursor a bounded step, past at most `limit` objects. It stays as it is once there are no more.
@@ -115,7 +127,13 @@ impl Space {
     fn pass_changed(&self, core: &Core, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<(TypeName, TreeId)>> {
         let extent = self.changed_log.extent(&core.store)?;
         let extent = extent.filter(|it| it.epoch == cursor.epoch && (it.first..=it.end).contains(&cursor.note));
-        let end = extent.ok_or(Error::CursorExpired)?.end;
+        let (end, (known_end, stamp)) = (extent.ok_or(Error::CursorExpired)?.end, cursor.known);
+        let stamp_before = |end| self.changed_log.stamp_before(&core.store, end)?.ok_or(Error::CursorExpired);
+        if stamp_before(known_end)? != stamp {
+            return Err(Error::CursorExpired);
+        } else if known_end != end {
+            cursor.known = (end, stamp_before(end)?);
+        }
         if let Within::All(after) = &cursor.within {
             let objects = self.kept_after(core, after.as_ref(), limit)?;
             cursor.within = objects.last().map_or(Within::Note(0), |last| Within::All(Some(last.clone())));
@@ -170,7 +188,7 @@ impl Space {
         let stub = core.store.stub(self.id, &ty, id)?;
         let is_stored_deleted =
             stub.as_ref().map_or(Ok(false), |it| core.store.is_deleted(self.id, &ty, id, &it.held))?;
-        let deleted = is_stored_deleted || self.outbox.trees.get(&id).is_some_and(|edited| edited.overlay.deleted);
+        let deleted = is_stored_deleted || self.outbox.shows_tombstone(id);
         let heads = self.entry(ty.clone(), id, stub).heads;
         let gone = heads.is_empty() || !self.wants(&ty, id);
         Ok(Changed { id, ty, heads, deleted: deleted && !gone, gone })

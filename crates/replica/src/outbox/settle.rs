@@ -63,6 +63,12 @@ impl Outbox {
         unproven
     }
 
+    /// Whether the outbox adds a tombstone to the tree's held history.
+    pub fn shows_tombstone(&self, tree: TreeId) -> bool {
+        let has_any = self.trees.get(&tree).is_some_and(|edited| edited.overlay.deleted);
+        has_any && self.of_tree(tree).rev().any(|(_, queued)| queued.is_tombstone && queued.overlaid)
+    }
+
     /// Notes a verdict on a change of this tree, which may have been all that kept some in the outbox.
     pub(super) fn note_proof(&mut self, tree: TreeId) {
         if self.trees.get(&tree).is_some_and(|edited| edited.is_shown_early) {
@@ -135,6 +141,7 @@ impl Space {
                 }
                 not_retired.push(tree);
             }
+            let is_settling = retiring && !(retired.is_empty() && unproven.is_empty());
             let overlay = if is_upset {
                 let mut overlay = Overlay::of(stub.as_ref());
                 for (seq, queued) in self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)) {
@@ -149,6 +156,11 @@ impl Space {
             } else {
                 self.outbox.moved_overlay(tree, stub.as_ref(), retired)
             };
+            // Without the content, a change that the index covers stays a head until a barrier shows that it does.
+            let old = self.outbox.trees.get(&tree).map(|edited| &edited.overlay);
+            if is_settling && old.is_some_and(|old| (&old.heads, &old.held) != (&overlay.heads, &overlay.held)) {
+                self.uncommitted.changed(&ty, tree);
+            }
             self.outbox.set_overlay(tree, overlay);
         }
         not_retired.into_iter().for_each(|tree| self.outbox.upset(tree));

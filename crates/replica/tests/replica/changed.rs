@@ -43,7 +43,7 @@ impl Depot {
         }
     }
 
-    fn wait_durable(&mut self) {
+    pub fn wait_durable(&mut self) {
         let (crew, commit) = (self.crew, self.world.call(self.crew, |replica, now| replica.make_durable(now)));
         self.world.wait_until("an fsync", secs(10), |world| world.replica(crew).durable() >= commit);
     }
@@ -112,11 +112,12 @@ fn nothing_is_logged_until_an_app_asks_and_a_cursor_that_is_outrun_says_so() {
 
     let mut old = alone.replica.first_changed_cursor(SPACE, alone.now).unwrap();
     let mut fresh = old.clone();
-    for _ in 0..50 {
+    for count in 1..=50 {
         let written = alone.write_patch(note(), json!({})).unwrap();
         let read = (0..3).flat_map(|_| alone.replica.changed(SPACE, &mut fresh, 9).unwrap());
         assert!(Vec::from_iter(read).iter().any(|object| object.id == written.object));
+        assert!(count > 30 || alone.replica.changed(SPACE, &mut old.clone(), 9).is_ok());
     }
-    assert_eq!(stored(&mut alone), 11);
+    assert_eq!(stored(&mut alone), 32);
     assert!(matches!(alone.replica.changed(SPACE, &mut old, 9), Err(Error::CursorExpired)));
 }

@@ -13,6 +13,7 @@ mod links;
 mod many_heads;
 mod outcomes;
 mod pins;
+mod reads;
 mod retrying;
 mod saving;
 mod sharing;

@@ -1,0 +1,15 @@
+# After a restore, an object's heads are an ancestor of its held heads
+
+**Found by** a model testing the core.
+
+**Symptom.** After a whole cluster was restored, 30 of 30 watched objects had `heads` before their `held_heads`, for 6 to 9 s on a thin link.
+
+**Cause.** A comparison set the known heads back. The content went to the outbox only when a later pull said that the cluster lacked it.
+
+**Fix.** If the held history has all the heads that a comparison gives, and more, it goes to the outbox in that same commit.
+
+**Test.** `reads::cases::heads_that_a_restore_sets_back…`.
+
+**Left.** If somebody has already edited the restored object, the new head is not held, and only a pull can tell whether it follows what is. The object is pending until then, as any other that is behind.
+
+**Cost.** One search of the held history for each object that a comparison leaves pending.
