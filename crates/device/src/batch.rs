@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     mem, panic,
-    sync::LazyLock,
+    sync::{LazyLock, Mutex},
     thread,
     time::SystemTime,
 };
@@ -13,7 +13,7 @@ use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Targ
 
 use crate::{
     Result, Written,
-    driver::{DISK_PAUSE, Driver},
+    driver::{DISK_PAUSE, Driver, locked},
     write::Staged,
 };
 
@@ -163,13 +163,15 @@ fn signing_threads(edits: usize) -> usize {
     (edits / EDITS_PER_THREAD).clamp(1, SIGNING_THREADS.min(*CORES))
 }
 
-/// Does the last share on this thread, and each other on one of its own.
-fn on_threads<S: Send, T: Send>(mut shares: Vec<S>, work: impl Fn(S) -> T + Sync) -> Vec<T> {
-    let (own, work) = (shares.pop(), &work);
+/// Does each share on a thread of its own, as far as the system gives any, and the rest on this one. The results come in any order.
+fn on_threads<S: Send, T: Send>(shares: Vec<S>, work: impl Fn(S) -> T + Sync) -> Vec<T> {
+    let (count, shares) = (shares.len(), Mutex::new(shares));
+    let work = || Vec::from_iter(std::iter::from_fn(|| locked(&shares).pop()).map(&work));
     thread::scope(|scope| {
-        let others = Vec::from_iter(shares.into_iter().map(|share| scope.spawn(move || work(share))));
-        let own = own.map(work);
-        let others = others.into_iter().map(|other| other.join().unwrap_or_else(|cause| panic::resume_unwind(cause)));
+        let others = Vec::from_iter((1..count).map_while(|_| thread::Builder::new().spawn_scoped(scope, work).ok()));
+        let own = work();
+        let others =
+            others.into_iter().flat_map(|other| other.join().unwrap_or_else(|cause| panic::resume_unwind(cause)));
         others.chain(own).collect()
     })
 }

@@ -3,13 +3,16 @@
 //! A write files its payloads before any record names them, and a clean-up runs for a while after it has worked out what is
 //! needed. So a write holds a [`Lease`] on each file until its record is stored, and every removal goes through a [`Sweep`],
 //! which spares whatever has been leased, filed or found here since it began.
+//!
+//! A kill can part a file from its record too. So a device notes each lease in a file under `leases/`, for the next opening.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::{Condvar, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak},
 };
 
+use instep_disk::Disk;
 use instep_model::{SpaceId, TypeName};
 use instep_wire::PayloadKey;
 
@@ -18,8 +21,35 @@ use crate::{
     files::{key_of, partial_path, path, type_folder},
 };
 
+const NOTES: &str = "leases";
+/// A file of notes goes with the last of its leases, so it takes only this many: overlapping writes may never all end.
+const LEASES_PER_FILE: usize = 1024;
+
+/// A file that names some leased payloads, one to a line.
+#[derive(Debug)]
+struct Notes {
+    disk: Arc<dyn Disk>,
+    path: String,
+}
+
+impl Drop for Notes {
+    fn drop(&mut self) {
+        // If this fails, the next opening finds that its payloads are needed, or gone.
+        let _ = self.disk.remove(&self.path);
+    }
+}
+
+/// The file that the next note goes to.
+#[derive(Debug, Default)]
+struct Noting {
+    notes: Weak<Notes>,
+    lines: usize,
+    bytes: u64,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Leases {
+    noting: Mutex<Noting>,
     state: Mutex<State>,
     removal_ended: Condvar,
 }
@@ -68,6 +98,7 @@ pub struct Lease {
     files: Files,
     key: PayloadKey,
     on_drop: Ending,
+    _notes: Option<Arc<Notes>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -86,7 +117,13 @@ impl Lease {
         let mut state = state.unwrap_or_else(PoisonError::into_inner);
         state.spare(&path);
         *state.held.entry(path).or_default() += 1;
-        Self { files: files.clone(), key, on_drop: Ending::Abandon }
+        Self { files: files.clone(), key, on_drop: Ending::Abandon, _notes: None }
+    }
+
+    /// Notes it for the next opening. The path of its `draft` gives a name that no other opening uses.
+    pub(crate) fn noted(mut self, draft: &str) -> Self {
+        self._notes = self.files.note_lease(draft.rsplit('/').next().unwrap_or_default(), &self.key);
+        self
     }
 
     /// The payload.
@@ -203,6 +240,32 @@ impl Files {
     /// [`Sweep::remove_space`], now.
     pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
         self.sweep().remove_space(space)
+    }
+
+    /// The note is not fsynced, and may fail: without it a crash only wastes room.
+    fn note_lease(&self, name: &str, key: &PayloadKey) -> Option<Arc<Notes>> {
+        let mut noting = self.leases.noting.lock().unwrap_or_else(PoisonError::into_inner);
+        let notes = noting.notes.upgrade().filter(|_| noting.lines < LEASES_PER_FILE).unwrap_or_else(|| {
+            let notes = Arc::new(Notes { disk: self.disk.clone(), path: format!("{NOTES}/{name}") });
+            *noting = Noting { notes: Arc::downgrade(&notes), lines: 0, bytes: 0 };
+            notes
+        });
+        let (line, at) = (hex::encode(instep_wire::encode(key)) + "\n", noting.bytes);
+        (noting.lines, noting.bytes) = (noting.lines + 1, at + line.len() as u64);
+        self.disk.open_or_create(&notes.path).and_then(|file| file.write_at(at, line.as_bytes())).ok()?;
+        Some(notes)
+    }
+
+    /// Removes the payloads that earlier openings had leased when they ended, except those to `keep`. Call it before any write.
+    pub fn remove_stranded(&self, keep: impl Fn(&PayloadKey) -> bool) -> io::Result<()> {
+        for path in self.disk.list(NOTES)?.iter().map(|name| format!("{NOTES}/{name}")) {
+            let lines = self.disk.read(&path)?.unwrap_or_default();
+            let keys =
+                lines.split(|byte| *byte == b'\n').filter_map(|it| instep_wire::decode(&hex::decode(it).ok()?).ok());
+            keys.filter(|key| !keep(key)).try_for_each(|key| self.remove(&key))?;
+            self.disk.remove(&path)?;
+        }
+        Ok(())
     }
 
     /// The payloads that failed writes have left since the last call. Remove those that no change has.

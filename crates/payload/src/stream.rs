@@ -129,6 +129,7 @@ impl Draft {
     pub fn lease(self, space: SpaceId, ty: &TypeName, tree: TreeId) -> io::Result<Lease> {
         let Scratch { files, path } = &self.scratch;
         let lease = Lease::take(files, PayloadKey { space, ty: ty.clone(), tree, hash: self.hash, len: self.len });
+        let lease = lease.noted(path);
         files.publish(&[(path.clone(), lease.key())])?;
         Ok(lease)
     }

@@ -67,6 +67,22 @@ impl Reclaim {
 }
 
 impl Replica {
+    /// Removes the payloads of writes that a crash has cut off. Where damage leaves any doubt, they stay.
+    pub(crate) fn remove_stranded_payloads(&self) {
+        let core = &self.core;
+        let is_sure = !core.store.needs_scrub() && core.store.synced() == core.store.committed();
+        let keep = |key: &PayloadKey| {
+            self.spaces.get(&key.space).is_some_and(|space| {
+                space.must_reload
+                    || space.marks.may_be_in_doubt(&core.store)
+                    || space.needs_payload(core, key).unwrap_or(true)
+            })
+        };
+        if is_sure && let Err(error) = core.files.remove_stranded(keep) {
+            tracing::warn!(%error, "cannot remove the payloads of writes that were cut off");
+        }
+    }
+
     /// Has the payloads that failed writes have left looked at.
     pub(crate) fn take_abandoned_payloads(&mut self) {
         // A space that is being left needs its payloads until that is durable.

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::Arc,
+    time::Duration,
 };
 
 use instep_disk::Disk;
@@ -43,6 +44,8 @@ pub struct Replica {
 impl Replica {
     /// Opens or makes the replica on `disk`, and takes its lock. `seed` must be fresh and random for each call.
     pub fn open(disk: Arc<dyn Disk>, mut config: Config, seed: u64, now: Now) -> Result<Self> {
+        // No node can be told of a longer one, and sums with it must not overflow.
+        config.beat = config.beat.min(Duration::from_millis(u32::MAX.into()));
         let mut rng = StdRng::seed_from_u64(seed);
         let mut store_config = instep_store::Config::device(rng.random());
         let usual = store_config.overlay_bytes.min(DiskRoom::most_overlay_bytes(disk.room()));
@@ -51,6 +54,7 @@ impl Replica {
             instep_store::Error::Damaged(_) => Error::Storage(io::Error::other(error)),
             _ => error.into(),
         })?;
+        store.trust_writers_to_wait();
         let stored = |key| Ok::<_, Error>(undamaged(store.meta(key))?.flatten());
         if let Some(format) = stored(meta::FORMAT_KEY)?.filter(|format| !meta::is_known_format(format)) {
             return Err(Error::Storage(io::Error::other(format!("the folder has the unknown format {format:?}"))));
@@ -105,6 +109,7 @@ impl Replica {
             last_served: SpaceId::default(),
         };
         replica.finish_leaving();
+        replica.remove_stranded_payloads();
         replica.heal();
         Ok(replica)
     }

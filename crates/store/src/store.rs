@@ -115,6 +115,11 @@ impl<S: Side> StoreOf<S> {
         self.index.next_job(!self.needs_scrub())
     }
 
+    /// Has the next commit start a flush, or the first one that can.
+    pub fn flush_next(&mut self) {
+        self.index.flush_next();
+    }
+
     /// While `put_off`, starts no merge for the next few flushes, unless it would mend damage.
     pub fn put_off_merges(&mut self, put_off: bool) {
         self.index.put_off_merges(put_off);
@@ -140,6 +145,11 @@ impl<S: Side> StoreOf<S> {
     /// Has the next commit taken however far the jobs are behind. [`Self::commit`] of metadata then needs no disk.
     pub fn allow_overflow(&mut self) {
         self.index.allow_overflow();
+    }
+
+    /// Promises that writers pause while [`Self::is_overflowing`]. Otherwise their commits fail then, as on a full disk.
+    pub fn trust_writers_to_wait(&mut self) {
+        self.index.trust_writers_to_wait();
     }
 
     /// Whether jobs are so far behind that every writer should pause until one ends.

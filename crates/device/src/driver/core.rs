@@ -73,6 +73,11 @@ impl Core {
         self.replica.next_wake()
     }
 
+    /// Whether every job has a thread, after another try at those that were refused.
+    pub(super) fn staff_jobs(&self) -> bool {
+        self.jobs.staff()
+    }
+
     /// The jobs that [`Core::step`] has left to its caller.
     pub(super) fn take_own_jobs(&mut self) -> Vec<Job> {
         std::mem::take(&mut self.own_jobs)

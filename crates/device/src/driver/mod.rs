@@ -5,6 +5,7 @@
 //! outside either does the fsync or sleeps, so all who write during one fsync share the next.
 
 mod core;
+mod fair_lock;
 mod jobs;
 mod links;
 mod waiters;
@@ -15,7 +16,7 @@ use std::{
     panic::{self, AssertUnwindSafe},
     process,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockReadGuard,
         atomic::{
             AtomicBool, AtomicU64, AtomicUsize,
             Ordering::{Relaxed, SeqCst},
@@ -29,7 +30,6 @@ use std::{
 use instep_disk::Job;
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
-use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Notify,
@@ -37,11 +37,13 @@ use tokio::{
 
 pub(crate) use self::{
     core::Core,
+    fair_lock::locked,
     waiters::{Topic, Wait, Waiters},
 };
 use crate::{
     Error, Options, Result,
     driver::{
+        fair_lock::FairLock,
         jobs::Jobs,
         links::{Inbox, Links},
     },
@@ -52,6 +54,8 @@ use crate::{
 const LOOKUP_THREADS: usize = 4;
 /// How long the thread sleeps when the replica has no timer.
 const IDLE: Duration = Duration::from_secs(3600);
+/// How soon it asks again for a thread that the system has refused.
+const THREAD_PAUSE: Duration = Duration::from_millis(100);
 /// An app that has made no call for this long is taken to be done with a run of calls.
 const CALL_GAP: Duration = Duration::from_micros(50);
 /// How long a write waits before it looks again at a disk that is behind, and how long in all.
@@ -82,7 +86,7 @@ pub(crate) struct Driver {
 
 struct Shared {
     /// `None` once stopped.
-    core: Mutex<Option<Core>>,
+    core: FairLock<Option<Core>>,
     signal: Arc<Signal>,
     /// How often the app has asked for the lock.
     calls: AtomicU64,
@@ -155,8 +159,8 @@ impl Driver {
         let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
         let signal = Arc::new(Signal { waiting, ..Signal::default() });
         let waiters = Waiters::new(options.observer, events.clone(), signal.clone());
-        let core = Core::new(replica, links, waiters, Jobs::new(signal.clone())?);
-        let (core, (calls, is_overflowing, app_jobs)) = (Mutex::new(Some(core)), Default::default());
+        let core = Core::new(replica, links, waiters, Jobs::new(signal.clone()));
+        let (core, (calls, is_overflowing, app_jobs)) = (FairLock::new(Some(core)), Default::default());
         let shared = Arc::new(Shared { core, signal, calls, is_overflowing, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
@@ -249,7 +253,11 @@ impl Driver {
         let made = shared.update(|core, now| {
             let (commit, value) = change(core, now)?;
             core.when_durable(commit, Box::new(move |outcome| drop(tell.send(outcome))));
-            Ok((value, core.drain_but_fsync(now).map(|job| (job, shared.app_jobs.read()))))
+            Ok((
+                value,
+                core.drain_but_fsync(now)
+                    .map(|job| (job, shared.app_jobs.read().unwrap_or_else(PoisonError::into_inner))),
+            ))
         });
         let (value, fsync) = made.inspect_err(|_| shared.signal.work.notify_one())?;
         // This thread would only sleep meanwhile, and waking others takes about as long as the fsync.
@@ -279,7 +287,7 @@ impl Driver {
         if thread::current().id() == self.thread_id {
             return Ok(());
         }
-        let mut thread = self.thread.lock();
+        let mut thread = locked(&self.thread);
         thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(|_| Err(panicked())))
     }
 }
@@ -288,7 +296,7 @@ impl Drop for Driver {
     fn drop(&mut self) {
         if self.ensure_unforked().is_err() {
             // The thread is not in this process. Its share of the memory keeps the folder's lock from being released.
-            mem::forget(self.thread.get_mut().take());
+            mem::forget(self.thread.get_mut().unwrap_or_else(PoisonError::into_inner).take());
         } else if let Err(error) = self.stop(Stop::Cleanly) {
             tracing::warn!(%error, "the device did not close cleanly");
         }
@@ -312,16 +320,13 @@ impl Shared {
     fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
         let mut locked = self.lock();
         let core = locked.as_mut().filter(|_| self.is_running()).ok_or(Error::Closed)?;
-        let result = self.signal.guard(|| {
+        self.signal.guard(|| {
             let now = core.now(&self.signal.work);
             let result = change(core, now);
             core.drain(now);
             self.is_overflowing.store(core.replica.is_overflowing(), Relaxed);
             result
-        });
-        // Hands the lock to whoever waits, or a busy device would take it back before a reader had woken.
-        MutexGuard::unlock_fair(locked);
-        result
+        })
     }
 
     /// Does an fsync on an app's thread, and tells those who wait for it. A panic has stopped the device, which ends
@@ -364,6 +369,7 @@ impl Shared {
             self.signal.waiting.fetch_sub(self.signal.unseen_fsyncs.swap(0, SeqCst), SeqCst);
             let (began, calls) = (Instant::now(), self.calls.load(Relaxed));
             let wake_in = core.step(arrived.drain(..), now).map(|at| at.saturating_sub(now));
+            let wake_in = if core.staff_jobs() { wake_in } else { Some(wake_in.unwrap_or(IDLE).min(THREAD_PAUSE)) };
             Ok((began, calls, wake_in, core.take_own_jobs()))
         }) {
             self.give_way(calls, began.elapsed());
@@ -400,11 +406,6 @@ struct OwnRuntime(Option<Runtime>);
 impl OwnRuntime {
     fn get(&self) -> &Runtime {
         self.0.as_ref().expect("it is taken only at the end")
-    }
-
-    /// Waits for the threads after all.
-    fn finish(mut self) {
-        drop(self.0.take());
     }
 }
 

@@ -243,6 +243,8 @@ impl Space {
         } else {
             remove_mark(&mut core.store, self.id, first)?;
             self.marks.marks.remove(&first);
+            // Removals are too small to bring on the flush and the merge that give the write's room back.
+            core.store.flush_next();
         }
         core.clock.again();
         Ok(())

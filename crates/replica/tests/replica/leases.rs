@@ -142,3 +142,47 @@ fn the_same_two_step_edit_twice_in_a_millisecond_is_queued_once() {
     });
     assert_eq!((once, alone.replica.status(SPACE, alone.now).unwrap().unsaved), (again, 3));
 }
+
+#[test]
+fn the_payloads_of_a_write_that_a_kill_cuts_off_go_at_the_next_opening() {
+    let mut alone = Alone::new(6);
+    let old = alone.small_photo();
+    let cut_off = [after(old, &[]), Target::Create(ty("photo"))].map(|target| alone.file(target));
+    let written = alone.write(alone.file(after(old, &[]))).unwrap().remove(0);
+    std::mem::forget(cut_off);
+    alone.disk.kill();
+    drop(alone.replica);
+    let alone = Alone::on(alone.disk);
+    alone.assert_has(&written);
+    assert_eq!(alone.payload_files(), 1);
+}
+
+#[test]
+fn narrowing_frees_an_objects_other_payloads_beside_an_unsaved_one() {
+    let mut depot = crate::Depot::new(7);
+    let (order, crew) = (depot.publish("order", 1, 300_000)[0], depot.crew);
+    depot.world.sync(crew);
+    depot.world.isolate(crew);
+    depot.world.write_batch(crew, vec![(after(order, &[]), Some(50_000))]).unwrap();
+    depot.world.select(crew, &[]);
+    depot.world.run_for(instep_sim::secs(2));
+    let files = depot.world.disk(crew).files();
+    assert_eq!(files.iter().filter(|(path, _)| path.starts_with("payloads/")).count(), 1);
+    depot.world.settle();
+}
+
+#[test]
+fn a_long_write_that_is_given_up_gives_its_room_back() {
+    let mut alone = Alone::flushing(8);
+    let tables = |alone: &Alone| {
+        alone.disk.files().iter().filter(|(path, _)| path.contains("meta-")).map(|(_, len)| len).sum::<u64>()
+    };
+    let write = alone.begin(3000).unwrap();
+    alone.run();
+    let taken = tables(&alone);
+    // Only a device with the usual, larger overlay has no flush for the removals' own sake.
+    std::mem::forget(write);
+    let mut alone = alone.lose_power();
+    (0..100).for_each(|_| drop(alone.run()));
+    assert!(tables(&alone) < taken / 10, "{} of {taken} bytes", tables(&alone));
+}

@@ -10,7 +10,7 @@ use crate::alone::{Alone, SPACE, after, config, note};
 
 impl Alone {
     /// A device that flushes after nearly every write.
-    fn flushing(seed: u64) -> Self {
+    pub fn flushing(seed: u64) -> Self {
         let Alone { disk, replica, now } = Alone::new(seed);
         drop(replica);
         let mut config = config();
@@ -163,4 +163,15 @@ fn a_long_run_of_followers_is_refused_in_several_commits_children_first() {
     assert!((1..500).contains(&some.len()) && followers.ends_with(&some), "{}", some.len());
     (0..9).for_each(|_| drop(alone.run()));
     assert_eq!(refused(&alone).len(), 1001);
+}
+
+#[test]
+fn the_longest_beat_overflows_nothing() {
+    let mut depot = crate::Depot::new(6);
+    depot.world.set_beat(depot.crew, Now::MAX);
+    depot.world.crash(depot.crew, instep_sim::Crash::Kill);
+    depot.world.start(depot.crew);
+    depot.world.sync(depot.crew);
+    depot.world.run_for(instep_sim::secs(10));
+    assert!(depot.world.status(depot.crew).in_step);
 }

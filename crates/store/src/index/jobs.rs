@@ -173,7 +173,7 @@ pub struct Jobs {
     flush_backoff: Backoff,
     /// How many damaged blocks of stubs had been met when the last flush began, and are not merged away.
     holes_at_flush: usize,
-    /// The types at the last flush to succeed. Keys of any other type in a run are dead for good.
+    /// The types at the last flush to succeed, or at opening. Keys of any other type in a run are dead for good.
     live: LiveTypes,
     runs_changed: bool,
     merging: Option<Ticket<Result<(TableId, Run)>>>,
@@ -192,6 +192,7 @@ pub struct Jobs {
     flush_error: Option<io::ErrorKind>,
     /// The terms of hashes that no job has been given yet.
     pub lots: Vec<Arc<Lot>>,
+    do_writers_wait: bool,
     /// Whether the overlay has hit its hard limit.
     overflowing: bool,
 }
@@ -217,6 +218,13 @@ impl Jobs {
 }
 
 impl Index {
+    /// Lets merges drop the keys of types that are gone before any flush, which an idle device never has. Every commit
+    /// must be durable.
+    pub(super) fn note_durable_types(&mut self) {
+        let numbers = self.catalog.from(0).map(|(number, _)| number).chain([AUTHORS_NUMBER]);
+        self.jobs.live = Some(Arc::new(numbers.map(|number| (number, 0)).collect()));
+    }
+
     /// Whether every flush that has been begun is done.
     pub fn can_ingest(&self) -> bool {
         self.jobs.flush.is_none()
@@ -352,11 +360,15 @@ impl Index {
         self.jobs.overflowing && self.jobs.flush_error.is_none()
     }
 
-    /// Fails if the overlay may not grow. A device's writers wait for a slow flush, so only one that fails stops them.
+    pub fn trust_writers_to_wait(&mut self) {
+        self.jobs.do_writers_wait = true;
+    }
+
+    /// Fails if the overlay may not grow. Writers that wait for a slow flush are stopped only by one that fails.
     pub(super) fn check_overflow(&self) -> Result<()> {
         match self.jobs.flush_error {
             _ if !self.jobs.overflowing => Ok(()),
-            _ if self.folder.is_node() => Err(Error::Full),
+            _ if !self.jobs.do_writers_wait => Err(Error::Full),
             Some(kind) => Err(io::Error::new(kind, "the index cannot be written").into()),
             None => Ok(()),
         }

@@ -121,6 +121,9 @@ impl Index {
             index.restore_content(flushed)?;
         }
         index.catalog.commit();
+        if !index.folder.is_node() && !lost && index.holes() == 0 && index.commits.synced() == index.commits.end() {
+            index.note_durable_types();
+        }
         Ok((index, lost))
     }
 
