@@ -1,12 +1,11 @@
 //! Finding damage, by a paced scrub and from failed reads, and arranging for what was lost to be fetched again.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::PoisonError,
     time::Duration,
 };
 
-use instep_disk::is_bad_sector;
 use instep_model::{Prefix, Since, SpaceId, TreeId, TypeName, chunk_count};
 use instep_store::{Damage, Tip};
 use instep_wire::{Now, PayloadKey, Record, TreeRef};
@@ -34,6 +33,11 @@ const REST_STEPS: u32 = 600;
 const QUICK_STEPS: u32 = 200;
 /// The rest of it is this many times slower, which is a day or two for 3 million objects.
 const SLOWING: u32 = 16;
+
+/// A payload that has failed reads for this long is taken to be on a bad sector,
+const UNREADABLE_AFTER: Duration = Duration::from_secs(20);
+/// unless its last failure is as long ago as this.
+const UNREADABLE_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 
 /// While this much waits to be applied, local calls have enough to wait for without the scrub.
 const BUSY_INBOX_BYTES: usize = 256 << 10;
@@ -72,6 +76,8 @@ pub(crate) struct Scrub {
     long: Vec<(SpaceId, TypeName, TreeId, u64)>,
     /// Payloads to check, each with its next chunk.
     payloads: VecDeque<(PayloadKey, u32)>,
+    /// The payloads of which reads have failed lately, with the times of the first failure and the last.
+    unreadable: BTreeMap<PayloadKey, (Now, Now)>,
 }
 
 impl Scrub {
@@ -131,11 +137,24 @@ impl Replica {
             let damages = self.core.store.take_damage();
             self.act_on(&damages);
         }
+        self.heed_unreadable_payloads();
         let mut lost = self.core.files.take_damaged();
         lost.append(self.core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner));
         for key in lost {
             if let Some(space) = self.spaces.get_mut(&key.space) {
                 space.guarded(&mut self.core, |space, core| space.payload_lost(core, &key, false));
+            }
+        }
+    }
+
+    fn heed_unreadable_payloads(&mut self) {
+        let (now, failures) = (self.core.clock.now, &mut self.scrub.unreadable);
+        failures.retain(|_, (_, last)| now < *last + UNREADABLE_FORGOTTEN_AFTER);
+        for key in self.core.files.take_unreadable() {
+            let (first, _) = *failures.entry(key.clone()).and_modify(|(_, last)| *last = now).or_insert((now, now));
+            let is_lasting = now >= first + UNREADABLE_AFTER;
+            if let Some(space) = self.spaces.get_mut(&key.space) {
+                space.guarded(&mut self.core, |space, core| space.payload_unreadable(core, &key, is_lasting));
             }
         }
     }
@@ -166,13 +185,7 @@ impl Replica {
             match core.files.verify_chunk(&key, chunk) {
                 Ok(()) if u64::from(chunk) + 1 < chunk_count(key.len) => scrub.payloads.push_front((key, chunk + 1)),
                 Ok(()) => {}
-                failed => {
-                    // The disk may yet read the only copy of an unsaved payload, but a saved one can be fetched again.
-                    if is_bad_sector(&failed) && self.spaces.get(&key.space).is_some_and(|it| !it.has_own(&key)) {
-                        core.files.remove(&key).ok();
-                    }
-                    core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner).insert(key);
-                }
+                Err(_) => drop(core.lost_payloads.get_mut().unwrap_or_else(PoisonError::into_inner).insert(key)),
             }
         }
         if !scrub.payloads.is_empty() {
@@ -281,9 +294,18 @@ impl Space {
         self.outbox.clear_discarded(&mut core.store, self.id)
     }
 
-    /// Whether a queued or refused change may need this payload.
-    fn has_own(&self, key: &PayloadKey) -> bool {
-        self.must_reload || self.outbox.with_payload(key).next().is_some() || self.refused.payloads.contains_key(key)
+    /// Deals with a large payload of which the disk has failed a read. A saved one is fetched again.
+    ///
+    /// An unsaved one has no other copy, so its file stays. If the failure `is_lasting` its write is refused, which
+    /// frees what waits for it, and a retry saves it should the disk recover.
+    fn payload_unreadable(&mut self, core: &mut Core, key: &PayloadKey, is_lasting: bool) -> Result<()> {
+        let seqs = Vec::from_iter(self.outbox.with_payload(key));
+        if seqs.is_empty() && !self.refused.payloads.contains_key(key) && self.holder_of(core, key)?.is_some() {
+            core.files.remove(key)?;
+            return self.payload_lost(core, key, false);
+        }
+        let unsaved = Vec::from_iter(seqs.into_iter().filter(|seq| is_lasting && self.outbox.unsaved.contains(seq)));
+        self.refuse(core, unsaved, Reason::PayloadLost)
     }
 
     /// Deals with a large payload that is damaged or missing. Its tree turns pending until it has come again.

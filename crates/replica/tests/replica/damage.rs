@@ -224,6 +224,37 @@ fn content_that_damage_drops_is_told_of_as_a_change() {
     }
 }
 
+#[test]
+fn an_unreadable_payload_is_fetched_again_if_it_was_saved_and_otherwise_refused_but_kept() {
+    let spoil = |depot: &Depot, object: TreeId| {
+        let disk = depot.world.disk(depot.crew);
+        let (path, _) = disk.files().into_iter().find(|(path, _)| path.contains(&object.to_string())).unwrap();
+        disk.fail_reads(&path, 4096..8192);
+    };
+    for failing_s in [3, 60] {
+        let mut depot = Depot::new(0);
+        let (crew, space, saved) = (depot.crew, depot.space, depot.publish("order", 1, 100_000)[0]);
+        depot.world.sync(crew);
+        depot.world.isolate(crew);
+        let unsaved = depot.world.try_create(crew, "order", Some(100_000)).unwrap();
+        depot.world.run_for(secs(1));
+        depot.world.note_corruption(crew.host);
+        [saved, unsaved.object].into_iter().for_each(|object| spoil(&depot, object));
+        let read = |depot: &Depot| {
+            let change = depot.world.heads(crew, saved)[0];
+            Ok::<_, Error>(depot.world.replica(crew).payload(space, saved, change)?.read_to_end(&mut Vec::new())?)
+        };
+        assert!(read(&depot).is_err());
+        depot.come_back();
+        depot.world.run_for(secs(failing_s));
+        assert_eq!((read(&depot).unwrap(), depot.world.status(crew).refused), (100_000, failing_s / 60));
+        depot.world.disk(crew).end_read_faults();
+        depot.world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
+        depot.catch_up();
+        assert!(depot.office_has(unsaved.object, unsaved.change));
+    }
+}
+
 /// The crew never hears that its batch was saved. A restore takes it, and the office brings back only the order.
 #[test]
 fn a_part_of_a_batch_that_is_back_after_a_restore_proves_nothing_of_the_rest() {
