@@ -336,3 +336,27 @@ fn real_folders_of_earlier_releases_open_whole_wherever_the_upgrade_is_cut_short
         }
     }
 }
+
+/// Verdicts are stored in slices, so a crash or a failed commit can leave just some of a batch's.
+#[test]
+fn a_batch_of_which_only_the_last_verdict_is_stored_is_saved_whole() {
+    let mut depot = Depot::new(0);
+    let (crew, space) = (depot.crew, depot.space);
+    let steps = [Target::Create(ty("order")), Target::After(0), Target::After(1)].map(|target| (target, None));
+    let last = depot.world.write_batch(crew, steps.into()).unwrap()[2].change;
+    depot.world.wait_saved(last);
+    depot.world.isolate(crew);
+    assert_eq!(depot.world.status(crew).unsaved, 3);
+    depot.world.call(crew, |replica, _| {
+        let store = replica.store_mut();
+        let (mut key, _) = store.scan_meta(b"o", b"o").last().unwrap().unwrap();
+        key[0] = b'v';
+        store.put_meta(&key, &instep_wire::encode(&last)).and_then(|()| store.commit_durably()).unwrap();
+    });
+    depot.world.crash(crew, Crash::Kill);
+    depot.world.start(crew);
+    depot.come_back();
+    depot.world.run_for(secs(10));
+    assert_eq!(depot.world.replica(crew).unsaved(space, None, 9).unwrap().items, []);
+    assert!(depot.world.status(crew).in_step);
+}

@@ -89,6 +89,13 @@ impl Space {
             self.outbox.unsaved.remove(&seq);
             // The cluster may have been restored since.
             self.offers.doubted.insert(seq);
+            // A batch's verdict is known by its last change, so the others would never get one of their own.
+            for mate in Vec::from_iter(self.outbox.members(seq)) {
+                if self.outbox.unsaved.remove(&mate) {
+                    self.offers.doubted.insert(mate);
+                    self.offers.unstored.seqs.push(mate);
+                }
+            }
         }
         is_queued
     }
