@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use instep_model::{Heads, NodeIndex, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
-use instep_wire::{BootId, PayloadKey, PayloadMessage, Position};
+use instep_wire::{BootId, Now, PayloadKey, PayloadMessage, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -52,6 +52,10 @@ pub(crate) enum Message {
     Held(PayloadKey),
     /// Follower: it has no room for that payload.
     NoRoomFor(PayloadKey),
+    /// Follower: asks which of these payloads, for which it has no record, belong to a batch that waits at the shipper.
+    WhetherUsed { question: Now, keys: BTreeSet<PayloadKey> },
+    /// Shipper: the answer.
+    Used { question: Now, keys: Vec<PayloadKey> },
     /// Follower: asks whether the shipper has a large payload that does not come.
     WhetherHeld(PayloadKey),
     /// Shipper: the answer, or `None` if its disk cannot tell.

@@ -6,6 +6,7 @@
 
 mod appeals;
 mod lacks;
+mod orphans;
 mod roll;
 mod searches;
 mod witness;
@@ -24,6 +25,7 @@ use instep_store::{Entry, Offset, Result};
 use instep_wire::{ConnId, Now, PayloadKey};
 pub(crate) use lacks::Lacking;
 use lacks::Lacks;
+use orphans::Orphans;
 use roll::Roll;
 use witness::Witness;
 
@@ -53,6 +55,7 @@ struct Missing {
 pub(crate) struct Payloads {
     pub files: Files,
     pub fetcher: Fetcher,
+    pub orphans: Orphans,
     roll: Roll,
     lacks: Lacks,
     appeals: Appeals,
@@ -97,6 +100,7 @@ impl Payloads {
             fetcher: Fetcher::new(files.clone()),
             files,
             roll: Roll::open(shared),
+            orphans: Orphans::default(),
             lacks: Lacks::default(),
             appeals: Appeals::default(),
             witness: Witness::default(),
@@ -185,6 +189,7 @@ impl Payloads {
 
     /// Takes a peer's `Hold`.
     pub fn hold(&mut self, shared: &mut Shared, conn: ConnId, key: PayloadKey) {
+        self.orphans.suspects.remove(&key);
         // A fetch that waits for room meets no further setback, which would bring this answer.
         if self.fetcher.waits_for_room(&key) {
             shared.send(conn, &Message::NoRoomFor(key));
@@ -279,6 +284,7 @@ impl Payloads {
             self.fetcher.give_way(key, shared.now);
         }
         if is_full || matches!(setback, Setback::NoRoom) {
+            self.orphans.is_room_wanted = true;
             self.holds
                 .remove(key)
                 .into_iter()

@@ -261,6 +261,7 @@ impl Saver {
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Holding(key, holding) => self.payloads.hear_holder(shared, peers, lane.0, &key, holding),
+            Message::Used { question, keys } => self.payloads.orphans.answered(conn, question, &keys),
             Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {
@@ -289,6 +290,9 @@ impl Saver {
             Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
             Message::NoRoomFor(key) => self.intake.not_held(shared, peers, conn, &key),
+            Message::WhetherUsed { question, mut keys } => {
+                shared.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });
+            }
             Message::WhetherHeld(key) => {
                 let holding = self.payloads.holding(shared, peers, lane.0, &key);
                 shared.send(conn, &Message::Holding(key, holding));

@@ -117,6 +117,7 @@ impl Saver {
         self.move_payloads();
         if beat {
             self.on_beat();
+            self.free_orphans();
         }
         self.look_after_store();
         self.peers.review(&mut self.shared, &self.payloads, beat);

@@ -316,11 +316,20 @@ impl Files {
 
     /// The payloads of which a part is here, as far as the disk tells.
     pub(crate) fn partial_keys(&self) -> Vec<PayloadKey> {
+        self.keys_ending(".part")
+    }
+
+    /// Those that are here whole.
+    pub fn whole_keys(&self) -> Vec<PayloadKey> {
+        self.keys_ending("")
+    }
+
+    fn keys_ending(&self, suffix: &str) -> Vec<PayloadKey> {
         let mut keys = Vec::new();
         for space in self.spaces().unwrap_or_default() {
             for ty in self.types(space).unwrap_or_default() {
                 let names = self.disk.list(&type_folder(space, &ty)).unwrap_or_default();
-                keys.extend(names.iter().filter_map(|name| key_of(space, &ty, name.strip_suffix(".part")?)));
+                keys.extend(names.iter().filter_map(|name| key_of(space, &ty, name.strip_suffix(suffix)?)));
             }
         }
         keys

@@ -42,6 +42,15 @@ impl Parked {
     }
 }
 
+impl super::Intake {
+    /// Takes out of `keys`, and gives, the payloads of the batches that wait here.
+    pub fn take_used(&self, keys: &mut BTreeSet<PayloadKey>) -> Vec<PayloadKey> {
+        let batches = self.uploads.parked.values();
+        let used = batches.flat_map(|it| it.unasked.iter().chain(&it.awaited).chain(it.held.values().flatten()));
+        used.filter_map(|key| keys.take(key)).collect()
+    }
+}
+
 #[derive(Default)]
 struct Upload {
     batches: Vec<Name>,
@@ -86,6 +95,7 @@ impl Uploads {
             own.for_each(|key| fetcher.turn_to_if_faster(key, conn, now));
             return Ok(());
         } else if !fetcher.has_room_for(&payloads) {
+            store.orphans.is_room_wanted = true;
             return Err(Rebuff::NoRoom);
         } else if fetcher.is_resting() {
             return Err(Rebuff::Unavailable);

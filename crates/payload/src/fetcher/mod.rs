@@ -29,7 +29,7 @@ use self::{
 use crate::{
     Files,
     download::{self, Parts},
-    files::partial_path,
+    files::{partial_path, path},
 };
 
 /// The most connections remembered as sources of one payload.
@@ -338,6 +338,13 @@ impl Fetcher {
         self.budget.note_hidden_limit(key.len.saturating_sub(fetch.bytes_left()), now);
         let attempt = self.add(Fetch { parts: None, queued_on: None, paused: false, ..fetch });
         self.advance(attempt, false);
+    }
+
+    /// Makes a whole payload that nothing names one of the remains. It is no longer held, and goes when its room is needed.
+    pub fn disown(&mut self, key: &PayloadKey) {
+        if !self.attempts.contains_key(key) && self.files.disk.rename(&path(key), &partial_path(key)).is_ok() {
+            self.remains.note_stale(key);
+        }
     }
 
     /// Has what abandoned fetches have left removed, since another write has found the disk full.

@@ -32,6 +32,11 @@ impl Remains {
         self.left.insert(key.clone(), self.swept_at);
     }
 
+    /// Notes one that was abandoned some time ago, and need not be kept from another payload.
+    pub fn note_stale(&mut self, key: &PayloadKey) {
+        self.left.insert(key.clone(), self.swept_at.saturating_sub(KEPT_IN_A_CROWD));
+    }
+
     pub fn forget(&mut self, key: &PayloadKey) {
         self.left.remove(key);
     }

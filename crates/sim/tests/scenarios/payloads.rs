@@ -386,3 +386,47 @@ fn a_lost_payload_holds_up_neither_a_restart_beside_a_dead_owner_nor_its_replace
     world.change_map(true, Some(c));
     world.wait_until("the change ends", secs(120), World::is_map_in_force);
 }
+
+/// Has a camera on a slow link begin a batch of eleven photos, and returns the batch's last change once `node` has eight.
+fn begin_batch(world: &mut World, camera: Tablet, node: Host) -> ChangeId {
+    world.set_link(camera, link(8.0, 10));
+    let before = payload_files(world.disk(node)).len();
+    let batch = (0..11).map(|_| (Target::Create("photo".parse().unwrap()), Some(MB))).collect();
+    let last = world.write_batch(camera, batch).unwrap()[10].change;
+    let whole = |world: &World| payload_files(world.disk(node)).iter().filter(|it| !it.ends_with(".part")).count();
+    world.wait_until("most are uploaded", secs(60), |world| whole(world) >= before + 8);
+    last
+}
+
+#[test]
+fn uploads_whose_batch_never_came_give_way_and_saved_ones_do_not() {
+    let (mut world, space, owners) = cluster(Options::large(17));
+    let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
+    let saved = saved_photo(&mut world, tablet, MB);
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+    begin_batch(&mut world, camera, owners[0]);
+    world.wipe(camera);
+    world.run_for(secs(5));
+    owners.into_iter().for_each(|node| restart(&mut world, node));
+    saved_photo(&mut world, tablet, 10 * MB);
+    assert_eq!(copies(&world, saved, &owners), 3);
+}
+
+#[test]
+fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
+    let (mut world, space, owners @ [a, b, c]) = cluster(Options::large(18));
+    let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+    world.reach_only(camera, a);
+    let last = begin_batch(&mut world, camera, b);
+    world.set_link(camera, link(0.5, 10));
+    world.separate(tablet, &[a]);
+    photo(&mut world, tablet, 10 * MB);
+    let whole =
+        |world: &World, node| payload_files(world.disk(node)).iter().filter(|it| !it.ends_with(".part")).count();
+    world.run_for(secs(1));
+    let has_given_way = |world: &mut World| whole(world, b) < 8 || whole(world, c) < 8;
+    assert_eq!(world.run_until(secs(20), has_given_way), None);
+    assert!(!world.is_saved(last));
+    world.wait_until("the batch is saved", secs(120), |world| is_told(world, camera, last));
+}

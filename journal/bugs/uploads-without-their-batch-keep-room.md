@@ -1,0 +1,17 @@
+# Uploads whose batch never came kept their room for good
+
+**Found by** a review, and shown by a model testing restores. The manual listed it as an exception.
+
+**How it showed.** Three cameras were switched off in the middle of a batch of photos. The finished ones took 23 of 27 MiB on every node, and a photo of 10 MB found no room in a cluster without a single photo.
+
+**Cause.** Only unfinished files were ever removed.
+
+**Why it is delicate.** A payload comes before its record. A file without a record may be the second copy of a change that a co-owner has logged, or will log on this node's earlier word. No age makes it safe to remove, since a batch on a thin link takes hours.
+
+**Fix.** When a payload finds no room, the node looks for files that no change of their tree names. It asks both co-owners which belong to a waiting batch, then reads both logs, and looks again.
+What is left is renamed to an unfinished upload, so it goes only if its room would help, and until then a returning device need not send it again.
+The index decides what is named, and not the roll of payloads: a mistake in the roll should cost a missed check, never a file.
+
+**Tests.** `payloads::uploads_whose_batch_never_came_give_way…` and `the_second_copies_of_a_batch_that_is_still_arriving…`.
+
+**Cost.** A node without room lists its payloads and looks each up, after a pause that doubles to ten minutes. Nothing is freed while an owner is away or the map changes, nor of an object with over 1,024 changes.
