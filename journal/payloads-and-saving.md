@@ -34,6 +34,8 @@ So a holder now tells of every payload that arrives, ahead of any later answer. 
 
 The first model kept a record on each node, and did not finish in three minutes. The first world already shows who comes to have a saved record, so the second assumes just that. It has 1.7 million states.
 
+A dead holder would make that finding unreachable. [Witnesses](bugs/lost-payload-blocks-replacing-a-dead-node.md) stand in for it.
+
 ## Room
 
 "No room" alone is no excuse: a wiped owner without room would be ready while its co-owner has the only copy. With both co-owners' "yes" there are two copies without this node.
@@ -42,6 +44,9 @@ A finding ends with the stage of the map, since it names the owners.
 
 The excuse also serves for a note. It was planned not to. But a starter that reads the note's holder still waits for each payload until it has it or all holders have answered, so the note can do no harm,
 and without it an owner that lacks nothing could not restart beside a dead one and a full one.
+
+**Left as it is:** a wiped owner in a cluster that is quite full fetches in the order of its log, so third copies can take the room that second ones need. It then waits, and says that it lacks room.
+A draft had it ask first and fetch only what it cannot do without, once its needs exceeded its room. But it learns its needs copy by copy, after the first have filled the disk, so that was dropped.
 
 ## Finding what is missing at a start
 
