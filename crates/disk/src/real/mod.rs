@@ -113,6 +113,14 @@ pub(crate) fn naming(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(full_if_over_quota(error.kind()), format!("{}: {error}", path.display()))
 }
 
+/// Any other error keeps the system's number, by which a bad sector is known.
+fn write_failure(error: io::Error) -> io::Error {
+    match full_if_over_quota(error.kind()) {
+        kind if kind == error.kind() => error,
+        kind => io::Error::new(kind, error),
+    }
+}
+
 fn full_if_over_quota(kind: ErrorKind) -> ErrorKind {
     match kind {
         ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => ErrorKind::StorageFull,
@@ -222,9 +230,7 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.handle
-            .change(|file| file.write_all_at(bytes, offset))
-            .map_err(|error| io::Error::new(full_if_over_quota(error.kind()), error))
+        self.handle.change(|file| file.write_all_at(bytes, offset)).map_err(write_failure)
     }
 
     fn len(&self) -> io::Result<u64> {
@@ -242,4 +248,10 @@ impl File for RealFile {
     fn sync(&self) -> io::Result<()> {
         self.handle.sync().and_then(|()| self.claim.confirm())
     }
+}
+
+#[test]
+fn a_write_into_a_bad_sector_is_known_for_one() {
+    assert!(crate::is_bad_sector::<()>(&Err(write_failure(io::Error::from_raw_os_error(crate::forgiving::EIO)))));
+    assert_eq!(write_failure(ErrorKind::QuotaExceeded.into()).kind(), ErrorKind::StorageFull);
 }
