@@ -1,6 +1,9 @@
 //! One file of a node goes back in time, or is lost, while the rest of its folder stays as it was.
 
 use instep_disk::{Disk, SimDisk};
+use instep_model::Prefix;
+use instep_node::Node;
+use instep_store::Stub;
 
 use super::Run;
 use crate::{Crash, Host, ms};
@@ -9,7 +12,7 @@ use crate::{Crash, Host, ms};
 const KINDS: [&str; 3] = ["ledger-", "store/index-", "store/log/"];
 
 impl Run {
-    /// Leaves the node down. It is excused nothing: it has to find the loss before it answers.
+    /// The node is excused nothing: it has to find the loss before it answers.
     pub(super) fn take_file_back(&mut self, node: Host) {
         let mut backups = Vec::from_iter(self.backups.get(&node).map(SimDisk::snapshot));
         backups.push(self.world.disk(node).snapshot());
@@ -50,5 +53,23 @@ impl Run {
         // A log that has lost its middle is set apart.
         self.world.machines[node.0].has_bad_sectors |= kind == KINDS[2];
         self.world.restore(node, &disk, false);
+        self.world.start(node);
+        self.check_index_agrees_with_itself(node);
+        // Blocks that the start has mended from parity are left for the system to write back, which this disk never does.
+        for (path, _) in files(self.world.disk(node), KINDS[2]).into_iter().filter(|_| kind == KINDS[2]) {
+            drop(self.world.disk(node).open(&path).and_then(|file| file.sync()));
+        }
+    }
+
+    /// The scrub would mend a wrong index within seconds, and mostly before any device has been misled by it.
+    fn check_index_agrees_with_itself(&self, node: Host) {
+        let started = self.world.try_node(node).filter(|_| !self.world.machines[node.0].corrupted);
+        let Some(store) = started.map(Node::store) else { return };
+        for (space, (ty, summary)) in store.spaces().flat_map(|space| store.types(space).map(move |it| (space, it))) {
+            let has_root = |stub: &Stub| matches!(store.root(space, ty, stub.id), Ok(Some(_)));
+            let stubs: Vec<_> = store.scan(space, ty, Prefix::MIN).flatten().collect();
+            let is_right = stubs.len() as u64 == summary.trees && stubs.iter().all(has_root);
+            assert!(is_right, "{} has started with a wrong index of {ty:?}", self.world.name(node));
+        }
     }
 }
