@@ -9,6 +9,8 @@ An extent began at any offset of the log, so each of its pages lay in two blocks
 
 **Fix.** A write or truncation that meets a bad sector writes the page whole, apart from other writers of the file. A node keeps a spare `format`. The scrub goes on when parity cannot be written, and warns. The log is padded to a page before a copy is installed.
 
+**What failed.** Writing the page whole passed on the simulated disk and did nothing on a real one, which wrapped the error of a write and so hid its number. Only the faulty block device showed that.
+
 **Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. Past that the node refills, and is then aligned.
 
 **Cost.** Up to 4 KiB of log for each copy.

@@ -28,3 +28,4 @@ that the commits have yet to give out (`store/src/node_log/accord.rs`, `node/src
 **Cost.** One read of 64 KiB for each file of the log at a start, 16 bytes for each commit, and one small write after each synchronous save of the ledger. Damage to the last indexed record now sets the log apart at the start, not when it is first read.
 
 **Test.** `single_files` in `crates/node/tests/cluster` tries each file gone, emptied, halved and as in five backups. The seeds' `FileGoneBack` does the same at random; they had only ever replaced whole folders, which agree with themselves.
+The fault alone was not enough: over a thousand seeds missed the planted bug, because the scrub mends a small index before a device asks. So they now also count the index right after that start.

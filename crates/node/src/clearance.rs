@@ -4,8 +4,6 @@
 //! not saved, and lack some that are. So [`Replies`] takes a verdict from the store only with a [`Clearance`], and the
 //! feed reaches the store only by one.
 
-use std::marker::PhantomData;
-
 use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_store::{Result, Store};
@@ -22,7 +20,7 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) struct Clearance<'a> {
     space: SpaceId,
-    peers: PhantomData<&'a Peers>,
+    peers: &'a Peers,
 }
 
 impl<'a> Clearance<'a> {
@@ -33,11 +31,16 @@ impl<'a> Clearance<'a> {
             true => peers.is_clear(shared, &place),
             false => shared.ledger.confirmed && place.is_owner(me) && peers.is_whole(me, &place),
         };
-        may_answer.then_some(Self { space, peers: PhantomData })
+        may_answer.then_some(Self { space, peers })
     }
 
     pub fn space(self) -> SpaceId {
         self.space
+    }
+
+    /// [`Peers::is_crowded`].
+    pub fn is_crowded(self, shared: &Shared) -> bool {
+        self.peers.is_crowded(shared, self.space)
     }
 
     pub fn store(self, log: &Log) -> &Store {

@@ -39,6 +39,8 @@ pub struct Config {
     pub shipment_bytes: Option<usize>,
     /// How many bytes at the end of the log the store reads from memory, if not the usual 4 MiB.
     pub recent_bytes: Option<usize>,
+    /// With this much unsaved, it takes in nothing that no peer is acknowledging.
+    pub unsaved_bytes: u64,
     /// How long offers have to keep overlapping before the node saves with one co-owner at a time. With zero it always does.
     pub stream_after: Duration,
     /// The sizes and budgets for serving devices.
@@ -63,6 +65,7 @@ impl Config {
             overlay_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,
+            unsaved_bytes: 256 << 20,
             stream_after: Duration::from_secs(1),
             feed: instep_feed::Config::default(),
         }

@@ -288,7 +288,7 @@ impl Intake {
             shared.log.warm(space, done, offered.records[done..].iter());
             let plan = shared.log.plan(space, batch, foresight.from(done));
             done += batch.len();
-            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated), space, plan));
+            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated), cleared, plan));
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
@@ -328,9 +328,10 @@ impl Intake {
         &self,
         shared: &mut Shared,
         (conn, outdated): (ConnId, Option<Verdict>),
-        space: SpaceId,
+        cleared: Clearance<'_>,
         plan: Plan<'a>,
     ) -> Result<Outcome<'a>> {
+        let space = cleared.space();
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
             // A repeat is answered as the first offer was, even if its author has been revoked since.
@@ -391,7 +392,7 @@ impl Intake {
         }
         if self.paused {
             return Ok(Outcome::Now(Verdict::Unavailable));
-        } else if shared.has_too_much_unsaved() {
+        } else if cleared.is_crowded(shared) {
             return Ok(Outcome::Now(Verdict::Crowded));
         }
         Ok(Outcome::Log(new))

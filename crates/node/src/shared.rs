@@ -19,9 +19,6 @@ use crate::{
     second_look::SecondLook,
 };
 
-/// With this much unsaved, a node takes in nothing that no peer is there to acknowledge.
-const UNSAVED_BYTES: u64 = 256 << 20;
-
 pub(crate) struct Shared {
     pub config: Config,
     pub now: Now,
@@ -79,7 +76,7 @@ impl Shared {
     }
 
     pub fn has_too_much_unsaved(&self) -> bool {
-        self.log.unsaved_bytes() > UNSAVED_BYTES
+        self.log.unsaved_bytes() > self.config.unsaved_bytes
     }
 
     pub fn send(&mut self, conn: ConnId, message: &Message) {

@@ -294,6 +294,14 @@ impl Peers {
         self.sinks(shared.me(), place).any(|shipper| shared.now < shipper.heard + LULL)
     }
 
+    /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget
+    /// for good, so those that can have half as much again to themselves.
+    pub fn is_crowded(&self, shared: &Shared, space: SpaceId) -> bool {
+        let can_save = || self.sinks(shared.me(), &shared.peek_place(space)).any(|it| it.is_acknowledging(shared.now));
+        shared.has_too_much_unsaved()
+            && (shared.log.unsaved_bytes() > shared.config.unsaved_bytes / 2 * 3 || !can_save())
+    }
+
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
     pub fn frontier(&self, me: NodeIndex, synced: Offset, place: &Placement) -> Offset {
         let acked = |shipper: &Shipper| shipper.acked.min(synced);

@@ -12,7 +12,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
-    Follower, HEARTBEAT, LaneOf, Trust,
+    Follower, HEARTBEAT, LULL, LaneOf, Trust,
     need::Need,
     pace::{TICK, floor},
     parts::Parts,
@@ -64,7 +64,7 @@ pub(crate) struct Shipper {
     next: Offset,
     /// The last `upto` that was sent.
     told: Offset,
-    in_flight: VecDeque<(Offset, usize)>,
+    in_flight: VecDeque<(Offset, usize, Now)>,
     in_flight_bytes: usize,
     /// Each goes out once the stream has passed its offset.
     pongs: VecDeque<(Offset, Pong)>,
@@ -153,7 +153,7 @@ impl Shipper {
         self.barred = barred;
         self.acks.answered(upto, now);
         self.acked = self.acked.max(upto.min(self.told));
-        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= upto) {
+        while let Some((_, bytes, _)) = self.in_flight.pop_front_if(|(end, ..)| *end <= upto) {
             self.in_flight_bytes -= bytes;
         }
     }
@@ -175,6 +175,11 @@ impl Shipper {
     /// How much of the log is not yet looked at, or sent and not yet acknowledged.
     pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
         shared.log.end() - self.next + (self.load.bytes + self.in_flight_bytes) as u64
+    }
+
+    /// Whether the follower has acknowledged all that was sent a moment ago. One with a full disk still answers `Ping`s.
+    pub fn is_acknowledging(&self, now: Now) -> bool {
+        self.in_flight.front().is_none_or(|(.., sent_at)| now < *sent_at + LULL)
     }
 
     /// The records that a failed read was of.
@@ -332,7 +337,7 @@ impl Shipper {
         if bytes > 0 {
             self.acks.asked(self.next, shared.now);
         }
-        self.in_flight.push_back((self.next, bytes));
+        self.in_flight.push_back((self.next, bytes, shared.now));
         self.in_flight_bytes += bytes;
         if self.need.lane == Lane::Copy {
             self.pace(shared.now, bytes as u64, shared.config.copy_bytes_per_s);

@@ -3,6 +3,7 @@
 mod answers;
 mod audit;
 mod batches;
+mod budgets;
 mod client;
 mod copying;
 mod damage;
