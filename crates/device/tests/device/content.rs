@@ -82,12 +82,18 @@ fn a_fetch_beside_an_unpin_gives_the_whole_object_or_an_error() {
     let note = space.create("note", numbered(7)).unwrap().id;
     space.select(only([])).unwrap();
     std::thread::scope(|scope| {
-        let unpins = scope.spawn(|| (0..500).for_each(|_| space.unpin(note).unwrap()));
-        while !unpins.is_finished() {
-            match space.fetch(note, WAIT) {
-                Ok(object) => assert!(object.entry.state == State::Present && object.value["n"] == 7, "{object:?}"),
-                Err(error) => assert!(matches!(error, Error::NotHeld(_)), "{error}"),
-            }
+        let fetches = [(); 3].map(|()| {
+            scope.spawn(|| {
+                for _ in 0..2000 {
+                    match space.fetch(note, WAIT) {
+                        Ok(object) => assert!(object.entry.state == State::Present && object.value["n"] == 7),
+                        Err(error) => assert!(matches!(error, Error::NotHeld(_)), "{error}"),
+                    }
+                }
+            })
+        });
+        while !fetches.iter().all(|fetches| fetches.is_finished()) {
+            space.unpin(note).unwrap();
         }
     });
 }
