@@ -192,7 +192,7 @@ devices = [
 WIDENING = 'event = [{ at_s = 5, do = "select", devices = "many", types = ["order", "parts"], spread_s = 5 }]\n'
 
 
-@case(240, is_heavy=True)
+@case(240, is_heavy=True, is_on_disk=True)
 def live_changes_wait_behind_a_widening_crowd(rig: Rig) -> Seen:
     """2,500 tablets widen on nodes that share two cores. `instep-fleet` has to lie beside `instep`.
 
