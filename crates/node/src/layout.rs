@@ -30,7 +30,7 @@ pub(crate) enum Phase {
 pub(crate) enum Lane {
     /// The spaces that the two already shared. The only lane while the map is steady.
     Kept,
-    /// Saved changes of spaces that the follower is about to gain, from one old owner each.
+    /// Saved changes of spaces that the follower is about to gain. Every old owner ships them, so any one may die.
     Copy,
     /// The spaces that the two share only since the seal.
     Moving,
@@ -162,15 +162,10 @@ impl Placement {
         self.sealed && self.new.iter().any(|node| !self.old.contains(node))
     }
 
-    /// The old owner that new ones copy from: one that stays, since a leaving one may be dead.
-    pub fn source(&self) -> NodeIndex {
-        self.old.into_iter().find(|node| self.new.contains(node)).unwrap_or(self.old[0])
-    }
-
     /// The lane on which `follower` gets this space from `shipper`, if it does.
     pub fn lane(&self, follower: NodeIndex, shipper: NodeIndex) -> Option<Lane> {
         if !self.is_owner(follower) {
-            (self.is_gained_by(follower) && shipper == self.source()).then_some(Lane::Copy)
+            (self.is_gained_by(follower) && self.old.contains(&shipper)).then_some(Lane::Copy)
         } else if self.old.contains(&follower) && self.old.contains(&shipper) {
             Some(Lane::Kept)
         } else {

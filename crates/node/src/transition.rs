@@ -71,7 +71,9 @@ impl Saver {
         let (me, voters) = (ledger.index, ledger.layout.target());
         let may_vote =
             voters.node(me).is_some() && self.peers.standing.awaited.iter().all(|peer| voters.node(*peer).is_none());
-        let mut news = may_vote && ledger.agreement.vote(me);
+        let mut news = may_vote && ledger.agreement.vote(me, voters);
+        // The vote may have ended a step, so that the next is due.
+        self.shared.busy |= news;
         if !self.shared.ledger.settled && self.has_finished_step() {
             news |= self.note_if_new();
             let ledger = &mut self.shared.ledger;

@@ -71,6 +71,12 @@ impl Sources {
             let has_refused = |peer| wanted.listers.get(&peer) == Some(&true);
             let is_source = |peer: &NodeIndex| wanted.listers.get(peer) == Some(&false);
             let linked = || shippers().filter(|it| it.is_heard(now)).map(|follower| follower.peer);
+            // Otherwise the old owner whose list comes first would give a new owner all its spaces.
+            let is_unlisted = linked().next().is_some_and(|first| !wanted.listers.contains_key(&first))
+                || shippers().any(|it| !it.is_heard(now));
+            if is_unlisted && now < since + RETRY && !shared.peek_place(*space).is_owner(shared.me()) {
+                continue;
+            }
             let is_stuck = linked().next().is_some() && now >= since + LINKS_UP;
             let source = linked().filter(is_source).cycle().nth(wanted.attempts as usize);
             if let Some(source) = source.filter(|_| wanted.attempts < ATTEMPTS) {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::Deserialize;
@@ -23,7 +23,10 @@ struct Head {
     index: NodeIndex,
     layout: Layout,
     confirmed: bool,
-    agreement: Agreement,
+    proposals: BTreeMap<Digest, ClusterMap>,
+    /// Each node voted once.
+    votes: BTreeMap<NodeIndex, Digest>,
+    done: BTreeSet<NodeIndex>,
     boots: Boots,
     synced: Offset,
     saved: Offset,
@@ -35,7 +38,7 @@ struct Head {
     lost_boots: Vec<BootId>,
     old_holes: BTreeMap<Offset, u8>,
     dropped: BTreeMap<SpaceId, Offset>,
-    copied: BTreeMap<NodeIndex, Vec<Position>>,
+    _copied: BTreeMap<NodeIndex, Vec<Position>>,
     sealed_at: Offset,
     settled: bool,
 }
@@ -73,26 +76,31 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
     if tail.source != Source::Kept || head.lossy {
         losses.lose(LossId(head.boots.current().0), tail.source != Source::Empty);
     }
+    let votes = head.votes.into_iter().map(|(node, vote)| ((0, node), Some(vote))).collect();
+    // A new owner had each space from one old owner alone. So how far it had read each says nothing of the other spaces,
+    // which that owner now ships too.
+    let (mut cursors, mut floors) = (head.cursors, tail.floors);
+    cursors.retain(|(_, lane), _| *lane != Lane::Copy);
+    floors.retain(|(_, lane), _| *lane != Lane::Copy);
     let ledger = Ledger {
         confirmed: head.confirmed,
-        agreement: head.agreement,
+        agreement: Agreement { proposals: head.proposals, votes, done: head.done },
         boots: head.boots,
         synced: head.synced,
         saved: head.saved,
         payloads_held: head.payloads_held,
-        cursors: head.cursors,
+        cursors,
         witnessed: head.witnessed,
         owed: head.owed,
         lossy: head.lossy,
         lost_boots: head.lost_boots,
         old_holes: head.old_holes,
         dropped: head.dropped,
-        copied: head.copied,
         sealed_at: head.sealed_at,
         settled: head.settled,
         pledges: tail.pledges,
         losses,
-        floors: tail.floors,
+        floors,
         ..Ledger::new(head.id, head.index, head.layout)
     };
     Some((generation, ledger))

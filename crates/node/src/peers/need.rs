@@ -104,8 +104,8 @@ impl Need {
             floor = floor.max(ledger.sealed_at);
         }
         if self.lane == Lane::Moving && place.is_gained_by(self.follower) {
-            let copied = self.copied.iter().find(|(source, _)| *source == place.source());
-            floor = floor.max(copied.map_or(0, |(_, upto)| *upto));
+            let copied = self.copied.iter().filter(|(source, _)| place.old.contains(source));
+            floor = copied.map(|(_, upto)| *upto).fold(floor, Offset::max);
         }
         Some(floor)
     }

@@ -362,3 +362,60 @@ fn a_wiped_node_whose_file_has_a_map_that_is_only_proposed_joins_the_one_in_forc
     cluster.until_changed();
     cluster.assert_placed(&spaces, 5);
 }
+
+#[test]
+fn a_split_vote_beside_a_dead_node_ends_in_one_map() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_for_long(3);
+    cluster.isolate(2);
+    let maps = [[0, 1, 2].as_slice(), &[1, 2, 3]]
+        .map(|nodes| cluster.map.successor(&admin(), nodes.iter().copied().map(info).collect()).unwrap());
+    for (at, map) in [0, 2].into_iter().zip(&maps) {
+        cluster.ask(at, &admin(), &AdminRequest::Propose(map.clone()));
+    }
+    cluster.run(seconds(1));
+    cluster.blocked.clear();
+    let target = |it: &Cluster, node| it.status(node).transition.map_or(it.status(node).map, |step| step.target);
+    cluster.until("one is chosen", seconds(5), |it| maps.iter().any(|map| (0..3).all(|node| target(it, node) == *map)));
+}
+
+#[test]
+fn a_new_node_has_all_its_spaces_before_the_seal_although_an_old_one_dies_before_or_while_it_copies() {
+    for dies_after in [None, Some(seconds(1))] {
+        let mut cluster = Cluster::cold(3, 0);
+        (0..3).for_each(|node| cluster.machines[node].config.copy_bytes_per_s = 300_000);
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.until_ready();
+        let spaces = cluster.fill(16, 200);
+        cluster.run(seconds(1));
+        cluster.propose(1, &[0, 1, 2, 3]);
+        if let Some(time) = dies_after {
+            cluster.start(3);
+            cluster.run(time);
+        }
+        cluster.stop(0);
+        dies_after.is_none().then(|| cluster.start(3));
+        let gained = Vec::from_iter(spaces.into_iter().filter(|space| cluster.owners(*space).contains(&3)));
+        let has_all =
+            |it: &Cluster| gained.iter().all(|space| it.node(3).space(*space).is_some_and(|it| it.objects == 200));
+        cluster.until("it has all", seconds(25), has_all);
+        assert_eq!(cluster.status(3).map.version, 1);
+        cluster.until("the map has changed", seconds(70), Cluster::has_changed_map);
+    }
+}
+
+#[test]
+fn a_new_node_whose_map_has_lost_to_a_rival_joins_with_the_next() {
+    let mut cluster = Cluster::new(4);
+    let (spaces, first) = (cluster.fill(8, 5), cluster.map.clone());
+    cluster.map = first.successor(&admin(), (0..5).map(info).collect()).unwrap();
+    let new = cluster.add_machine();
+    cluster.start(new);
+    cluster.map = first;
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    cluster.until("it has heard", seconds(5), |it| it.status(new).removed);
+    cluster.propose(0, &[0, 1, 2, new]);
+    cluster.until_changed();
+    cluster.assert_placed(&spaces, 5);
+}

@@ -170,16 +170,16 @@ impl Command<'_> {
             if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
                 return Err(bad_input(format!("{} is the address of node {}", there.address, there.index)));
             }
-            // The nodes can forget a map, as in a restore. The new node of the file's may be running already.
+            // The file's map may have lost to a rival, or been forgotten in a restore. Its new node may be running already.
             let file = read_cluster(&self.folder.cluster_file())?;
-            let is_alike = |(last, rest): (&NodeInfo, &[NodeInfo])| {
-                rest == nodes && (&last.address, &last.zone) == (&node.address, &node.zone)
+            let is_pending = file.succeeds(newest) || self.announced.as_ref().is_some_and(|(map, _)| *map == file);
+            let is_alike = |last: &&NodeInfo| {
+                (&last.address, &last.zone) == (&node.address, &node.zone)
+                    && newest.nodes.iter().all(|other| other.index < last.index)
             };
-            if file.succeeds(newest) && file.nodes.split_last().is_some_and(is_alike) {
-                return Ok((file, None));
-            }
-            newcomer = Some((node.index, key));
-            nodes.push(node);
+            let earlier = file.nodes.last().filter(|last| is_pending && is_alike(last)).cloned();
+            newcomer = earlier.is_none().then_some((node.index, key));
+            nodes.push(earlier.unwrap_or(node));
         }
         ensure!(
             nodes.len() >= OWNERS,
