@@ -65,17 +65,32 @@ impl<'a> Batch<'a> {
     }
 
     pub(crate) fn push(&mut self, write: Staged) -> Result<()> {
+        // Not after the push, so that the last write is always among those that wait.
+        if self.new_edits >= PART_EDITS {
+            self.store_new()?;
+        }
         self.new_edits += if is_new(&write) { write.contents.len() } else { 0 };
         self.waiting.push((self.written.len(), write));
         self.written.push(None);
-        if self.new_edits >= PART_EDITS { self.store_new() } else { Ok(()) }
+        Ok(())
     }
 
     /// Does all that is left but the commit.
-    pub(crate) fn close(mut self) -> Result<Closed> {
+    pub(crate) fn close(self) -> Result<Closed> {
+        self.close_before(None)
+    }
+
+    /// [`Batch::close`], which keeps the last write for the commit, since the key is that write's.
+    pub(crate) fn close_for_key(mut self) -> Result<Closed> {
+        let last = self.waiting.pop();
+        self.close_before(last)
+    }
+
+    fn close_before(mut self, last: Option<(usize, Staged)>) -> Result<Closed> {
         if self.long.is_some() || self.new_edits > SHORT_EDITS {
             self.store_new()?;
         }
+        self.waiting.extend(last);
         let Self { driver, space, time_ms, waiting, long, written, .. } = self;
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
         let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.ty);
@@ -112,15 +127,31 @@ impl Closed {
         Ok((commit, (&written).into()))
     }
 
-    pub(crate) fn commit(mut self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
+    /// Commits under the key of the last write. If that has been used, no write is listed.
+    pub(crate) fn commit_once(self, key: &str, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
+        let (commit, changes) =
+            replica.write_keyed(self.space, key, (self.long, self.rest.edits), self.time_ms, now)?;
+        Ok((commit, changes.map_or(Vec::new(), |changes| in_order(self.written, &self.rest.ends, &changes))))
+    }
+
+    pub(crate) fn commit(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
         let (commit, changes) = match self.long {
             Some(long) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
             None => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
         };
-        note(&mut self.written, &self.rest.ends, &changes);
-        // Unlike `flatten`, this reuses the memory. No place is empty by now.
-        Ok((commit, self.written.into_iter().map_while(|written| written).collect()))
+        Ok((commit, in_order(self.written, &self.rest.ends, &changes)))
     }
+}
+
+/// Each write's last change, once the `changes` of the commit are known.
+fn in_order(
+    mut written: Vec<Option<Written>>,
+    ends: &[(usize, usize)],
+    changes: &[instep_replica::Written],
+) -> Vec<Written> {
+    note(&mut written, ends, changes);
+    // Unlike `flatten`, this reuses the memory. No place is empty by now.
+    written.into_iter().map_while(|written| written).collect()
 }
 
 /// The types and held heads of the objects that `edits` build on, as far as they can be had. The write reports any that cannot.

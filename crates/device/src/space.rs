@@ -19,6 +19,8 @@ use crate::{
 
 /// The most objects listed under one hold of the lock.
 const LIST_STEP: usize = 1024;
+/// How often a `sync` looks whether it is still wanted.
+const WANTED_POLL: Duration = Duration::from_secs(1);
 /// The most that are looked up.
 const LOOK_UP_STEP: usize = 128;
 
@@ -158,6 +160,14 @@ impl Space {
         self.driver.commit(|replica, now| batch.commit(replica, now))
     }
 
+    /// [`Space::batch`], safe to repeat. The last write starts an object, and `key` is that write's as in
+    /// [`Space::create_keyed`]. If the key has been used, nothing is written and nothing is listed.
+    #[doc(hidden)]
+    pub fn batch_keyed(&self, key: &str, writes: Vec<Write<'_>>) -> Result<Vec<Written>> {
+        let batch = self.stage_then(writes, Batch::close_for_key)?;
+        self.driver.commit(|replica, now| batch.commit_once(key, replica, now))
+    }
+
     /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
     /// rules of an [`Observer`](crate::Observer), before the change can be reported as saved.
     pub fn submit(
@@ -176,12 +186,18 @@ impl Space {
 
     /// Does all for a batch but its commit.
     fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Closed> {
+        self.stage_then(writes, Batch::close)
+    }
+
+    fn stage_then<'a, 's>(
+        &'s self,
+        writes: impl IntoIterator<Item = Write<'a>>,
+        close: fn(Batch<'s>) -> Result<Closed>,
+    ) -> Result<Closed> {
         // Staging writes to the folder, which may be another opening's once this device has closed.
         self.driver.ensure_writable()?;
         // That opening clears away this one's drafts, which is no fault of the disk.
-        self.stage_each(writes)
-            .and_then(Batch::close)
-            .map_err(|error| self.driver.ensure_writable().err().unwrap_or(error))
+        self.stage_each(writes).and_then(close).map_err(|error| self.driver.ensure_writable().err().unwrap_or(error))
     }
 
     fn stage_each<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
@@ -415,11 +431,23 @@ impl Space {
     /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
     /// Fails with [`Error::NotPermitted`] if the cluster does not let the device read the space.
     pub fn sync(&self, timeout: Duration) -> Result<()> {
+        self.sync_while(timeout, || true)
+    }
+
+    /// [`Space::sync`] for a server, whose client may leave: it also times out soon after `is_wanted` turns false.
+    #[doc(hidden)]
+    pub fn sync_while(&self, timeout: Duration, is_wanted: impl Fn() -> bool) -> Result<()> {
+        let started = Instant::now();
         let (token, wait) = self.driver.update(|core, now| {
             let token = core.replica.sync(self.id, now)?;
             Ok((token, core.waiters.begin(Topic::Synced(self.id, SyncId(token.0)))))
         })?;
-        let outcome = self.driver.finish(wait, timeout);
+        while let Some(left) = timeout.checked_sub(started.elapsed()).filter(|_| is_wanted()) {
+            if let Some(outcome) = wait.outcome(left.min(WANTED_POLL)) {
+                return outcome;
+            }
+        }
+        let outcome = self.driver.finish(wait, Duration::ZERO);
         if let Err(Error::TimedOut) = outcome {
             self.driver.update(|core, _| {
                 core.replica.cancel_sync(self.id, token);

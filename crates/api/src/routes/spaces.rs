@@ -1,12 +1,14 @@
 //! Routes about the device and whole spaces.
 
+use std::sync::Arc;
+
 use axum::{
     Json,
     body::Body,
     extract::State,
     http::{HeaderMap, StatusCode},
 };
-use instep_device::{Selection, TypeName};
+use instep_device::{Selection, Space, TypeName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::IntoParams;
@@ -108,6 +110,11 @@ pub async fn retry_refused(space: Joined) -> Result<Json<Status>> {
     responses((status = 200, description = "The status afterwards", body = Status)),
 )]
 pub async fn sync(space: Joined, Query(patience): Query<Patience>) -> Result<Json<Status>> {
-    let synced = space.wait(patience.timeout(), |space, left| space.sync(left).and_then(|()| Status::of(&space)));
-    synced.await.map(Json)
+    // This future is dropped if the client leaves, and the thread that waits for it must then be free for others.
+    let request = Arc::new(());
+    let wanted = Arc::downgrade(&request);
+    let sync = move |space: Space, left| {
+        space.sync_while(left, || wanted.strong_count() > 0).and_then(|()| Status::of(&space))
+    };
+    space.wait(patience.timeout(), sync).await.map(Json)
 }

@@ -208,12 +208,26 @@ pub async fn delete_object(space: Joined, Path(path): Path<ObjectPath>, until: U
     until.answer(&space, written).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct BatchKey {
+    /// Makes the request safe to repeat. It is the key of the last write, which must start an object with one payload.
+    /// If it has been used, nothing is written, and the answer lists no writes.
+    #[param(max_length = 256)]
+    key: Option<String>,
+}
+
 /// Makes up to 10,000 writes, or none of them, with one fsync. The cluster saves or refuses them together.
 #[utoipa::path(
-    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath), request_body = Batch,
+    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath, BatchKey), request_body = Batch,
     responses((status = 200, description = "Fsynced", body = BatchWritten)),
 )]
-pub async fn write_batch(space: Joined, headers: HeaderMap, body: Body) -> Result<Json<BatchWritten>> {
+pub async fn write_batch(
+    space: Joined,
+    Query(BatchKey { key }): Query<BatchKey>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<BatchWritten>> {
     let body = upload(&headers, body, limits::JSON_BODY_BYTES)?;
     let write = move |space: device::Space| {
         let Batch { writes } = body.json()?;
@@ -224,7 +238,10 @@ pub async fn write_batch(space: Joined, headers: HeaderMap, body: Body) -> Resul
             batch_write(write).map_err(|error| error.error.because(format!("writes[{index}]: {error}")))
         };
         let writes = writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>()?;
-        let written = space.batch(writes)?.into_iter();
+        let written = match key.filter(|key| !key.is_empty()) {
+            Some(key) => space.batch_keyed(&key, writes)?.into_iter(),
+            None => space.batch(writes)?.into_iter(),
+        };
         let writes = written.map(|written| Written { id: written.id, change: written.change, saved: false }).collect();
         Ok(Json(BatchWritten { writes }))
     };

@@ -20,7 +20,7 @@ use anyhow::{Result, bail, ensure};
 use instep_device::{Error, Event, SpaceId};
 
 pub use self::{
-    client::{Client, Request},
+    client::{Client, CutOff, Request},
     folder::Turn,
 };
 use self::{

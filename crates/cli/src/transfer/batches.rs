@@ -1,15 +1,22 @@
 //! Gathers an import's writes into batches, each of which costs one request and one fsync.
 
 use anyhow::Result;
-use indicatif::ProgressBar;
+use indicatif::{HumanCount, ProgressBar};
 use instep_api::bodies::{Batch, BatchWrite, BatchWritten};
 use ureq::http::Method;
 
-use crate::everyday::Space;
+use crate::{
+    everyday::Space,
+    link::{CutOff, Request},
+    output::count,
+    signals,
+};
 
 /// A batch holds up the device's other work while it is stored, so it is kept well under the API's limits.
 const WRITES: usize = 2000;
 const BYTES: usize = 512 << 10;
+/// How many hosts may die under one batch.
+const CUTS: u32 = 5;
 
 /// The writes of one import.
 pub struct Batches<'a> {
@@ -18,6 +25,8 @@ pub struct Batches<'a> {
     batch: Batch,
     bytes: usize,
     progress: u64,
+    /// How many records an earlier import has made, if these are records.
+    skipped_records: Option<u64>,
     /// How many writes are durable.
     pub written: u64,
 }
@@ -25,7 +34,12 @@ pub struct Batches<'a> {
 impl<'a> Batches<'a> {
     /// Starts with no writes.
     pub fn new(space: &'a Space, bar: &'a ProgressBar) -> Self {
-        Self { space, bar, batch: Batch::default(), bytes: 0, progress: 0, written: 0 }
+        Self { space, bar, batch: Batch::default(), bytes: 0, progress: 0, skipped_records: None, written: 0 }
+    }
+
+    /// [`Batches::new`], for the records that follow those `skipped`. Its errors say how many are in.
+    pub fn of_records(space: &'a Space, bar: &'a ProgressBar, skipped: u64) -> Self {
+        Self { skipped_records: Some(skipped), ..Self::new(space, bar) }
     }
 
     /// Adds a write, which moves the bar by `progress` once it is durable.
@@ -46,10 +60,45 @@ impl<'a> Batches<'a> {
             return Ok(());
         }
         let request = self.space.request(Method::POST, "/batch");
-        let BatchWritten { writes } = self.space.client.write_json(request, &std::mem::take(&mut self.batch))?;
-        self.written += writes.len() as u64;
+        self.send(request)?;
+        self.written += std::mem::take(&mut self.batch).writes.len() as u64;
         self.bytes = 0;
         self.bar.inc(std::mem::take(&mut self.progress));
         Ok(())
+    }
+
+    /// A folder's import finds out for itself what an earlier one has made. Records have no names, so their batches get
+    /// keys: if the host dies, the next is sent the same batch, and stores it only if it has not got it.
+    fn send(&mut self, request: Request) -> Result<()> {
+        let Some(skipped) = self.skipped_records else {
+            return self.space.client.write_json::<BatchWritten>(request, &self.batch).map(drop);
+        };
+        let request = request.query("key", format_args!("import {:032x}", instep_net::fresh_random::<u128>()));
+        let (done, more) = (skipped + self.written, self.batch.writes.len() as u64);
+        let in_doubt = format!(
+            "the first {} were imported, and it is not known whether the next {} were; `instep export --records` shows \
+             which, and so whether to skip {done} or {}",
+            count(done, "record"),
+            HumanCount(more),
+            done + more
+        );
+        signals::tidy(&in_doubt);
+        let mut cuts = 0;
+        loop {
+            match self.space.client.write_json::<BatchWritten>(request.clone(), &self.batch) {
+                Ok(_) => return Ok(()),
+                Err(error) if error.is::<CutOff>() && cuts < CUTS => cuts += 1,
+                Err(error) if error.is::<CutOff>() || cuts > 0 => return Err(error.context(in_doubt)),
+                Err(error) => return Err(error.context(self.how_far())),
+            }
+        }
+    }
+
+    /// How many records are in, and how to import the rest.
+    pub fn how_far(&self) -> String {
+        match self.skipped_records.unwrap_or(0) + self.written {
+            0 => "no record was imported".into(),
+            done => format!("the first {} were imported; add --skip {done} to import the rest", count(done, "record")),
+        }
     }
 }

@@ -19,7 +19,6 @@ use crate::{
     everyday::Space,
     exit::failure,
     output::{count, object_bar},
-    signals,
 };
 
 /// Imports each line of `path` but the first `skip` records.
@@ -31,17 +30,13 @@ pub fn import(space: &Space, status: &Status, path: &Path, ty: &TypeName, skip: 
     let mut checked = checked.into_inner()?;
     checked.rewind()?;
 
-    signals::tidy("interrupted");
     let bar = object_bar("importing", records.saturating_sub(skip));
-    let mut batches = Batches::new(space, &bar);
-    let stored = BufReader::new(checked).lines().skip(skip.try_into()?).try_for_each(|line| {
-        let patch = Some(JsonText(line?));
-        batches.add(BatchWrite { ty: Some(ty.to_string()), patch, ..BatchWrite::default() }, 1)
-    });
-    stored.and_then(|()| batches.flush()).with_context(|| match skip + batches.written {
-        0 => "no record was imported".into(),
-        done => format!("the first {} were imported; add --skip {done} to import the rest", count(done, "record")),
-    })?;
+    let mut batches = Batches::of_records(space, &bar, skip);
+    for line in BufReader::new(checked).lines().skip(skip.try_into()?) {
+        let patch = Some(JsonText(line.with_context(|| batches.how_far())?));
+        batches.add(BatchWrite { ty: Some(ty.to_string()), patch, ..BatchWrite::default() }, 1)?;
+    }
+    batches.flush()?;
     Ok((json!({"imported": batches.written}), format!("imported {}", count(batches.written, "record"))))
 }
 

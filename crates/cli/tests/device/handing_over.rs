@@ -2,8 +2,14 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::Read,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
     os::unix::fs::PermissionsExt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
 };
 
 use instep_server::testing::wait_for;
@@ -24,7 +30,7 @@ fn a_put_that_waits_holds_up_no_host_and_goes_on_with_the_next() {
     wait_for("the write", || (!cluster.run("unsaved -d tablet").text().is_empty()).then_some(()));
     let mut run = Process::start(&mut cluster.command("device run tablet --log warn"));
     let mut lines = run.lines();
-    let serving = std::thread::spawn(move || lines.next());
+    let serving = thread::spawn(move || lines.next());
     wait_for("`device run` to take over", || serving.is_finished().then_some(()));
     assert_eq!(run.stop(Signal::TERM), Some(0));
     cluster.nodes.iter_mut().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::CONT).unwrap());
@@ -63,4 +69,59 @@ fn a_reader_that_may_not_write_gives_way_to_the_owner() {
     out.read_to_end(&mut listed).unwrap();
     assert!(reader.0.wait().unwrap().success());
     assert_eq!(listed.iter().filter(|&&byte| byte == b'\n').count(), RECORDS);
+}
+
+/// Passes requests on to `host`, but cuts the connection in place of every other answer to a batch.
+fn lose_answers(listener: TcpListener, host: String) {
+    let batches = Arc::new(AtomicUsize::new(0));
+    for mut near in listener.incoming().map(Result::unwrap) {
+        let (mut far, batches) = (TcpStream::connect(&host).unwrap(), batches.clone());
+        let (mut from, mut to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        thread::spawn(move || {
+            let mut answer = vec![0; 1 << 20];
+            while let Ok(count @ 1..) = far.read(&mut answer) {
+                let is_batch = answer[..count].windows(10).any(|part| part == b"{\"writes\":");
+                if is_batch && batches.fetch_add(1, Relaxed) % 2 == 0 || near.write_all(&answer[..count]).is_err() {
+                    break;
+                }
+            }
+            near.shutdown(Shutdown::Both)
+        });
+    }
+}
+
+#[test]
+fn records_are_imported_once_although_answers_are_lost() {
+    const RECORDS: usize = 4010;
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let (api, address) = (device.serve(), cluster.path("tablet/api/address"));
+    let (lossy, host) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.url.replace("http://", ""));
+    let rerouted = fs::read_to_string(&address).unwrap().replace(&host, &lossy.local_addr().unwrap().to_string());
+    fs::write(address, rerouted).unwrap();
+    thread::spawn(move || lose_answers(lossy, host));
+    let imported = device.pipe("import --records - --type log --json", "{}\n".repeat(RECORDS)).json();
+    assert_eq!([&imported["imported"], &api.call("GET").json(200)["present"]], [RECORDS; 2]);
+}
+
+#[test]
+fn a_sync_whose_client_has_left_gives_up_its_thread() {
+    rlimit::increase_nofile_limit(4096).unwrap();
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let api = device.serve();
+    let id = api.patch("/objects?type=order", "{}").0;
+    let line = format!("POST /v1/spaces/{}/sync?timeout_ms=3600000 HTTP/1.1", device.space);
+    let ask = |_| {
+        let mut connection = TcpStream::connect(api.url.replace("http://", "")).unwrap();
+        write!(connection, "{line}\r\nhost: a\r\nauthorization: Bearer {}\r\n\r\n", api.token).unwrap();
+        connection
+    };
+    // The object is present, so this has to wait for nothing but a place.
+    let has_place = || api.call(&format!("POST /objects/{id}/fetch?timeout_ms=50")).0.status() == 200;
+    let waiting = Vec::from_iter((0..instep_api::limits::WAITERS).map(ask));
+    wait_for("all places to be taken", || (!has_place()).then_some(()));
+    drop(waiting);
+    wait_for("a free place", || has_place().then_some(()));
 }

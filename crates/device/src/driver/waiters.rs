@@ -40,7 +40,7 @@ pub(crate) struct Wait {
 
 impl Wait {
     /// Blocks for the outcome. `None` on a time-out.
-    pub(super) fn outcome(&self, timeout: Duration) -> Option<Result<()>> {
+    pub(crate) fn outcome(&self, timeout: Duration) -> Option<Result<()>> {
         match self.outcome.recv_timeout(timeout) {
             Ok(outcome) => Some(outcome),
             Err(RecvTimeoutError::Disconnected) => Some(Err(Error::Closed)),

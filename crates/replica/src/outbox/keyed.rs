@@ -2,12 +2,12 @@
 //!
 //! The key is stored in the write's own commit, and never leaves the device.
 
-use instep_model::{ChangeId, Heads, Kind, PayloadHash, TreeId};
+use instep_model::{ChangeId, Heads, Kind, PayloadHash, SpaceId, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, Target, Written, batches::Binder};
 use crate::{
-    Commit, Error, Result,
+    Commit, Error, LongWrite, Now, Replica, Result,
     core::Core,
     meta::{self, Table},
     space::Space,
@@ -24,21 +24,58 @@ struct Created {
     payload: PayloadHash,
 }
 
+/// What became of a write under a key.
+enum Keyed {
+    New(Vec<Written>),
+    Repeated(Written),
+}
+
+impl Replica {
+    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, under the `key` of the last edit, which starts an
+    /// object. If that key has been used, it writes nothing and gives `None`.
+    pub fn write_keyed(
+        &mut self,
+        space: SpaceId,
+        key: &str,
+        (long, edits): (Option<LongWrite>, Vec<Edit>),
+        time_ms: u64,
+        now: Now,
+    ) -> Result<(Commit, Option<Vec<Written>>)> {
+        let (space, core) = self.enter(space, now)?;
+        let (commit, keyed) = space.write_keyed(core, key, long, edits, time_ms)?;
+        Ok((commit, if let Keyed::New(written) = keyed { Some(written) } else { None }))
+    }
+}
+
 impl Space {
     pub fn create_keyed(&mut self, core: &mut Core, key: &str, edit: Edit, time_ms: u64) -> Result<(Commit, Written)> {
+        Ok(match self.write_keyed(core, key, None, vec![edit], time_ms)? {
+            (commit, Keyed::New(mut written)) => (commit, written.remove(0)),
+            (commit, Keyed::Repeated(written)) => (commit, written),
+        })
+    }
+
+    fn write_keyed(
+        &mut self,
+        core: &mut Core,
+        key: &str,
+        long: Option<LongWrite>,
+        mut edits: Vec<Edit>,
+        time_ms: u64,
+    ) -> Result<(Commit, Keyed)> {
         if !(1..=KEY_BYTES).contains(&key.len()) {
             return Err(Error::Invalid(format!("a key has 1 to {KEY_BYTES} bytes")));
         }
-        let mut edits = vec![edit];
         core.stager.sign(self.id, &mut edits, time_ms)?;
-        let (Target::Create(ty), Some(signed)) = (&edits[0].target, &edits[0].content.signed) else {
+        let Some((Target::Create(ty), Some(signed))) = edits.last().map(|edit| (&edit.target, &edit.content.signed))
+        else {
             return Err(Error::Invalid("only a new object takes a key".into()));
         };
         // No type's name has a zero byte.
         let (name, change) = ([ty.as_str().as_bytes(), &[0], key.as_bytes()].concat(), &signed.record.change);
         let (is_patch, payload) = (change.kind == Kind::Patch, change.payload.hash());
         let new = Created { object: change.tree(), change: change.id(), is_patch, payload };
-        let (space, written) = (self.id, Written::of(change));
+        let space = self.id;
         match self.created_with(core, &name)? {
             Some(old) if (old.is_patch, old.payload) != (is_patch, payload) => Err(Error::KeyReused(old.object)),
             Some(Created { change, .. }) if self.refused.changes.contains_key(&change) => {
@@ -47,13 +84,16 @@ impl Space {
             // The first write may still be waiting for its fsync.
             Some(Created { object, change, .. }) => {
                 core.check_disk()?;
-                Ok((core.hurry(), Written { object, change, parents: Heads::one(object.as_change()) }))
+                Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }
             None => {
                 let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &new);
-                let (commit, _) = self.write_with(core, edits, time_ms, Binder::default(), keep_key)?;
+                let (commit, written) = match long {
+                    Some(long) => self.finish_write_with(core, long, edits, time_ms, keep_key)?,
+                    None => self.write_with(core, edits, time_ms, Binder::default(), keep_key)?,
+                };
                 self.unconfirmed.last_mut().into_iter().for_each(|write| write.key = Some(name.clone()));
-                Ok((commit, written))
+                Ok((commit, Keyed::New(written)))
             }
         }
     }

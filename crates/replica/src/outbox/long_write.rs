@@ -10,6 +10,7 @@ use std::{
 
 use instep_model::{SpaceId, TreeId, TypeName};
 use instep_payload::Lease;
+use instep_store::device::Store;
 
 use super::{
     Lane, Outbox, Queued, Seq, Signed, Unconfirmed,
@@ -138,6 +139,17 @@ impl Space {
         edits: Vec<Edit>,
         time_ms: u64,
     ) -> Result<(Commit, Vec<Written>)> {
+        self.finish_write_with(core, write, edits, time_ms, |_| Ok(()))
+    }
+
+    pub(super) fn finish_write_with(
+        &mut self,
+        core: &mut Core,
+        write: LongWrite,
+        edits: Vec<Edit>,
+        time_ms: u64,
+        also: impl FnOnce(&mut Store) -> Result<()>,
+    ) -> Result<(Commit, Vec<Written>)> {
         self.check_long_write(core, &write, edits.len())?;
         if !write.unstored.is_empty() {
             return Err(Error::Invalid("a write is finished only once all of it is stored".into()));
@@ -147,6 +159,7 @@ impl Space {
         let log = self.changed_log;
         let (commit, written) = self.write_with(core, edits, time_ms, binder, |store| {
             created.iter().try_for_each(|(ty, objects)| log.add_objects(store, ty, objects.iter().copied()))?;
+            also(store)?;
             Marks::finish(store, space, tag, &seqs)
         })?;
         self.marks.note_finished(tag, seqs.clone());
