@@ -73,7 +73,5 @@ fn the_scrub_goes_on_where_parity_cannot_be_written() {
     disk.remove(PARITY).unwrap();
     cluster.start(0);
     disk.set_capacity(Some(disk.used_bytes()));
-    cluster.until("the damage is found", seconds(60), |it| {
-        it.status(0).missing_payloads > 0 || it.payload_file(0, &photo).is_none()
-    });
+    cluster.until("the damage is found", seconds(60), |it| it.status(0).counters.repaired_trees > 0);
 }
