@@ -10,4 +10,4 @@
 
 **Test.** `reads::cases::an_event_tells_when_an_own_edit…`.
 
-**Left.** Until that barrier, about two round trips and 300 ms, both are shown. They cover exactly the right changes. With heads alone the device cannot tell this from a concurrent edit, where both are right. Showing the node's heads alone would hide an unsaved write. Holding the object at its old heads would stop it for as long as an upload takes, and go backwards after a restart. A cure needs the node to say, with the heads, which of the device's queued changes they cover.
+**Left.** Until that barrier, about two round trips and 300 ms, both are shown (`a_skipped_object_never_shows…` is expected to fail). They cover exactly the right changes. With heads alone the device cannot tell this from a concurrent edit, where both are right. Showing the node's heads alone would hide an unsaved write. Holding the object at its old heads would stop it for as long as an upload takes, and go backwards after a restart. A cure needs the node to say, with the heads, which of the device's queued changes they cover.

@@ -159,8 +159,9 @@ fn narrowing_and_widening_tell_of_every_object_of_the_type() {
     }
 }
 
-#[test]
-fn an_event_tells_when_an_own_edit_turns_out_to_be_no_head_of_a_skipped_object() {
+/// The crew's edit is saved and followed by another while the crew hears nothing, and narrows the type away. Gives the
+/// heads at each event from then on, and the last change.
+fn heads_after_a_lost_answer() -> (Vec<Heads>, Heads) {
     let mut depot = Depot::new(0);
     let (office, crew, object) = (depot.office, depot.crew, depot.publish("order", 1, 10)[0]);
     let world = &mut depot.world;
@@ -174,14 +175,28 @@ fn an_event_tells_when_an_own_edit_turns_out_to_be_no_head_of_a_skipped_object()
 
     world.take_changed(crew);
     depot.come_back();
-    let mut shown = Heads::one(own);
+    let mut shown = Vec::new();
     for _ in 0..10_000 {
         depot.world.run_for(ms(1));
         if depot.world.take_changed(crew).unwrap().contains(&object) {
-            shown = depot.world.heads(crew, object);
+            shown.push(depot.world.heads(crew, object));
         }
     }
-    assert_eq!(shown, Heads::one(child));
+    (shown, Heads::one(child))
+}
+
+#[test]
+fn an_event_tells_when_an_own_edit_turns_out_to_be_no_head_of_a_skipped_object() {
+    let (shown, child) = heads_after_a_lost_answer();
+    assert_eq!(shown.last(), Some(&child));
+}
+
+/// An open bug: see journal/bugs/skipped-object-keeps-a-false-head.md.
+#[test]
+#[should_panic(expected = "an edit is a head beside its own child")]
+fn a_skipped_object_never_shows_an_own_edit_beside_its_child() {
+    let (shown, _) = heads_after_a_lost_answer();
+    assert!(shown.iter().all(|heads| heads.len() == 1), "an edit is a head beside its own child");
 }
 
 #[test]
