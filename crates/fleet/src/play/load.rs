@@ -50,6 +50,7 @@ pub fn prepare(stage: &Stage, faults: &Faults, cache: Option<&Cache>, deadline: 
     start_nodes()?;
     // The cache may have been made for other devices.
     stage.step("granting the devices", deadline, async {
+        stage.cluster.open(stage.poll_pause(Duration::from_millis(200), 10)).await;
         create_all(stage).await?;
         await_agreement(stage).await;
         Ok(())
