@@ -3,14 +3,14 @@
 use std::{cell::Cell, rc::Rc};
 
 use instep_model::Role;
-use instep_sim::{Options, secs};
+use instep_sim::{Options, ms, secs};
 use instep_wire::{End, ToDevice};
 
 use crate::{cluster, fill};
 
 #[test]
 fn a_tablet_whose_appeal_is_cut_off_makes_it_again() {
-    let (mut world, space, _) = cluster(Options::small(5));
+    let (mut world, space, owners) = cluster(Options::small(5));
     world.settle();
     let backup = world.back_up_cluster();
     let tablet = world.join(space, &["order"]);
@@ -26,10 +26,14 @@ fn a_tablet_whose_appeal_is_cut_off_makes_it_again() {
         assert!(world.now() < secs(60));
         world.run_for(std::time::Duration::from_micros(50));
     }
+    // The denial reaches the tablet, and its answer is lost with the connection.
+    owners.into_iter().for_each(|node| world.set_cut(tablet, node, true));
+    world.run_for(ms(100));
     world.drop_connections(tablet, None);
+    world.heal();
     world.run_for(secs(30));
     assert!(world.status(tablet).in_step);
-    assert_eq!(world.node(world.owners(space)[0]).space(space).unwrap().objects, 5);
+    assert_eq!(world.node(owners[0]).space(space).unwrap().objects, 5);
 }
 
 /// The foreman's edits come back if the tablet also holds the revocation that vouches for them. Otherwise it drops them.
