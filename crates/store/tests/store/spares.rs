@@ -204,3 +204,14 @@ fn spot_checks_find_the_ruined_content_of_a_small_type_beside_a_large_one() {
         assert_eq!(device(&disk, 16 << 10).take_damage(), [Damage::Content { space: SPACE, ty: order }]);
     }
 }
+
+/// A known issue: only counting its whole type again shows a stub whose checksum is right.
+#[test]
+#[should_panic(expected = "the wrong stub waits for the slow pass")]
+fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
+    let (mut store, log) = (device(&SimDisk::new(0), 1 << 20), ty("log"));
+    let ids = Vec::from_iter((0..20_000).map(|number| store.insert(&root(&log, number), head(1)).unwrap()));
+    store.harm(SPACE, &log, &ids[..1], instep_store::Half::Stub, instep_store::Harm::Garble).unwrap();
+    (0..100).for_each(|_| _ = store.scrub(48).unwrap());
+    assert!(store.needs_scrub() || !store.take_damage().is_empty(), "the wrong stub waits for the slow pass");
+}
