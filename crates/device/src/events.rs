@@ -4,14 +4,14 @@ use std::{
     collections::{HashMap, VecDeque},
     fmt,
     str::FromStr,
+    sync::{Condvar, Mutex, PoisonError},
     time::{Duration, Instant},
 };
 
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
-use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 
-use crate::{Error, Progress, Result};
+use crate::{Error, Progress, Result, driver::locked};
 
 /// The most changed objects that kept events may name,
 const KEPT_IDS: usize = 32_768;
@@ -169,13 +169,13 @@ impl EventLog {
         if let Event::Changed { objects, .. } = &mut event {
             objects.shrink_to_fit();
         }
-        self.kept.lock().push(space, Some(event));
+        locked(&self.kept).push(space, Some(event));
         self.grown.notify_all();
     }
 
     /// Has every cursor so far miss events of a space, since all its objects have gone at once.
     pub(crate) fn break_off(&self, space: SpaceId) {
-        let kept = &mut *self.kept.lock();
+        let kept = &mut *locked(&self.kept);
         kept.push(space, None);
         kept.whole_from.insert(space, kept.end());
         self.grown.notify_all();
@@ -183,12 +183,12 @@ impl EventLog {
 
     /// Ends all waits. What is kept can still be read.
     pub(crate) fn close(&self) {
-        self.kept.lock().closed = true;
+        locked(&self.kept).closed = true;
         self.grown.notify_all();
     }
 
     pub(crate) fn cursor(&self) -> EventCursor {
-        EventCursor { opening: self.opening, seen: self.kept.lock().end() }
+        EventCursor { opening: self.opening, seen: locked(&self.kept).end() }
     }
 
     pub(crate) fn after(
@@ -199,7 +199,7 @@ impl EventLog {
     ) -> Result<Vec<(EventCursor, Event)>> {
         let started = Instant::now();
         let mut seen = cursor.seen;
-        let mut kept = self.kept.lock();
+        let mut kept = locked(&self.kept);
         loop {
             let whole_from = kept.whole_from.get(&space).copied().unwrap_or(0);
             if cursor.opening != self.opening || !(whole_from..=kept.end()).contains(&seen) {
@@ -218,7 +218,7 @@ impl EventLog {
                 return Ok(events);
             }
             seen = kept.end();
-            self.grown.wait_for(&mut kept, left);
+            (kept, _) = self.grown.wait_timeout(kept, left).unwrap_or_else(PoisonError::into_inner);
         }
     }
 }
@@ -254,7 +254,7 @@ mod tests {
         (0..100).for_each(|_| log.push(BUSY, changed(1000)));
         log.push(QUIET, changed(1));
 
-        assert!(log.kept.lock().ids <= KEPT_IDS);
+        assert!(locked(&log.kept).ids <= KEPT_IDS);
         assert!(matches!(log.after(BUSY, start, Duration::ZERO), Err(Error::EventsMissed)));
         assert_eq!(log.after(QUIET, start, Duration::ZERO).unwrap().len(), 1);
     }

@@ -28,6 +28,7 @@ use std::{
 };
 
 use instep_disk::Job;
+use instep_model::{SpaceId, TreeId};
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
 use tokio::{
@@ -210,6 +211,16 @@ impl Driver {
             }))
         });
         loan.into_inner().and_then(|()| Ok(result?))
+    }
+
+    /// Gives what `read` has found of an object, once no power cut can take that back unnoticed.
+    pub(crate) fn read_lasting<T>(&self, space: SpaceId, object: TreeId, read: impl Fn() -> Result<T>) -> Result<T> {
+        let found = read()?;
+        if self.read(|replica| replica.unconfirmed_write(space, object))?.is_none() {
+            return Ok(found);
+        }
+        // If the fsync fails, the write has been withdrawn.
+        self.commit(|replica, now| Ok((replica.make_durable(now), found))).or_else(|_| read())
     }
 
     /// [`Driver::read`], unless that would have to wait.

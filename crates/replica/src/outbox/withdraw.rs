@@ -5,6 +5,8 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use instep_model::{SpaceId, TreeId};
+
 use super::Seq;
 use crate::{Commit, Event, Replica, Result, core::Core, meta::Table, space::Space};
 
@@ -23,6 +25,18 @@ impl Replica {
         let durable = self.durable();
         self.withdraw_after(durable);
         durable
+    }
+
+    /// The commit to wait for before handing out what has been read of an object, if any.
+    ///
+    /// A power cut takes back a write together with its note in the log of changed objects, and nothing brings it again. An
+    /// application that keeps a table by that log would keep the value for good.
+    pub fn unconfirmed_write(&self, space: SpaceId, object: TreeId) -> Result<Option<Commit>> {
+        let space = self.space(space)?;
+        let queued = space.outbox.of_tree(object).next_back().filter(|_| space.changed_log.may_exist());
+        let write = queued.and_then(|(seq, _)| space.unconfirmed.iter().rfind(|write| write.seqs.contains(&seq)));
+        let commit = write.map(|write| write.commit).filter(|commit| *commit > self.durable());
+        commit.map(|commit| self.core.check_disk().map(|()| commit)).transpose()
     }
 
     pub(crate) fn withdraw_after(&mut self, durable: Commit) {

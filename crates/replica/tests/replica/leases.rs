@@ -55,7 +55,8 @@ fn narrowing_and_widening_during_a_write_take_none_of_its_payloads() {
         let mut alone = Alone::new(0);
         let old = alone.small_photo();
         let edits = alone.file(if is_edit { after(old, &[]) } else { Target::Create(ty("photo")) });
-        alone.select(&["note"]);
+        alone.replica.select(SPACE, Selection::from_iter([ty("note")]), alone.now).unwrap();
+        alone.until_removal().run();
         alone.select(&["note", "photo"]);
         let written = alone.write(edits).unwrap().remove(0);
         alone.run();

@@ -175,3 +175,18 @@ fn the_longest_beat_overflows_nothing() {
     depot.world.run_for(instep_sim::secs(10));
     assert!(depot.world.status(depot.crew).in_step);
 }
+
+#[test]
+fn beside_a_log_of_changed_objects_a_read_is_to_wait_for_its_own_objects_fsync_alone() {
+    let mut alone = Alone::new(7);
+    let [edited, other] = [(); 2].map(|()| alone.write_patch(note(), json!({})).unwrap().object);
+    let awaited = |alone: &Alone| [edited, other].map(|it| alone.replica.unconfirmed_write(SPACE, it).unwrap());
+    assert_eq!(awaited(&alone), [None, None]);
+    alone.replica.first_changed_cursor(SPACE, alone.now).unwrap();
+    alone.run();
+    let (commit, _) =
+        alone.replica.write(SPACE, vec![alone.patch(after(edited, &[]), json!(1))], 1, alone.now).unwrap();
+    assert_eq!(awaited(&alone), [Some(commit), None]);
+    alone.run();
+    assert_eq!(awaited(&alone), [None, None]);
+}
