@@ -10,7 +10,7 @@
 //! - After a failed sync the writes before it may be lost, even if a later sync succeeds.
 //!
 //! A full disk is [`io::ErrorKind::StorageFull`]. A sync fails with [`GONE`] if somebody else has taken the file's name,
-//! and so does every call by path once a locked directory is no longer where it was.
+//! and so does every call by path but [`Disk::open_to_read`], once a locked directory is no longer where it was.
 
 pub mod durable;
 mod forgiving;
@@ -38,6 +38,11 @@ pub const GONE: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;
 pub trait Disk: Debug + Send + Sync {
     /// Opens an existing file for reading and writing. A missing file is [`io::ErrorKind::NotFound`].
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+
+    /// [`Disk::open`] only to read, which still works once a locked directory has been moved.
+    fn open_to_read(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.open(path)
+    }
 
     /// Creates an empty file, or empties an existing one. Missing folders are made.
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;

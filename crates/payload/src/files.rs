@@ -279,7 +279,7 @@ impl Files {
 
     /// A part's bytes, checked.
     pub fn read(&self, key: &PayloadKey, part: PayloadPart) -> io::Result<Bytes> {
-        self.noting_damage(key, read_part(&*self.disk.open(&path(key))?, key, part))
+        self.noting_damage(key, read_part(&*self.disk.open_to_read(&path(key))?, key, part))
     }
 
     /// Sets a payload aside if `result` shows it to be damaged. A fetch then resumes from its sound beginning.

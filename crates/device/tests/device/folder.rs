@@ -79,3 +79,16 @@ fn a_device_whose_folder_is_gone_takes_no_writes_and_still_has_its_outbox_saved(
     wait_for("the outbox to be saved", || (objects() == Some(written.len() as u64)).then_some(()));
     assert!(space.status().unwrap().problem.is_some() && !folder.exists());
 }
+
+#[test]
+fn a_device_whose_folder_is_moved_still_uploads_its_large_payloads() {
+    let mut site = Site::start();
+    let (_device, space) = site.open("tablet", only(["photo"]));
+    space.sync(WAIT).unwrap();
+    (0..3).for_each(|node| site.cluster.stop(node));
+    let photo = space.create("photo", instep_device::Content::bytes(noise(300_000))).unwrap();
+    let folder = site.folder("tablet");
+    fs::rename(&folder, folder.with_extension("moved")).unwrap();
+    (0..3).for_each(|node| site.cluster.restart(node));
+    space.wait_saved(&photo, WAIT).unwrap();
+}

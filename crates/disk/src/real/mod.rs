@@ -2,6 +2,7 @@
 
 pub(crate) mod descriptors;
 mod identity;
+mod moved;
 
 use std::{
     collections::BTreeSet,
@@ -36,6 +37,8 @@ pub struct RealDisk {
 struct Claim {
     path: PathBuf,
     held: Mutex<Weak<Identity>>,
+    /// The directory itself, wherever it is moved.
+    folder: Mutex<Weak<fs::File>>,
 }
 
 impl Claim {
@@ -53,7 +56,7 @@ impl RealDisk {
     pub fn open(root: impl AsRef<Path>) -> io::Result<RealDisk> {
         let root = std::path::absolute(root)?;
         durable::make_folder(&root).map_err(|error| naming(&root, error))?;
-        let claim = Arc::new(Claim { path: root.join(lock::FILE), held: Mutex::default() });
+        let claim = Arc::new(Claim { path: root.join(lock::FILE), held: Mutex::default(), folder: Mutex::default() });
         Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES), claim })
     }
 
@@ -151,6 +154,13 @@ impl Disk for RealDisk {
         self.open_file(&place, false).map_err(|error| naming(&place, error))
     }
 
+    fn open_to_read(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.open(path).or_else(|error| {
+            let folder = locked(&self.claim.folder).upgrade().filter(|_| error.kind() == crate::GONE);
+            folder.and_then(|folder| moved::open_in(&folder, path).ok()).ok_or(error)
+        })
+    }
+
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.in_folder(path, |place| self.open_file(place, true))
     }
@@ -214,7 +224,9 @@ impl Disk for RealDisk {
         let identity = Arc::new(Identity::of(&file)?);
         let lock = lock::take(file, &self.root, Access::Exclusive)?;
         *locked(&self.claim.held) = Arc::downgrade(&identity);
-        Ok(Lock { _guard: Box::new((identity, lock)) })
+        let folder = Arc::new(fs::File::open(&self.root).map_err(|error| naming(&self.root, error))?);
+        *locked(&self.claim.folder) = Arc::downgrade(&folder);
+        Ok(Lock { _guard: Box::new((identity, folder, lock)) })
     }
 }
 

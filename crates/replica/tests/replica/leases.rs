@@ -60,6 +60,7 @@ fn narrowing_and_widening_during_a_write_take_none_of_its_payloads() {
         alone.select(&["note", "photo"]);
         let written = alone.write(edits).unwrap().remove(0);
         alone.run();
+        alone.assert_has(&written);
         alone.lose_power().assert_has(&written);
     }
 }
@@ -79,6 +80,7 @@ fn leaving_and_joining_take_no_payload_of_a_write_however_late_the_removal_runs(
         let written = alone.write(edits).unwrap().remove(0);
         removal.into_iter().for_each(Job::run);
         alone.run();
+        alone.assert_has(&written);
         alone.lose_power().assert_has(&written);
     }
 }
