@@ -274,9 +274,11 @@ impl Space {
 
 /// # Reading
 impl Space {
-    /// An object, its value and its conflicts.
+    /// An object, its value and its conflicts. Once [`Space::changed`] is in use, it waits for the fsync of any write to
+    /// this object that it shows.
     pub fn get(&self, object: TreeId) -> Result<Object> {
-        self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object))
+        let read = || self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object));
+        self.driver.read_lasting(self.id, object, read)
     }
 
     /// An object's type, state and heads, without reading its content.
