@@ -58,8 +58,9 @@ fn save_slowly(cluster: &TestCluster, space: SpaceId, records: impl Iterator<Ite
     }
 }
 
-/// The cluster goes on twice from one backup, with one object different. Node 2 then gets the store of the first time
-/// and keeps the ledger of the second. The two logs are equally long, so every cursor fits and nothing shows a loss.
+/// The cluster goes on twice from one backup, with one object different. Node 2 then gets the log of the first time
+/// and keeps the ledger of the second. The two logs are equally long, so every cursor fits. Only the index could show
+/// the mix-up at the start, and that is gone too.
 #[test]
 fn owners_fetch_what_only_a_mixed_up_store_has_and_what_it_lacks() {
     let mut cluster = TestCluster::start(3);
@@ -76,6 +77,7 @@ fn owners_fetch_what_only_a_mixed_up_store_has_and_what_it_lacks() {
     save_slowly(&cluster, space, second.into_iter().chain(later));
     cluster.stop(2);
     copy_folder(&kept, &store);
+    fs::remove_dir_all(store.join("index-1")).unwrap();
     cluster.restart(2);
 
     let objects = |node| cluster.space(node, space).map(|space| space.objects);
