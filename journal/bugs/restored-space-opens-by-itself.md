@@ -12,4 +12,4 @@
 
 **Cost.** Any two losses at once now need an operator, where two wiped owners used to refill unattended. Each start makes one more file.
 
-**Test.** `two_owners_that_lose_data…`, `a_space_stays_closed…`, `giving_up_the_peer…`, `owners_that_lose_data_in_turn…` and `the_nodes_of_one_zone…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`. The relay's part was checked only on real processes.
+**Test.** `two_owners_that_lose_data…`, `a_space_stays_closed…`, `giving_up_the_peer…`, `owners_that_lose_data_in_turn…` and `the_nodes_of_one_zone…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`. `relays_send_their_devices_away…` in the simulator's `recovery/members.rs`.

@@ -258,9 +258,15 @@ impl World {
 
     /// Restores every node from its backup, and starts it with the flag for that.
     pub fn restore_closed_cluster(&mut self, backups: &[SimDisk]) {
+        self.restore_closed_nodes(&self.nodes.clone(), backups);
+    }
+
+    /// The same for some nodes, from the backups of all.
+    pub fn restore_closed_nodes(&mut self, nodes: &[Host], backups: &[SimDisk]) {
         self.record.cluster_restored = true;
         self.record.resubscribed.clear();
-        self.nodes.clone().into_iter().zip(backups).for_each(|(node, backup)| self.restore(node, backup, true));
+        let chosen = self.nodes.clone().into_iter().zip(backups).filter(|(node, _)| nodes.contains(node));
+        chosen.for_each(|(node, backup)| self.restore(node, backup, true));
         self.nodes.clone().into_iter().for_each(|node| self.start(node));
     }
 

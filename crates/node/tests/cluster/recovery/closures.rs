@@ -243,3 +243,39 @@ fn the_nodes_of_one_zone_share_no_space_and_are_restored_together_with_nothing_c
         assert_eq!(cluster.status(3).closure.is_empty(), !closes);
     }
 }
+
+/// A known issue: nobody trusts a node that the map leaves out, so it hands nothing over.
+#[test]
+#[should_panic(expected = "a restored backup has a space that the cluster lacks")]
+fn the_backup_of_a_node_that_a_later_backups_map_has_removed_is_used() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(16, 2);
+    let mut backups = cluster.back_up();
+    cluster.grow_to(7);
+    for first in 1..4 {
+        cluster.propose(3, &Vec::from_iter(first..7));
+        cluster.until_changed();
+    }
+    backups.push(cluster.back_up().remove(3));
+    (3..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.restore(&Vec::from_iter(0..7), &backups);
+    cluster.until_ready();
+    cluster.run(seconds(5));
+    let is_back = |space: &SpaceId| cluster.node(cluster.owners(*space)[0]).space(*space).is_some();
+    assert!(spaces.iter().all(is_back), "a restored backup has a space that the cluster lacks");
+}
+
+/// A known issue with no fix: every bit on the three disks is as it would be after a power cut.
+#[test]
+#[should_panic(expected = "a revoked device is served")]
+fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    let revocation = cluster.client.set_role(space, &writer(), None);
+    cluster.save(0, space, &[revocation]);
+    (0..3).for_each(|node| cluster.rewind(node, &backups[node]));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    assert!(cluster.read(0, space).is_err(), "a revoked device is served");
+}

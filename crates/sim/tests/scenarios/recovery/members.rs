@@ -70,3 +70,23 @@ fn a_former_admins_lost_edits_keep_no_tablet_out_of_step() {
         world.sync(crew);
     }
 }
+
+/// A relay's copy may have members that the restored owners lack.
+#[test]
+fn relays_send_their_devices_away_as_soon_as_restored_owners_have_closed_the_space() {
+    let feed = instep_node::FeedConfig { serve_bytes_per_s: 3000, ..Default::default() };
+    let (mut world, space, owners) = cluster(Options { nodes: 6, feed, ..Options::large(3) });
+    let [writer, ..] = [(); 13].map(|()| world.join(space, &["order"]));
+    let backups = world.back_up_cluster();
+    for _ in 0..200 {
+        world.create(writer, "order");
+        world.run_for(ms(50));
+    }
+    let relays = Vec::from_iter(world.nodes().iter().copied().filter(|node| !owners.contains(node)));
+    let statuses = |world: &instep_sim::World| Vec::from_iter(relays.iter().map(|relay| world.node(*relay).status()));
+    assert!(statuses(&world).iter().any(|status| status.subscriptions > 0));
+    world.restore_closed_nodes(&owners, &backups);
+    world.wait_until("the relays have heard", secs(2), |world| statuses(world).iter().all(|it| !it.closure.is_empty()));
+    world.run_for(ms(500));
+    assert!(statuses(&world).iter().all(|status| status.subscriptions == 0));
+}
