@@ -11,6 +11,9 @@ use crate::{
     table::{Excerpt, Gathered, Snapshot},
 };
 
+/// One look ahead stops once it has decoded this much, and leaves the other stubs to be read one at a time.
+const FORESEEN_BYTES: usize = 4 << 20;
+
 /// The part of one type's index that is on the disk, as it was at [`Store::look_ahead`].
 #[derive(Debug)]
 pub struct LookAhead {
@@ -110,11 +113,23 @@ fn foresee(
         found.push(None);
     }
     sorted.sort_unstable();
-    let starts: Vec<_> = sorted.iter().map(|&((number, prefix, _), _)| prefix_key(number, prefix)).collect();
+    // A stub with many heads is large, and a batch may have thousands of changes to it. Copies share their heads.
+    let trees = Vec::from_iter(sorted.chunk_by(|(one, _), (other, _)| one == other));
+    let starts = Vec::from_iter(trees.iter().map(|same| prefix_key(same[0].0.0, same[0].0.1)));
+    let mut decoded_bytes = 0;
     let read = runs.sole_each(&starts, |at, entry| {
-        let ((number, prefix, content_start), place) = sorted[at];
-        let stub = entry.map(|(key, bytes)| Stub::decode(tree_of(key), bytes, content_start)).transpose();
-        found[place] = stub.ok().map(|stub| Foreseen { era, number, prefix, stub });
+        if decoded_bytes > FORESEEN_BYTES {
+            return;
+        }
+        let ((number, prefix, content_start), place) = trees[at][0];
+        decoded_bytes += entry.map_or(0, |(_, bytes)| bytes.len());
+        let Ok(stub) = entry.map(|(key, bytes)| Stub::decode(tree_of(key), bytes, content_start)).transpose() else {
+            return;
+        };
+        for &(_, place) in &trees[at][1..] {
+            found[place] = Some(Foreseen { era, number, prefix, stub: stub.clone() });
+        }
+        found[place] = Some(Foreseen { era, number, prefix, stub });
     });
     if let Err(error) = read {
         tracing::debug!(%error, "cannot look ahead in the index");

@@ -215,6 +215,21 @@ fn looking_ahead_changes_no_answer_whatever_happens_before_it_is_used() {
 }
 
 #[test]
+fn looking_ahead_for_many_changes_to_crowded_trees_takes_bounded_memory() {
+    let (photo, mut store) = (ty("photo"), device(&SimDisk::new(0), 1));
+    let head = |number: u32| ChangeId(std::array::from_fn(|at| number.to_be_bytes()[at % 4]));
+    let heads: Heads = (0..30_000).map(head).collect();
+    let trees = Vec::from_iter((0..12).map(|number| store.insert(&root(&photo, number), heads.clone()).unwrap()));
+    store.commit().unwrap();
+    store.run_jobs();
+    let found = store.look_ahead(SPACE, &photo).unwrap().find(trees.iter().cycle().take(60).map(|id| id.prefix()));
+    // Copies that share their heads give the same slice.
+    let stubs = found.iter().flatten().filter_map(|it| it.stub()).inspect(|stub| assert_eq!(stub.known, heads));
+    let copies = std::collections::BTreeSet::from_iter(stubs.map(|stub| stub.known.as_ptr()));
+    assert!((1..=5).contains(&copies.len()), "{} copies of a megabyte", copies.len());
+}
+
+#[test]
 fn heads_are_set_from_what_was_foreseen_only_while_that_holds() {
     let (photo, heads) = (ty("photo"), |byte| Heads::one(ChangeId([byte; 32])));
     for is_flushed_between in [false, true] {
