@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_model::limits::TYPES_PER_SPACE;
+use instep_model::{OWNERS, limits::TYPES_PER_SPACE};
 use instep_wire::{
     ConnId, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
     limits::{ASKED_MEMBERS, CHANNELS, OPEN_REQUESTS, PULL_TREES},
@@ -50,13 +50,14 @@ impl Feed {
                 connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
                 return Ok(());
             }
-            ToNode::Subscribe { channel, space, selection, beat_ms, cursors, opening } => {
+            ToNode::Subscribe { channel, space, selection, beat_ms, mut cursors, opening } => {
                 if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
                     return Err("too many subscriptions, or one channel used twice");
                 }
-                if cursors.len() > 2 * TYPES_PER_SPACE {
-                    return Err("too many cursors");
-                }
+                // Owners admit types side by side, so a space can have several times its limit. A type whose cursor is
+                // left out is compared.
+                cursors.truncate(2 * OWNERS * TYPES_PER_SPACE);
+                cursors.shrink_to_fit();
                 if let Welcome::Redirect(relay) = welcome {
                     self.turn_away(conn, channel, End::Redirect(vec![relay]));
                     return Ok(());

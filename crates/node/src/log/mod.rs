@@ -352,9 +352,9 @@ impl Log {
     pub fn has_room_for<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>) -> bool {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
         let is_known = |ty| self.store.summary(space, ty).trees > 0 || new_types.is_some_and(|it| it.contains(ty));
-        let more = types.filter(|ty| !is_known(*ty)).collect::<BTreeSet<_>>().len();
-        more == 0
-            || self.store.types(space).count() + new_types.map_or(0, BTreeSet::len) + more <= limits::TYPES_PER_SPACE
+        let more = types.filter(|ty| !is_known(*ty) && !ty.is_members()).collect::<BTreeSet<_>>().len();
+        let known = || self.store.types(space).map(|(ty, _)| ty).chain(new_types.into_iter().flatten());
+        more == 0 || known().filter(|ty| !ty.is_members()).count() + more <= limits::TYPES_PER_SPACE
     }
 
     /// The space's members.

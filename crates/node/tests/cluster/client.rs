@@ -166,8 +166,17 @@ impl Cluster {
     }
 
     pub fn subscribe(&mut self, node: usize, space: SpaceId) -> ConnId {
+        self.subscribe_from(node, space, Vec::new())
+    }
+
+    pub fn subscribe_from(
+        &mut self,
+        node: usize,
+        space: SpaceId,
+        cursors: Vec<(TypeName, instep_wire::Cursor)>,
+    ) -> ConnId {
         let conn = self.connect(node, writer().id());
-        let (selection, cursors) = (Selection::from_iter(None::<TypeName>), Vec::new());
+        let selection = Selection::from_iter(None::<TypeName>);
         self.send(
             conn,
             encode(&ToNode::Subscribe {

@@ -141,10 +141,22 @@ fn a_space_has_a_limit_on_types() {
         let root = Root { space, ty: format!("t{number}").parse().unwrap(), author: writer().id(), nonce: [0; 16] };
         first(&writer(), &root, Payload::Inline("".into()))
     };
-    let records: Vec<_> = (0..instep_model::limits::TYPES_PER_SPACE).map(of_type).collect();
+    let records: Vec<_> = (0..=instep_model::limits::TYPES_PER_SPACE).map(of_type).collect();
     let mut verdicts = cluster.decide(0, space, &records);
     assert_eq!(verdicts.pop(), Some(Verdict::Refused(Refusal::TooManyTypes)));
     assert!(verdicts.iter().all(|verdict| *verdict == Verdict::Saved));
+}
+
+/// Owners admit types side by side, so a space can pass its limit, and a device has a cursor for each type.
+#[test]
+fn a_device_with_cursors_for_more_types_than_the_limit_is_served() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    for types in [3 * instep_model::limits::TYPES_PER_SPACE, 100_000] {
+        let cursors = (0..types).map(|number| (format!("t{number}").parse().unwrap(), Default::default())).collect();
+        let conn = cluster.subscribe_from(0, space, cursors);
+        cluster.until("the stream starts", seconds(7), |it| it.client.streams.get(&conn).is_some_and(Result::is_ok));
+    }
 }
 
 #[test]

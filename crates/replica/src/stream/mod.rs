@@ -28,7 +28,10 @@ pub use inbox::{HEADS_JOB, PREPARE_JOB};
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
-use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, PayloadKey, RequestId, Sample, ToNode, TypeState, Verdict};
+use instep_wire::{
+    Channel, ConnId, Cursor, Cut, End, Fetch, Now, PayloadKey, RequestId, Sample, ToNode, TypeState, Verdict, encode,
+    limits::DEVICE_FRAME_BYTES,
+};
 pub(crate) use lacking::Lacking;
 pub(crate) use stash::Stash;
 
@@ -45,6 +48,8 @@ use crate::{
 const START_PATIENCE: Duration = Duration::from_secs(8);
 /// A stream that lasts this long has worked, whatever ends it.
 const PROVEN_AFTER: Duration = Duration::from_secs(2);
+/// The rest of a subscription's frame is left for its selection.
+const CURSORS_BYTES: usize = DEVICE_FRAME_BYTES * 3 / 4;
 /// The most content that is asked for at once.
 const WINDOW_BYTES: u64 = 4 << 20;
 /// The longest wait for a node to take in the membership that it was offered after a denial.
@@ -187,6 +192,16 @@ fn followed<'a>(selection: &'a Selection, core: &Core) -> &'a Selection {
     if core.room.level() == Level::Content { selection } else { &HEADS_ONLY }
 }
 
+/// As many cursors as a subscription has room for. A type whose cursor is left out is compared.
+fn fitting(cursors: BTreeMap<TypeName, Cursor>) -> Vec<(TypeName, Cursor)> {
+    let mut bytes = 0;
+    let fits = |entry: &(TypeName, Cursor)| {
+        bytes += encode(entry).len();
+        bytes <= CURSORS_BYTES
+    };
+    cursors.into_iter().take_while(fits).collect()
+}
+
 impl Space {
     /// Dials, subscribes, and moves on to another node when this one fails.
     pub fn keep_session(&mut self, core: &mut Core) {
@@ -285,7 +300,7 @@ impl Space {
             space: self.id,
             selection: session.selection.clone(),
             beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
-            cursors: cursors.into_iter().collect(),
+            cursors: fitting(cursors),
             opening,
         };
         self.meter.sent += core.send(session.conn, &subscribe);
