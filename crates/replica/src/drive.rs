@@ -261,7 +261,10 @@ impl Replica {
         };
         core.fetcher.hold(!setting.disk_works || setting.level < Level::Content);
         let due = self.agenda.take_due(setting, core.clock.now);
-        due.unwrap_or_else(|| self.spaces.keys().copied().collect()).into_iter().for_each(|id| self.take_turn(id));
+        let mut due = due.map_or_else(|| Vec::from_iter(self.spaces.keys().copied()), Vec::from_iter);
+        // Whichever goes first takes the room on the link, so that must not always be the same space.
+        due.sort_by_cached_key(|id| self.spaces.get(id).map(|space| space.offers.offered_at));
+        due.into_iter().for_each(|id| self.take_turn(id));
         self.download();
         self.upload();
         self.renew_credit();

@@ -80,6 +80,11 @@ impl Sent {
         matches!(&self.stage, Stage::InParts(parts) if parts.is_paused())
     }
 
+    /// Whether the node has been heard since it could have answered.
+    pub(super) fn is_ignored(&self, core: &Core) -> bool {
+        core.links.open.get(&self.conn).is_some_and(|link| link.heard > self.at + core.links.lag())
+    }
+
     /// Whether the node cannot have all of it yet.
     fn is_on_its_way(&self, core: &Core) -> bool {
         let (link, now) = (core.links.open.get(&self.conn), core.clock.now);
@@ -118,6 +123,10 @@ impl Hedging {
     }
 
     pub fn note_gathered(&mut self, core: &Core, conn: ConnId, bytes: usize) {
+        // A node gathers parts even if it cannot save, which must not bring back the offers that have left it.
+        if self.saver != Some(conn) && self.hedges > 0 {
+            return;
+        }
         self.note_answer(core.clock.now);
         self.redial = Backoff::default();
         let frame_bytes = core.links.frame_bytes();
@@ -213,7 +222,7 @@ impl Offers {
         for conn in self.hedging.conns.clone() {
             if core.using(conn).is_none() {
                 self.hedging.conns.remove(&conn);
-                self.take_back(|sent| sent.conn == conn);
+                self.take_back(core, |sent| sent.conn == conn);
             }
         }
         if !self.take_back_from_slow(core) && !self.hedging.has_keeper() {
@@ -227,7 +236,7 @@ impl Offers {
             let (now, patience) = (core.clock.now, FORGOTTEN_AFTER + 4 * core.links.lag());
             let uploaded =
                 |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.is_upload()).map(|it| it.uploaded);
-            self.take_back(|sent| {
+            self.take_back(core, |sent| {
                 sent.at.max(uploaded(sent).unwrap_or_default()) + patience < now && !sent.is_on_its_way(core)
             });
             (self.hedging.audited_at, self.hedging.conns) = (now, self.sent.values().map(|sent| sent.conn).collect());
@@ -247,7 +256,7 @@ impl Offers {
         if is_slow {
             (hedging.stalls, hedging.keeper) = (hedging.stalls + 1, None);
             hedging.hedge(core);
-            self.take_back(|sent| !sent.is_upload());
+            self.take_back(core, |sent| !sent.is_upload());
         }
         is_slow
     }
@@ -268,7 +277,7 @@ impl Offers {
         if core.clock.due(since + self.hedging.patience(core, slack, oldest)) {
             let uploads = self.uploads;
             self.hedging.stalls += 1;
-            self.take_back(|sent| sent.conn == conn && (is_owed(sent) || sent.is_paused()));
+            self.take_back(core, |sent| sent.conn == conn && (is_owed(sent) || sent.is_paused()));
             self.hedging.has_moved_uploads |= self.uploads < uploads;
             if node == current {
                 self.hedging.hedge(core);
@@ -284,7 +293,10 @@ impl Offers {
                 continue;
             };
             let give_up_at = |sent: &Sent| link.doubtful_at() + link.heard.saturating_sub(sent.at) / 2;
-            self.take_back(|sent| sent.conn == conn && (!sent.is_upload() || core.clock.due(give_up_at(sent))));
+            let uploads = self.sent.values().filter(|sent| sent.conn == conn && sent.is_upload());
+            let now = core.clock.now;
+            uploads.map(give_up_at).filter(|at| *at > now).for_each(|at| core.clock.wake(at));
+            self.take_back(core, |sent| sent.conn == conn && (!sent.is_upload() || now >= give_up_at(sent)));
         }
     }
 }

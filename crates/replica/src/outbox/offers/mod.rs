@@ -123,6 +123,8 @@ pub(crate) struct Offers {
     sent_bytes: usize,
     uploads: usize,
     window: Window,
+    /// When its last frame left. Spaces share the link, so the one that has waited longest goes first.
+    pub offered_at: Now,
     /// No offer goes before this.
     gathered_at: Now,
     /// How many payloads the node may be asking for at a time.
@@ -220,10 +222,10 @@ impl Offers {
     }
 
     /// Takes back the chosen batches that are on their way.
-    fn take_back(&mut self, mut chosen: impl FnMut(&Sent) -> bool) {
+    fn take_back(&mut self, core: &Core, mut chosen: impl FnMut(&Sent) -> bool) {
         let lasts: Vec<_> = self.sent.iter().filter(|(_, sent)| chosen(sent)).map(|(last, _)| *last).collect();
         for last in lasts {
-            self.probing.note_failed(&self.sent[&last]);
+            Some(&self.sent[&last]).filter(|sent| sent.is_ignored(core)).inspect(|sent| self.probing.note_failed(sent));
             self.forget(last);
             self.again.insert(last);
             self.unanswered.insert(last);
@@ -321,11 +323,12 @@ impl Offers {
     fn next_batch(&mut self, outbox: &Outbox, round: &mut Round, clock: &mut Clock) -> Option<Seq> {
         // One long batch would otherwise close the window on all other types for as long as it takes.
         let unfinished = self.unfinished.iter().filter_map(|last| self.sent.get(last)).filter(|it| !it.is_upload());
-        let unfinished_bytes: usize = unfinished.map(|sent| sent.size.bytes).sum();
+        let (unfinished, unfinished_bytes) =
+            unfinished.fold((0, 0), |(count, bytes), sent| (count + 1, bytes + sent.size.bytes));
         while round.looks < LOOKS
             && self.sent.len() < WINDOW_BATCHES
             && self.sent_bytes < self.window.bytes + unfinished_bytes
-            && self.probing.admits(self.sent.len() - self.uploads, clock)
+            && self.probing.admits(self.sent.len() - self.uploads - unfinished, clock)
         {
             round.looks += 1;
             let (seq, turn) = self.next_in_turn(outbox, round)?;
@@ -485,6 +488,7 @@ impl Space {
     /// Sends a frame that stands for these batches.
     fn send_for(&mut self, core: &mut Core, conn: ConnId, frame: Bytes, lasts: impl IntoIterator<Item = Seq>) {
         self.meter.sent += frame.len() as u64;
+        self.offers.offered_at = core.clock.now;
         core.send_frame(conn, frame);
         let place = core.links.open.get(&conn).map_or(0, |link| link.place());
         for last in lasts {

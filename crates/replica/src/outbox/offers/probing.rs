@@ -2,6 +2,8 @@
 //!
 //! Once two flights of offers in a row have come to nothing, one batch goes at a time, with a growing pause. Only a real
 //! offer shows that saving works again: a node may well answer while its co-owners' disks are full.
+//!
+//! Only a node's word, or the lack of a verdict from one that is heard, counts. What a link loses says nothing of the cluster.
 
 use std::time::Duration;
 
@@ -37,7 +39,7 @@ impl Probing {
         self.failed_flights >= FAILED_FLIGHTS
     }
 
-    /// Whether a batch may go, while so many are `waiting` for verdicts.
+    /// Whether a batch may go, while so many are all sent and `waiting` for verdicts.
     pub fn admits(&self, waiting: usize, clock: &mut Clock) -> bool {
         !self.is_on() || self.credit > 0 || waiting == 0 && clock.due(self.next_at)
     }
@@ -61,7 +63,7 @@ impl Probing {
         }
     }
 
-    /// Notes that a batch was turned away or never answered.
+    /// Notes that a batch was turned away, or never answered by a node that is heard.
     pub fn note_failed(&mut self, sent: &Sent) {
         if !sent.is_upload() && Some(sent.at) > self.failed_through {
             if self.failed_flights == 0 {
