@@ -46,6 +46,8 @@ pub enum Problem {
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
     NotArriving,
+    /// The space gets content faster than the link takes it, so live changes are stopped until a `sync` has ended.
+    HeldForSync,
     /// Damage has taken some of the device's own records in both their copies. It stays until a repair has reported it.
     RecordsLost,
 }
@@ -75,6 +77,9 @@ impl fmt::Display for Problem {
             }
             Self::RecordsLost => f.write_str(
                 "damage to this device's disk may have taken unsaved writes; `instep verify --repair` clears this notice",
+            ),
+            Self::HeldForSync => f.write_str(
+                "the link is slower than the space, so live changes are stopped until a waiting sync has ended",
             ),
             Self::NotArriving => {
                 f.write_str("the node is not sending what this device lacks, which is asked for again")
@@ -197,7 +202,9 @@ impl Space {
             return Some(Problem::Storage(why));
         }
         if self.session.as_ref().is_some_and(|session| session.started && core.links.open.contains_key(&session.conn)) {
-            return self.offers.lacks_room_for().map(Problem::ClusterFull).or_else(|| self.meter.lag.slowness.clone());
+            let held = self.syncs.hold_the_feed().then_some(Problem::HeldForSync);
+            let full = self.offers.lacks_room_for().map(Problem::ClusterFull);
+            return full.or(held).or_else(|| self.meter.lag.slowness.clone());
         }
         if core.links.is_up() {
             return self.route.has_tried_all().then_some(Problem::NotServed);

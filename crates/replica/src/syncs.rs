@@ -1,5 +1,7 @@
 //! Whatever waits for a read barrier: calls of `sync`, and saved changes that the index has not been seen to cover.
 
+mod last_step;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -8,6 +10,7 @@ use std::{
 use instep_model::{Heads, TreeId, TypeName};
 use instep_wire::{Goal, Now, Opening, ToNode, TreeRef};
 
+use self::last_step::{LastStep, Look};
 use crate::{
     Error, Event, Result, SyncToken,
     core::Core,
@@ -50,7 +53,7 @@ struct Waiter {
     content_told: bool,
     /// Whether its own writes have been seen to be saved.
     has_saved: bool,
-    /// Whether it has all that it waits for, and lacks only the rest of what has come since.
+    /// Whether it has had all that it was owed, and lacks only the rest of what has come since.
     is_closing: bool,
     denied: bool,
 }
@@ -59,6 +62,7 @@ struct Waiter {
 pub(crate) struct Syncs {
     waiters: BTreeMap<SyncToken, Waiter>,
     last: u64,
+    last_step: LastStep,
     /// The last token used. A barrier stands for all earlier ones, on any node.
     token: u64,
     /// That of the last subscription.
@@ -89,6 +93,11 @@ impl Syncs {
 
     pub fn are_waiting(&self) -> bool {
         !self.waiters.is_empty()
+    }
+
+    /// Whether live changes are stopped until a sync has ended, however long that takes.
+    pub fn hold_the_feed(&self) -> bool {
+        self.last_step.is_held()
     }
 
     /// Takes in that the subscription was refused. That answer may be older than a call which came after it was sent, so
@@ -170,6 +179,7 @@ impl Space {
             self.cover(queued);
             self.refresh_overlays(core, true)?;
         }
+        self.steer_last_step(core);
         self.ask_for_barrier(core);
         for token in self.syncs.waiters.keys().copied().collect::<Vec<_>>() {
             let Some(mut waiter) = self.syncs.waiters.remove(&token) else { continue };
@@ -182,6 +192,29 @@ impl Space {
         Ok(())
     }
 
+    /// Decides whether the feed is paused, for the syncs that have had what they were owed.
+    fn steer_last_step(&mut self, core: &mut Core) {
+        let Syncs { waiters, last_step, .. } = &mut self.syncs;
+        if !waiters.values().any(|waiter| waiter.is_closing) {
+            *last_step = LastStep::default();
+            return;
+        }
+        let now = Look { at: core.clock.now, fetched_bytes: self.meter.content_bytes };
+        let backlog = || self.stash.payload_bytes();
+        let Some(pause) = &mut last_step.pause else { return last_step.watch_backlog(now, backlog, &mut core.clock) };
+        let Some(session) = self.session.as_ref().filter(|it| pause.barrier.is_some_and(|token| it.covers(token)))
+        else {
+            return;
+        };
+        if !session.is_level {
+            // A comparison, or a change of node or of a relay's owner, has moved a type on.
+            pause.barrier = None;
+        } else if last_step.judge_pause(now, core.links.lag(), backlog, &mut core.clock) {
+            // What is pending now is owed, and the next try comes once that is here.
+            waiters.values_mut().filter(|waiter| waiter.is_closing).for_each(|waiter| waiter.owed.clear());
+        }
+    }
+
     fn ask_for_barrier(&mut self, core: &mut Core) {
         let syncs = &mut self.syncs;
         let is_called = syncs.waiters.values().any(|waiter| waiter.barrier.is_none());
@@ -192,9 +225,13 @@ impl Space {
             }
             return;
         };
-        let is_paused = syncs.waiters.values().any(|waiter| waiter.is_closing);
+        let is_paused = syncs.last_step.pause.is_some();
         if std::mem::replace(&mut session.is_paused, is_paused) != is_paused {
             self.meter.sent += core.send(session.conn, &ToNode::Pause { channel: session.channel, is_paused });
+        }
+        // Every barrier moves the cut, and with it adds content. So during a pause all others wait their turn.
+        if syncs.last_step.pause.as_ref().is_some_and(|pause| pause.barrier.is_some()) {
+            return;
         }
         let mut is_covering = false;
         if syncs.covering.is_none()
@@ -208,13 +245,14 @@ impl Space {
             (syncs.saved_at, is_covering) = (core.clock.now, overdue);
             core.clock.wake(syncs.saved_at + ECHO_PATIENCE);
         }
-        if !std::mem::take(&mut syncs.is_hurried) && !is_called && !is_covering {
+        if !std::mem::take(&mut syncs.is_hurried) && !is_called && !is_covering && !is_paused {
             return;
         }
         syncs.token += 1;
         session.token = syncs.token;
         self.meter.sent += core.send(session.conn, &ToNode::Sync { channel: session.channel, token: session.token });
         syncs.waiters.values_mut().for_each(|waiter| waiter.barrier = waiter.barrier.or(Some(session.token)));
+        syncs.last_step.pause.iter_mut().for_each(|pause| pause.barrier = Some(session.token));
         if is_covering {
             syncs.covering = Some((session.token, std::mem::take(&mut syncs.saved)));
         }
@@ -271,9 +309,9 @@ impl Space {
         // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.
         let is_whole = session.is_level && session.types.keys().all(|ty| self.pending(core, ty) == 0);
         let Some(session) = self.session.as_mut().filter(|_| is_whole) else {
-            // While the feed is paused, only a comparison or a change of node can have moved a type on.
-            if !std::mem::replace(&mut waiter.is_closing, true) || self.session.iter().any(|it| !it.is_level) {
-                waiter.barrier = None;
+            waiter.is_closing = true;
+            if self.syncs.last_step.pause.is_none() {
+                self.syncs.last_step.begin();
                 core.clock.again();
             }
             return Ok(false);

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use instep_model::TypeName;
 use instep_wire::{End, Goal, Now, ToDevice};
 
-use super::state::{ECHO, QUIET, Session};
+use super::state::{ECHO, QUIET, Session, stopped_at};
 use crate::{
     failure::Failure,
     space::{FLUSH, MEMBERS, Mark, Space},
@@ -178,7 +178,7 @@ impl Session {
     /// only if no `sync` waits: on a thin link that would never have the content for the heads that it has.
     fn is_content_overdue(&mut self, turn: &Turn<'_, '_>, round: &Round) -> bool {
         let since = self.content_owed_since.unwrap_or(round.began);
-        let is_quiet = turn.now >= turn.space.changed_at + QUIET;
+        let is_quiet = turn.now >= stopped_at(turn.space, turn.config);
         let is_overdue = turn.now >= since + turn.config.content_patience && (is_quiet || !round.is_awaited);
         if is_overdue {
             self.content_owed_since = Some(since);

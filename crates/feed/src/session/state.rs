@@ -22,6 +22,12 @@ pub(super) const ECHO: Duration = Duration::from_secs(1);
 /// Once a space has not changed for this long, its writes count as stopped.
 pub(super) const QUIET: Duration = Duration::from_secs(2);
 
+/// When a space's writes count as stopped for a device whose `sync` waits. New heads give that more content to wait for,
+/// so a lull between bursts must not count. It still leaves half of the minute in which digests are promised to agree.
+pub(super) fn stopped_at(space: &Space, config: &Config) -> Now {
+    space.changed_at + QUIET.max(config.content_patience * 3 / 2)
+}
+
 /// A device is asked for samples once, unless it has said that they follow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sampling {
@@ -219,8 +225,11 @@ impl Session {
         }
         if let Some(paused_at) = self.paused_at.filter(|_| self.round.is_none() && !self.is_awaited) {
             // Digests are promised to agree once writes have stopped, whatever content is owed.
-            let is_due = now >= (paused_at + config.content_patience).max(space.changed_at + QUIET);
-            self.next_round = (if is_due && has_news { now } else { now + self.beat.max(QUIET) }, false);
+            let is_due = now >= (paused_at + config.content_patience).max(stopped_at(space, config));
+            // A relay that has changed owner answers no fetch until the device's heads are in the new owner's order.
+            let is_out_of_order = self.rounded < space.reordered_at;
+            self.next_round =
+                (if is_due && has_news || is_out_of_order { now } else { now + self.beat.max(QUIET) }, false);
         }
         if self.round.is_none() && self.is_routine() && now >= self.next_round.0 {
             self.round = Some(self.begin_round(space, newest.clone(), now));

@@ -131,6 +131,8 @@ impl Track {
     pub fn select(&mut self, selected: bool) {
         self.selected = selected;
         if !selected {
+            // The device fetches nothing while it expects more content, so a frame has to say that none follows.
+            self.stated &= self.trailing.is_none();
             (self.trailing, self.cursor.content) = (None, None);
         }
     }

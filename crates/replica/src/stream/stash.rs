@@ -90,6 +90,12 @@ impl Stash {
         self.trees.values().flat_map(|waiting| &waiting.payloads)
     }
 
+    /// The length of the large payloads of all the changes that wait.
+    pub fn payload_bytes(&self) -> u64 {
+        let len = |change: &Change| if let Payload::Large { len, .. } = change.payload { len } else { 0 };
+        self.trees.values().flat_map(|waiting| &waiting.changes).map(len).fold(0, u64::saturating_add)
+    }
+
     /// Keeps a change if there is room, and says whether it did. `payload` is given if that is all it waits for.
     fn keep(&mut self, ty: &TypeName, change: Change, payload: Option<&PayloadKey>) -> bool {
         let has_room = match payload {

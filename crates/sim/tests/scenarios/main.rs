@@ -10,6 +10,7 @@ mod copying;
 mod dead_ends;
 mod far_behind;
 mod field_cases;
+mod getting_in_step;
 mod links;
 mod maps;
 mod payloads;
@@ -22,6 +23,7 @@ mod seeds;
 mod stalls;
 mod syncing;
 mod traps;
+mod turns_to_save;
 
 use instep_model::{SpaceId, TreeId};
 use instep_sim::{Host, Link, Options, Tablet, World, ms};

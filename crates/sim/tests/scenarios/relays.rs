@@ -290,6 +290,33 @@ fn a_relay_that_changes_to_an_owner_with_another_order_has_no_device_compare() {
     hot.world.settle();
 }
 
+/// The pinned photo is pending at every cut, so each `sync` pauses its feed and pulls it.
+#[test]
+fn a_sync_in_its_last_step_ends_although_its_relay_changes_owner() {
+    let mut hot = HotSpace::new();
+    let (owners, relayed, space, photo) = (hot.world.owners(hot.space), hot.relayed(), hot.space, hot.objects[1]);
+    let mut calls = Vec::new();
+    for &(reader, _) in &relayed {
+        hot.world.call(reader, |replica, now| replica.pin(space, photo, true, now)).unwrap();
+        hot.world.set_link(reader, Link { delay: ms(150), ..Link::LAN });
+        calls.push((reader, hot.world.start_sync(reader).unwrap(), hot.world.now()));
+    }
+    for moment in 0..600 {
+        [photo, hot.objects[0]].into_iter().for_each(|object| _ = hot.world.edit(hot.writer, object));
+        hot.world.run_for(ms(50));
+        for &(_, relay) in relayed.iter().filter(|_| moment % 67 == 66) {
+            hot.world.drop_connections(hot.world.nodes()[relay], Some(owners[moment / 67 % 3]));
+        }
+        for (reader, token, since) in &mut calls {
+            assert!(hot.world.now() < *since + secs(4), "a sync hangs at moment {moment}");
+            if hot.world.has_synced(*reader, *token) {
+                (*token, *since) = (hot.world.start_sync(*reader).unwrap(), hot.world.now());
+            }
+        }
+    }
+    hot.world.settle();
+}
+
 /// The first cut of a distant owner is older than what the relay has shown from a near one meanwhile.
 #[test]
 fn a_relay_that_changes_to_an_owner_who_is_behind_takes_no_device_backwards() {

@@ -1,0 +1,97 @@
+//! When a `sync` may pause the feed.
+//!
+//! A sync must not end on a part of a batch, so it needs a moment with all types at one cut and nothing pending. A busy
+//! space has such a moment only if the feed is paused. But a pause stops live changes, so it is given up if it is not
+//! over soon, and tried again once the content that was in its way has come.
+//!
+//! If the space gets content faster than the link takes it, each try finds more in its way than the last. Only then is
+//! the pause held, for as long as content is arriving.
+
+use std::time::Duration;
+
+use instep_wire::Now;
+
+use crate::core::Clock;
+
+/// How long a try may take once it has its cut, besides a few round trips.
+const SHORT: Duration = Duration::from_secs(2);
+const SHORT_LAGS: u32 = 4;
+/// A held pause in which no content has come for this long stops live changes for nothing.
+const STALLED: Duration = Duration::from_secs(10);
+/// Between tries, the backlog is measured this often. A photo or two raise it once each, so it takes more new highs than
+/// that to show that the link cannot keep up.
+const MEASURE_EVERY: Duration = Duration::from_secs(5);
+const HIGHS: u32 = 3;
+/// A backlog that stays level makes no new highs, so the pause is also held after this many tries.
+const TRIES: u32 = 4;
+
+/// The state of the downloads at one moment.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Look {
+    pub at: Now,
+    /// All the content that has come so far.
+    pub fetched_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Pause {
+    /// The token of the barrier whose round brings the cut, once that is asked for.
+    pub barrier: Option<u64>,
+    /// When the cut had come, or when content was last seen to be arriving.
+    look: Option<Look>,
+}
+
+/// The closing of all the syncs of a space that have what they were owed.
+#[derive(Debug, Default)]
+pub(super) struct LastStep {
+    pub pause: Option<Pause>,
+    failed_tries: u32,
+    /// The last look between tries, the greatest backlog that any has found, and how often that has risen.
+    look: Option<Look>,
+    highest_bytes: u64,
+    highs: u32,
+}
+
+impl LastStep {
+    pub fn begin(&mut self) {
+        self.pause.get_or_insert(Pause { barrier: None, look: None });
+    }
+
+    /// Whether the feed is paused for however long the content takes.
+    pub fn is_held(&self) -> bool {
+        self.pause.is_some() && (self.highs >= HIGHS || self.failed_tries >= TRIES)
+    }
+
+    /// Judges a pause that has its cut, on a link with this `lag`. Says whether it has been given up.
+    pub fn judge_pause(&mut self, now: Look, lag: Duration, backlog: impl Fn() -> u64, clock: &mut Clock) -> bool {
+        let is_held = self.is_held();
+        let Some(pause) = &mut self.pause else { return false };
+        let (before, patience) = (*pause.look.get_or_insert(now), if is_held { STALLED } else { SHORT });
+        if !clock.due(before.at + patience + SHORT_LAGS * lag) {
+            return false;
+        }
+        clock.again();
+        if is_held && now.fetched_bytes > before.fetched_bytes {
+            pause.look = Some(now);
+            return false;
+        }
+        (self.pause, self.look, self.failed_tries) = (None, Some(now), self.failed_tries + 1);
+        self.highest_bytes = self.highest_bytes.max(backlog());
+        true
+    }
+
+    /// Between tries: pauses the feed if the `backlog` of large payloads keeps growing although content is arriving.
+    pub fn watch_backlog(&mut self, now: Look, backlog: impl Fn() -> u64, clock: &mut Clock) {
+        let Some(before) = self.look.filter(|before| clock.due(before.at + MEASURE_EVERY)) else { return };
+        let (fetched, backlog) = (now.fetched_bytes.saturating_sub(before.fetched_bytes), backlog());
+        self.look = Some(now);
+        clock.again();
+        // Small payloads that pass a large one come and go, and are no trend.
+        if fetched > 0 && backlog > self.highest_bytes + fetched / 8 {
+            (self.highest_bytes, self.highs) = (backlog, self.highs + 1);
+            if self.highs >= HIGHS {
+                self.begin();
+            }
+        }
+    }
+}

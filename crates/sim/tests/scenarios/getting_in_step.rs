@@ -1,0 +1,149 @@
+//! Stories in which a device could stay out of step although its link and its nodes are sound.
+
+use std::time::Duration;
+
+use instep_model::TreeId;
+use instep_replica::Problem;
+use instep_sim::{Link, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill, link};
+
+const TYPES: &[&str] = &["order", "photo"];
+
+/// A writer on a fast link, and a tablet that is in step with it on a slow one.
+struct Field {
+    world: World,
+    writer: Tablet,
+    tablet: Tablet,
+}
+
+impl Field {
+    fn new(megabits: f64) -> Self {
+        let (mut world, space, _) = cluster(Options::large(1));
+        let [writer, tablet] = [(); 2].map(|()| world.join(space, TYPES));
+        world.set_link(writer, Link::LAN);
+        TYPES.iter().for_each(|ty| _ = fill(&mut world, writer, ty, 1, None));
+        world.set_link(tablet, link(megabits, 50));
+        world.sync(tablet);
+        Self { world, writer, tablet }
+    }
+
+    fn shoot(&mut self, count: usize, bytes: usize) -> Vec<TreeId> {
+        (0..count).map(|_| self.world.try_create(self.writer, "photo", Some(bytes)).unwrap().object).collect()
+    }
+
+    /// Saves an order, and gives the time that it takes to reach the tablet, but at least half a second.
+    fn send_order(&mut self) -> Duration {
+        let (order, tablet) = (self.world.create(self.writer, "order").object, self.tablet);
+        self.world.run_for(ms(500));
+        ms(500) + self.world.wait_until("the order comes", secs(300), |world| !world.heads(tablet, order).is_empty())
+    }
+
+    /// Calls `sync` after 30 s of a story whose `step` comes each 200 ms, and says how long it took.
+    fn sync_amid(&mut self, step: impl Fn(&mut Self, usize)) -> Duration {
+        let mut token = None;
+        for count in 0..1500 {
+            if count == 150 {
+                token = Some(self.world.start_sync(self.tablet).unwrap());
+            } else if token.is_some_and(|token| self.world.has_synced(self.tablet, token)) {
+                return ms(200) * (count as u32 - 150);
+            }
+            step(self, count);
+            self.world.run_for(ms(200));
+        }
+        panic!("the sync did not end: {:?}", self.world.status(self.tablet));
+    }
+
+    /// Has the tablet return to so many small photos that their heads run ahead of them.
+    fn until_heads_run_ahead(&mut self) {
+        self.world.isolate(self.tablet);
+        self.world.drop_connections(self.tablet, None);
+        fill(&mut self.world, self.writer, "photo", 1000, Some(3000));
+        self.world.heal();
+        let tablet = self.tablet;
+        self.world.wait_until("heads run ahead", secs(60), |world| world.status(tablet).counts.pending > 100);
+        self.world.run_for(secs(3));
+    }
+
+    fn assert_fills_at_once(&mut self) {
+        let tablet = self.tablet;
+        self.world.set_link(tablet, Link::LAN);
+        self.world.wait_until("all is present", secs(20), |world| world.status(tablet).counts.present == 1002);
+    }
+}
+
+#[test]
+fn live_changes_pass_the_photos_that_are_saved_during_a_sync() {
+    let mut field = Field::new(1.0);
+    field.shoot(1, 500_000);
+    field.world.run_for(ms(500));
+    let (token, mut later) = (field.world.start_sync(field.tablet).unwrap(), vec![5_000_000, 3_000_000]);
+    field.world.run_for(secs(1));
+    for order in 0.. {
+        assert!(order < 300, "the sync did not end");
+        if field.world.has_synced(field.tablet, token) {
+            break;
+        }
+        later.pop_if(|_| order % 30 == 0).into_iter().for_each(|bytes| _ = field.shoot(1, bytes));
+        let took = field.send_order();
+        assert!(took < secs(6), "order {order} took {took:?}");
+    }
+    assert!(later.is_empty());
+}
+
+/// The space gets 800 kbit/s of photos, on a link of 600.
+#[test]
+fn nothing_starves_a_sync_on_a_link_that_is_slower_than_the_space() {
+    let own_writes = |field: &mut Field, count: usize| {
+        field.shoot(1, 20_000);
+        count.is_multiple_of(10).then(|| field.world.create(field.tablet, "order"));
+    };
+    let other_syncs = |field: &mut Field, count: usize| {
+        field.shoot(1, 20_000);
+        (count > 150 && count.is_multiple_of(15)).then(|| field.world.start_sync(field.tablet).unwrap());
+    };
+    let lulls =
+        |field: &mut Field, count: usize| _ = field.shoot(if count.is_multiple_of(25) { 25 } else { 0 }, 20_000);
+    let stories: [fn(&mut Field, usize); 3] = [own_writes, other_syncs, lulls];
+    for (story, step) in stories.into_iter().enumerate() {
+        let took = Field::new(0.6).sync_amid(step);
+        assert!(took < secs(150), "story {story} took {took:?}");
+    }
+}
+
+#[test]
+fn lulls_do_not_starve_a_sync_that_is_behind_on_small_changes() {
+    let took =
+        Field::new(0.6).sync_amid(|field, count| _ = field.shoot(if count.is_multiple_of(25) { 170 } else { 0 }, 3000));
+    assert!(took < secs(200), "{took:?}");
+}
+
+#[test]
+fn a_sync_that_has_to_stop_live_changes_says_so() {
+    let told = std::cell::Cell::new(false);
+    Field::new(0.6).sync_amid(|field, _| {
+        field.shoot(1, 20_000);
+        told.set(told.get() || field.world.status(field.tablet).problem == Some(Problem::HeldForSync));
+    });
+    assert!(told.get());
+}
+
+#[test]
+fn a_type_that_is_dropped_while_its_content_trails_is_filled_when_it_is_selected_again() {
+    let mut field = Field::new(0.4);
+    field.until_heads_run_ahead();
+    field.world.select(field.tablet, &["order"]);
+    field.world.run_for(secs(3));
+    field.world.select(field.tablet, TYPES);
+    field.assert_fills_at_once();
+}
+
+#[test]
+fn content_that_trails_when_the_disk_fills_is_fetched_once_there_is_room() {
+    let mut field = Field::new(0.4);
+    field.until_heads_run_ahead();
+    field.world.set_free_bytes(field.tablet, Some(4 << 20));
+    field.world.run_for(secs(12));
+    field.world.set_free_bytes(field.tablet, None);
+    field.assert_fills_at_once();
+}
