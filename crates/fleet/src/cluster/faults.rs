@@ -38,6 +38,8 @@ pub struct Faults {
     /// When each node that is dead was killed.
     killed_at: BTreeMap<usize, Time>,
     refilled: BTreeSet<usize>,
+    /// The nodes that have lost data.
+    losers: BTreeSet<usize>,
     refills: Vec<(usize, JoinHandle<()>)>,
     /// The map with which each node joined.
     joined_with: Vec<ClusterMap>,
@@ -68,6 +70,7 @@ impl Faults {
             struck: BTreeMap::new(),
             latest: watch::Sender::new(map.clone()),
             emptied: BTreeSet::new(),
+            losers: BTreeSet::new(),
             killed_at: BTreeMap::new(),
             refilled: BTreeSet::new(),
             refills: Vec::new(),
@@ -125,6 +128,18 @@ impl Faults {
         }
     }
 
+    /// Two nodes that lose data together close their spaces, so from now on the runner acts as the operator.
+    fn keep_opening(&self) {
+        let (stage, pause) = (Arc::downgrade(&self.stage), self.stage.poll_pause(Duration::from_millis(500), 10));
+        self.stage.runtime.spawn(async move {
+            while let Some(stage) = stage.upgrade() {
+                stage.cluster.open(pause).await;
+                drop(stage);
+                tokio::time::sleep(pause).await;
+            }
+        });
+    }
+
     fn suffers(&self, index: usize, faults: &[NodeFault]) -> bool {
         self.struck.values().any(|(node, fault)| *node == index && faults.contains(fault))
     }
@@ -178,6 +193,9 @@ impl Faults {
             if self.emptied.remove(&index) || was_long_away {
                 self.time_refill(index);
             }
+        }
+        if matches!(fault, NodeFault::Wipe | NodeFault::Rewind) && self.losers.insert(index) && self.losers.len() == 2 {
+            self.keep_opening();
         }
         let what = match fault {
             _ if !begins => "back",

@@ -156,8 +156,8 @@ impl Cluster {
         all.filter(|(_, status)| status.serving).collect()
     }
 
-    /// Lets devices in, after the nodes have taken their copied folders for a restore. Those are all of the first map,
-    /// so unlike `instep cluster open` this needs no new one. It asks again after each `pause`.
+    /// Lets devices in, if nodes have lost data together or have taken their copied folders for a restore. No map
+    /// is lost in a run, so unlike `instep cluster open` this needs no new one. It asks again after each `pause`.
     pub async fn open(&self, pause: Duration) {
         while let Some(closed) = self.statuses().await.into_values().find(|status| !status.closure.is_empty()) {
             drop(self.ask_all(AdminRequest::Open(closed.closure.losses().collect())).await);
