@@ -19,7 +19,7 @@
 **Fix.** A pause is given up 2 s after its cut has come, and what is pending then is fetched with the feed running. It is held only once the backlog has reached three new highs, or four tries have failed, and only while content arrives. `problem` then says so.
 During a pause no other barrier is asked for. A node counts writes as stopped after 30 s while a `sync` waits; that also ended the same starving by bursts of small changes, which a new scenario found.
 
-**Cost.** On a link slower than the space a `sync` takes longer, by what the space adds in about 17 s. A `sync` called during a pause waits for that to end. While one waits on a thin link, digests agree 30 s after the last write, not 2 s.
+**Cost.** On a link slower than the space a `sync` takes longer, since all that the space adds before the pause is held must come too: 71 to 86 s against 42 s, and 76 s against 14 s, with 800 kbit/s of photos on 600. That is more than the 15 s of watching explains, and was not looked into. A `sync` called during a pause waits for that to end. While one waits on a thin link, digests agree 30 s after the last write, not 2 s.
 
 **Left.** On such a link whole batches, an end and live changes cannot all hold, and live changes give way. A long burst of photos looks the same. Bursts more than 30 s apart can still keep moving the cut, since digests must agree.
 

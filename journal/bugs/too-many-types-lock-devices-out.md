@@ -8,6 +8,6 @@
 
 **Fix.** Cursors are only hints. A node ignores those past six times the limit, and a device sends as many as fit its frame; the other types are compared. The membership is not counted.
 
-**Left.** A restored cluster still refuses returning types past the limit, and their changes go to the refused list.
+**Left.** Writers on different owners can still pass the limit together: no owner sees all that is being admitted. A restored cluster still refuses returning types past the limit, and their changes go to the refused list.
 
 **Tests.** `a_device_with_cursors_for_more_types…` and `a_space_has_a_limit_on_types` in `crates/node/tests`. The whole story passed in the simulator too, but took over ten minutes there, so it is not kept.
