@@ -67,8 +67,6 @@ const DISK_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) enum Stop {
     Cleanly,
     Abruptly,
-    /// Cleanly, since the replica is sound, and closing says why.
-    CallbackPanicked,
     /// As in a crash, and closing says so.
     Panicked,
 }
@@ -102,6 +100,8 @@ struct Shared {
 struct Signal {
     work: Notify,
     stop: OnceLock<Stop>,
+    /// Closing says so, even if it had begun before.
+    callback_panicked: OnceLock<()>,
     /// The threads that wait for the lock, plus `unseen_fsyncs`.
     waiting: Arc<AtomicUsize>,
     /// The fsyncs that have ended since the last slice began. Writers wait to hear of them.
@@ -128,7 +128,9 @@ impl Signal {
     /// Runs one of the app's callbacks. Its panic must not unwind through the telling of other writes' outcomes.
     fn call_back(&self, callback: impl FnOnce()) {
         if panic::catch_unwind(AssertUnwindSafe(callback)).is_err() {
-            self.stop(Stop::CallbackPanicked);
+            // The replica is sound.
+            let _ = self.callback_panicked.set(());
+            self.stop(Stop::Cleanly);
         }
     }
 
@@ -359,7 +361,6 @@ impl Shared {
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
             (Ok(()), Some(Stop::Cleanly)) => core.flush(),
-            (Ok(()), Some(Stop::CallbackPanicked)) => core.flush().and(Err(panicked())),
             (Err(_), _) | (_, Some(Stop::Panicked)) => Err(panicked()),
             (Ok(()), _) => {
                 core.decide_writes();
@@ -371,7 +372,7 @@ impl Shared {
         jobs.finish();
         drop(self.app_jobs.write());
         drop(replica);
-        outcome
+        outcome.and(self.signal.callback_panicked.get().map_or(Ok(()), |()| Err(panicked())))
     }
 
     async fn serve(&self, mut inbox: Inbox) {

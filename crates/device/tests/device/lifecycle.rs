@@ -143,3 +143,26 @@ fn exactly_the_writes_that_succeed_are_kept_after_an_abort_or_a_callbacks_panic(
         outcomes.into_iter().for_each(|(n, is_ok)| assert_eq!(space.get(written[n].id).is_ok(), is_ok, "write {n}"));
     }
 }
+
+#[test]
+fn closing_tells_of_a_callbacks_panic_that_comes_after_it_began() {
+    let (_folder, device, space) = alone();
+    let ((tell, is_called), (let_go, may_panic)) = (mpsc::channel(), mpsc::channel::<()>());
+    let callback = move |_: Result<&_, _>| {
+        tell.send(()).unwrap();
+        let _ = may_panic.recv();
+        panic!("a fault in the app");
+    };
+    space.submit(Write::create("note".parse().unwrap(), numbered(1)), callback).unwrap();
+    is_called.recv().unwrap();
+    std::thread::scope(|scope| {
+        let closing = scope.spawn(|| device.close());
+        // This call takes no lock, and fails once closing has begun.
+        let has_begun = || matches!(space.create("note", instep_device::Content::json("{")), Err(Error::Closed));
+        while !has_begun() {
+            std::thread::yield_now();
+        }
+        drop(let_go);
+        assert!(closing.join().unwrap().is_err());
+    });
+}
