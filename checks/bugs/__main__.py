@@ -84,7 +84,7 @@ def play(case: Case, options: argparse.Namespace, is_expected: bool) -> Outcome:
 
 def choose(cases: dict[str, Case], parts: list[str]) -> list[Case]:
     def is_chosen(case: Case) -> bool:
-        return case.name in parts if case.is_heavy else not parts or any(part in case.name for part in parts)
+        return case.name in parts if case.is_by_name else not parts or any(part in case.name for part in parts)
 
     return sorted(filter(is_chosen, cases.values()), key=lambda case: -case.seconds)
 
@@ -105,10 +105,10 @@ def main() -> bool:
         parser.error(f"expected-to-fail.txt names cases that do not exist: {unknown}")
     if options.list:
         for case in cases.values():
-            print(case.name, *["(expected to fail)"] * (case.name in expected), *["(heavy)"] * case.is_heavy)
+            print(case.name, *["(expected to fail)"] * (case.name in expected), *["(only by name)"] * case.is_by_name)
         return True
     if unknown := [part for part in options.parts if not choose(cases, [part])]:
-        parser.error(f"no case is chosen by {unknown}; a heavy one has to be named in full")
+        parser.error(f"no case is chosen by {unknown}; some have to be named in full")
     if not options.instep.is_file():
         parser.error(f"{options.instep} is missing: run `cargo build --release`, or give --instep")
     if missing := what_is_missing():

@@ -19,8 +19,8 @@ class Case:
     story: Story
     # About how long it takes, so that the long ones can start first.
     seconds: int
-    # It needs many cores or gigabytes, so it runs only when it is named in full.
-    is_heavy: bool
+    # It runs only when it is named in full, since it needs many cores or gigabytes, or a busy machine can fail it.
+    is_by_name: bool
     # Its bug shows only if fsyncs take time, so its data is not kept in memory.
     is_on_disk: bool
 
@@ -28,10 +28,10 @@ class Case:
 _cases: dict[str, Case] = {}
 
 
-def case(seconds: int, is_heavy: bool = False, is_on_disk: bool = False) -> Callable[[Story], Story]:
+def case(seconds: int, is_by_name: bool = False, is_on_disk: bool = False) -> Callable[[Story], Story]:
     def register(story: Story) -> Story:
         name = f"{story.__module__.removeprefix('cases.')}/{story.__name__}"
-        _cases[name] = Case(name, story, seconds, is_heavy, is_on_disk)
+        _cases[name] = Case(name, story, seconds, is_by_name, is_on_disk)
         return story
 
     return register

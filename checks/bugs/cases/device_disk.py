@@ -29,6 +29,7 @@ def hung_fsync_freezes_a_device_with_unsaved_photos(rig: Rig) -> Seen:
     photos = [tablet.create("photo", os.urandom(200_000))["id"] for _ in range(200)]
     if not rig.is_control:
         tablet.restart()
+        tablet.status()  # It listens before it has opened its folder, and the opening has fsyncs of its own.
     with tablet.faulty_fsyncs(HUNG):
         rig.online(tablet)
         aside(tablet.wake)

@@ -30,9 +30,10 @@ def last_type_within_the_limit_is_refused(rig: Rig) -> Seen:
     return refused > 0, f"{refused} of {len(types)} types were refused"
 
 
-@case(70)
-def writers_pass_the_limit_on_types_together(rig: Rig) -> Seen:
-    """One writer at each owner adds 3,000 types, and past 8,192 no device can return. The control takes turns."""
+def _add_types_together(rig: Rig) -> tuple[int, bool]:
+    """One writer at each owner adds 3,000 types. Gives their number, and whether a returning tablet syncs.
+
+    In the control they take turns."""
     nodes, link = rig.init(), Link(rtt=0.04, buffer=1 << 20)
     for node in nodes:
         link.carry(node, nodes)
@@ -55,8 +56,19 @@ def writers_pass_the_limit_on_types_together(rig: Rig) -> Seen:
         node.restart()
         rig.ready()
     tablet.restart()
-    is_synced = tablet.syncs(40)
-    return types > 4096 or not is_synced, f"the space has {types} types; a returning tablet syncs: {is_synced}"
+    return types, tablet.syncs(40)
+
+
+@case(70)
+def writers_pass_the_limit_on_types_together(rig: Rig) -> Seen:
+    types, _ = _add_types_together(rig)
+    return types > 4096, f"the space has {types} types"
+
+
+@case(70)
+def too_many_types_lock_every_device_out(rig: Rig) -> Seen:
+    types, is_synced = _add_types_together(rig)
+    return not is_synced, f"the space has {types} types; a returning tablet syncs: {is_synced}"
 
 
 @case(70)
@@ -75,7 +87,7 @@ def one_change_among_many_types_takes_minutes(rig: Rig) -> Seen:
     return _digest_agrees(rig, tablet, 60)
 
 
-@case(300, is_heavy=True, is_on_disk=True)
+@case(300, is_by_name=True, is_on_disk=True)
 def device_with_4096_spaces_never_gets_in_step(rig: Rig) -> Seen:
     """Each space gets one object while the device is off. The control has 1,000 spaces."""
     rig.start()
@@ -150,7 +162,7 @@ def stub_with_nine_heads_costs_its_whole_history(rig: Rig) -> Seen:
     return _digest_agrees(rig, tablet, 60)
 
 
-@case(240, is_heavy=True)
+@case(240, is_by_name=True)
 def long_difference_never_arrives(rig: Rig) -> Seen:
     """A tablet that skips an object with 100 heads misses 540,000 appends to it. The control has 500,000."""
     nodes, writer = rig.start(), rig.device("writer")
@@ -194,7 +206,7 @@ def pull_that_names_many_heads_is_never_answered(rig: Rig) -> Seen:
     return not tablet.syncs(70), f"{tablet.status()['pending']} of 150 objects are pending"
 
 
-@case(240, is_heavy=True)
+@case(240, is_by_name=True)
 def heads_past_the_limit_keep_new_devices_out(rig: Rig) -> Seen:
     """Nothing refuses the edits that give an object 540,000 heads. The control has the stated 500,000."""
     nodes, writer = rig.start(), rig.device("writer", ["log"])
@@ -294,7 +306,7 @@ def _write_over_a_gibibyte(rig: Rig, device: Device, place: Json) -> int:
     return batches * 1000
 
 
-@case(120, is_heavy=True)
+@case(120, is_by_name=True)
 def over_a_gibibyte_of_refused_writes_cannot_be_retried(rig: Rig) -> Seen:
     """A device writes before it is granted."""
     rig.start()
@@ -311,7 +323,7 @@ def over_a_gibibyte_of_refused_writes_cannot_be_retried(rig: Rig) -> Seen:
     return True, f"the retry gives {status} {reply}, also after a restart"
 
 
-@case(120, is_heavy=True)
+@case(120, is_by_name=True)
 def refusal_with_over_a_gibibyte_of_followers_loops(rig: Rig) -> Seen:
     """A device is revoked while it is off, and edits one object before it reaches a node."""
     rig.start()

@@ -173,6 +173,22 @@ def owner_with_a_full_disk_has_a_late_digest(rig: Rig) -> Seen:
     return took == NEVER, f"its digest agreed {after(took)}"
 
 
+@case(30)
+def digest_of_a_far_behind_owner_goes_back_at_a_restart(rig: Rig) -> Seen:
+    """It has taken the heads of 80 MB that it still lacks. In the control it has a fast link, and has them all."""
+    *others, node = rig.start()
+    digest = fall_behind(rig, node, 80)
+    come_back(rig, node, 0 if rig.is_control else 4000)
+    until(lambda: node.digest(rig.space) == digest and (node.is_ready() or not rig.is_control), "it has the digest")
+    for other in others:
+        other.kill()
+    node.restart()
+    until(lambda: node.ask("/readyz")[0], "it answers")
+    time.sleep(5)
+    is_older = node.digest(rig.space) not in (digest, None)
+    return is_older, "it reports an older digest" if is_older else "it reports no older digest"
+
+
 CROWD = """
 seed = 3
 duration_s = 50
@@ -192,7 +208,7 @@ devices = [
 WIDENING = 'event = [{ at_s = 5, do = "select", devices = "many", types = ["order", "parts"], spread_s = 5 }]\n'
 
 
-@case(240, is_heavy=True, is_on_disk=True)
+@case(240, is_by_name=True, is_on_disk=True)
 def live_changes_wait_behind_a_widening_crowd(rig: Rig) -> Seen:
     """2,500 tablets widen on nodes that share two cores. `instep-fleet` has to lie beside `instep`.
 

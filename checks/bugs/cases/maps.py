@@ -1,6 +1,7 @@
 """A change of map, or a restore, never ends."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -30,6 +31,16 @@ def _until_the_change_ends(rig: Rig, leaving: Node | None = None) -> None:
         time.sleep(1)
         leaving.stop()
     rig.ready()
+
+
+def _all_save(tablet: Device, spaces: list[str], limit: int) -> Seen:
+    for space in spaces:
+        tablet.at(space).create("order", {"n": 1})
+
+    def stuck() -> int:
+        return sum(not tablet.at(space).is_saved() for space in spaces)
+
+    return waited(lambda: not stuck(), limit, 0.5) == NEVER, f"{stuck()} of {len(spaces)} spaces save nothing"
 
 
 def add_node(rig: Rig, address: str = "") -> Node:
@@ -95,6 +106,32 @@ def add_node_beside_a_dead_node_stops_saving(rig: Rig) -> Seen:
     return max(times) > 10, f"the slowest write was saved {after(max(times))}"
 
 
+@case(70)
+def restart_at_the_seal_stops_spaces_of_other_nodes(rig: Rig) -> Seen:
+    """A node is restarted cleanly while a dead one is replaced. In the control that comes after the change."""
+    *_, restarted, dead = rig.start(5)
+    spaces = rig.spaces(60)
+    tablet = rig.device("tablet", spaces=spaces)
+
+    def owners() -> dict[str, set[int]]:
+        return {it["id"]: set(it["owners"]) for it in json.loads(rig.instep("space", "list", "--json", *rig.admin))}
+
+    before = owners()
+    dead.kill()
+    time.sleep(3)
+    rig.instep("cluster", "replace-node", rig.cluster, dead.index, "--no-wait")
+    rig.new_node().start()
+    until(lambda: any(node.has_logged("Moving") for node in rig.running()), "the map is sealed", 30, 0.002)
+    if rig.is_control:
+        rig.instep("cluster", "replace-node", rig.cluster, dead.index)
+    restarted.restart()
+    time.sleep(3)
+    since = owners()
+    others = [space for space in spaces if not {restarted.index, dead.index} & (before[space] | since[space])]
+    need(any(before[space] != since[space] for space in others), "a space moves that neither of the two owns")
+    return _all_save(tablet, others, 45)
+
+
 @case(120)
 def add_node_never_ends_on_disks_full_of_photos(rig: Rig) -> Seen:
     """In the control the photos stop before the disks are full."""
@@ -108,7 +145,7 @@ def add_node_never_ends_on_disks_full_of_photos(rig: Rig) -> Seen:
     return took == NEVER, f"the change ended {after(took)}"
 
 
-@case(180, is_heavy=True)
+@case(180, is_by_name=True)
 def add_node_collapses_100_nodes_on_10_cores(rig: Rig) -> Seen:
     """It takes 11 GB and 400,000 sockets. The control restarts a node in place of adding one."""
     prefix: list[object] = ["taskset", "-c", "0-9"]
@@ -129,7 +166,7 @@ def add_node_collapses_100_nodes_on_10_cores(rig: Rig) -> Seen:
     return longest > 30, f"the slowest write was saved {after(longest)}"
 
 
-@case(220)
+@case(105)
 def split_vote_blocks_every_later_change(rig: Rig) -> Seen:
     """Beside a lost node, two operators propose at once at nodes 40 ms apart. In the control one is a second later."""
     nodes, link = rig.init(4, ["--pledge-after", 2]), Link(rtt=0.04)
@@ -237,13 +274,7 @@ def devices_never_take_the_map_of_a_restored_cluster(rig: Rig) -> Seen:
     need(rig.is_healthy(30), "the cluster is healthy")
     need(any(not set(rig.owners(space)) & set(first) for space in spaces), "a space lies on new nodes alone")
     tablet.restart()
-    for space in spaces:
-        tablet.at(space).create("order", {"n": 1})
-
-    def stuck() -> int:
-        return sum(not tablet.at(space).is_saved() for space in spaces)
-
-    return waited(lambda: not stuck(), 70, 1) == NEVER, f"the tablet saves nothing in {stuck()} of 80 spaces"
+    return _all_save(tablet, spaces, 70)
 
 
 @case(100)

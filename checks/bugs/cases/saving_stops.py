@@ -18,7 +18,7 @@ def _is_saved(device: Device, limit: int) -> Seen:
     return took == NEVER, f"a small write was saved {after(took)}; the device says: {device.status()['problem']}"
 
 
-@case(90, is_heavy=True)
+@case(90, is_by_name=True)
 def one_upload_stalls_all_owners(rig: Rig) -> Seen:
     """700 MiB go to disks that write 25 MB a second. In the control another program writes as much to each."""
     disks = [rig.disk(FaultyDisk, 1200, node) for node in rig.init()]
@@ -66,9 +66,10 @@ def upload_photos(rig: Rig, spaces: Sequence[str], each: int) -> None:
         camera.wipe()
 
 
-@case(100)
-def restart_on_disks_full_of_photos(rig: Rig) -> Seen:
-    """The nodes are restarted in turn. In the control the photos stop before the disks are full."""
+def _restart_on_full_disks(rig: Rig) -> tuple[Seen, list[Node]]:
+    """Restarts each node, at most 5 s after the last. Gives whether saving has stopped, and who is not ready then.
+
+    In the control the photos stop before the disks are full."""
     nodes, tablet = start_on_small_disks(rig, 200), rig.device("tablet", ["note"])
     upload_photos(rig, [rig.space], 2 if rig.is_control else 12)
     rig.ready()
@@ -76,9 +77,20 @@ def restart_on_disks_full_of_photos(rig: Rig) -> Seen:
     for node in nodes:
         node.restart()
         waited(node.is_ready, 5)
-    is_stuck, seen = _is_saved(tablet, 65)
-    unready = [node.name for node in nodes if not node.is_ready()]
-    return is_stuck or bool(unready), f"{seen}; not ready: {unready}"
+    return _is_saved(tablet, 65), [node for node in nodes if not node.is_ready()]
+
+
+@case(100)
+def restart_on_full_disks_stops_the_space_for_good(rig: Rig) -> Seen:
+    (is_stuck, seen), unready = _restart_on_full_disks(rig)
+    took = waited(lambda: all(node.is_ready() for node in unready), 30)
+    return is_stuck or took == NEVER, f"{seen}; all nodes were ready {after(took)}"
+
+
+@case(100)
+def restart_on_full_disks_takes_over_5_s(rig: Rig) -> Seen:
+    _, unready = _restart_on_full_disks(rig)
+    return bool(unready), f"the nodes that are not ready say {[node.ask('/readyz') for node in unready]}"
 
 
 @case(220)
@@ -147,9 +159,8 @@ def two_full_disks_stop_a_space_with_two_sound_owners(rig: Rig) -> Seen:
     return _is_saved(tablet, 65)
 
 
-@case(140)
-def upload_over_a_quota_stops_every_space(rig: Rig) -> Seen:
-    """A file of 150 MiB meets quotas of 100, and its device is switched off. The control has disks of 100 MiB."""
+def _uploads_past_a_quota(rig: Rig, count: int) -> Seen:
+    """150 MiB meet quotas of 100, and their device is switched off. The control has disks of 100 MiB."""
     if rig.is_control:
         start_on_small_disks(rig, 100)
     else:
@@ -158,14 +169,45 @@ def upload_over_a_quota_stops_every_space(rig: Rig) -> Seen:
             node.data = disk.folder_with_quota(node.name, 100)
         rig.start()
     office, tablet = rig.device("office"), rig.device("tablet", spaces=[rig.new_space("other")])
-    office.create("cad", os.urandom(150 << 20))
-    until(lambda: "no room" in (office.status()["problem"] or ""), "the upload is turned away")
+    for _ in range(count):
+        office.create("cad", os.urandom((150 << 20) // count))
+    waited(lambda: "no room" in (office.status()["problem"] or ""), 60)
     time.sleep(10)
+    need(not office.is_saved(), "the uploads do not fit")
     office.kill()
     for _ in range(100):
         tablet.create("note", {"text": os.urandom(5000).hex()})
     took = waited(tablet.is_saved, 120)
     return took == NEVER, f"100 notes in another space were saved {after(took)}"
+
+
+@case(140)
+def upload_over_a_quota_stops_every_space(rig: Rig) -> Seen:
+    return _uploads_past_a_quota(rig, 1)
+
+
+@case(140)
+def many_uploads_fill_a_quota_and_stop_every_space(rig: Rig) -> Seen:
+    return _uploads_past_a_quota(rig, 600)
+
+
+@case(90)
+def wiped_owner_spends_its_room_on_third_copies(rig: Rig) -> Seen:
+    """Two videos are too large for one of its co-owners, so it has to hold them. In the control it has room for all."""
+    wiped, small, _ = rig.init()
+    rig.disk(Disk, 400 if rig.is_control else 200, wiped)
+    rig.disk(Disk, 75, small)
+    rig.start()
+    camera = rig.device("camera")
+    for _ in range(2):
+        camera.save("video", os.urandom(80 << 20))
+    for _ in range(50):
+        camera.save("photo", os.urandom(1 << 20))
+    camera.kill()
+    wiped.wipe()
+    wiped.start()
+    took = waited(wiped.is_ready, 60)
+    return took == NEVER, f"it was ready {after(took)}, and says {wiped.ask('/readyz')}"
 
 
 @case(50)

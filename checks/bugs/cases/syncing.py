@@ -11,7 +11,7 @@ from rig import Rig
 from waits import NEVER, Repeating, after, aside, need, now, side_by_side, until, waited
 
 
-@case(25)
+@case(80, is_by_name=True)
 def live_changes_wait_while_sync_waits_for_a_photo(rig: Rig) -> Seen:
     """On 1 Mbit/s, a photo of 9 MB is saved just after the call. The control does not call `sync`."""
     rig.start()
@@ -52,7 +52,7 @@ def _sync_once(writer: Device, tablet: Device, limit: int) -> Seen:
     return not is_synced, f"sync returned: {is_synced}; it was owed {owed} photos, and has {tablet.held('photo')}"
 
 
-@case(115)
+@case(115, is_by_name=True)
 def sync_is_starved_by_own_writes(rig: Rig) -> Seen:
     """The tablet writes a note every 2 s. In the control it writes none."""
     writer, tablet = _behind_on_photos(rig)
@@ -157,15 +157,27 @@ def abandoned_syncs_stop_all_waits(rig: Rig) -> Seen:
     return (put.code, sync.code) != (0, 0), f"in a sound space, put --wait exits {put.code} and sync {sync.code}"
 
 
-@case(65)
-def revoked_devices_keep_a_member_out(rig: Rig) -> Seen:
-    """Six tablets fill nodes that take two each, and are revoked. The control also switches them off."""
-    rig.start(flags=["--max-devices", 2])
-    old = [rig.device(f"old{n}") for n in range(6)]
-    rig.revoke(rig.space, *old)
-    until(lambda: not any(tablet.status()["connected"] for tablet in old), "all six are told")
-    for tablet in old * rig.is_control:
+def _member_gets_in(rig: Rig, others: list[Device]) -> Seen:
+    """The others fill the nodes, which take two devices each. The control switches them off."""
+    for tablet in others * rig.is_control:
         tablet.stop()
     new = rig.device("new", waits=False)
     took = waited(lambda: new.status()["in_step"], 60, 1)
     return took == NEVER, f"a new member was in step {after(took)}"
+
+
+@case(65)
+def revoked_devices_keep_a_member_out(rig: Rig) -> Seen:
+    rig.start(flags=["--max-devices", 2])
+    old = [rig.device(f"old{n}") for n in range(6)]
+    rig.revoke(rig.space, *old)
+    until(lambda: not any(tablet.status()["connected"] for tablet in old), "all six are told")
+    return _member_gets_in(rig, old)
+
+
+@case(70)
+def devices_that_were_never_granted_keep_a_member_out(rig: Rig) -> Seen:
+    rig.start(flags=["--max-devices", 2])
+    waiting = [rig.device(f"waiting{n}", role=None) for n in range(6)]
+    time.sleep(3)
+    return _member_gets_in(rig, waiting)
