@@ -22,16 +22,26 @@ use crate::{
 
 const PINS: usize = 65_536;
 const WANTED: usize = 1024;
+/// It is written to the content file and to both copies of the commit, within half of the reserve.
+const PINNED_IN_RESERVE_BYTES: u64 = 128 << 10;
 
 impl Space {
     pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
+        // An app may join at each start, which must work on a full disk.
+        if selection == self.joined.selection {
+            return Ok(core.hurry());
+        }
         let types = core.store.types(self.id).map(|(ty, _)| ty).chain(self.outbox.types.keys());
         let moved = types.filter(|ty| self.joined.selection.contains(ty) != selection.contains(ty)).cloned();
         let moved: BTreeSet<_> = moved.collect();
         let joined = Joined { selection, ..self.joined };
-        let commit = core.transact_freeing(|core| {
-            for ty in moved.iter().filter(|ty| !joined.selection.contains(ty)) {
-                core.store.narrow(self.id, ty, &Vec::from_iter(self.pins.of_type(ty).iter().copied()))?;
+        let dropped = Vec::from_iter(moved.iter().filter(|ty| !joined.selection.contains(ty)));
+        let pinned =
+            Vec::from_iter(dropped.iter().flat_map(|ty| self.pins.of_type(ty).iter().map(|tree| (*ty, *tree))));
+        let store = |core: &mut Core, keeps_pinned: bool| {
+            for ty in &dropped {
+                let kept = self.pins.of_type(ty).iter().copied().filter(|_| keeps_pinned);
+                core.store.narrow(self.id, ty, &Vec::from_iter(kept))?;
             }
             for ty in moved.iter().filter(|ty| self.pins.remains.has(ty)) {
                 Remains::store(&mut core.store, self.id, ty, None)?;
@@ -43,12 +53,42 @@ impl Space {
                 self.changed_log.add_objects(&mut core.store, ty, queued.copied())?;
             }
             Table::Spaces.put(&mut core.store, self.id, &[], &joined)
-        })?;
+        };
+        // The last of the reserve is only for a step that frees more, and must not go on a try that cannot fit in it.
+        let outcome = match !dropped.is_empty() && self.fit_in_reserve(core, &pinned) {
+            true => core.transact_freeing(|core| store(core, true)),
+            false => {
+                core.transact(|core| store(core, true).and_then(|()| Ok(core.store.commit_written()?))).map(|it| it.0)
+            }
+        };
+        let commit = match outcome {
+            // Pinned content is written anew before anything is freed. Without room for that, it is fetched again.
+            Err(Error::StorageFull) if !pinned.is_empty() => {
+                let commit = core.transact_freeing(|core| store(core, false))?;
+                for (ty, tree) in pinned {
+                    self.pins.note(tree, core.store.stub(self.id, ty, tree).ok().flatten().as_ref());
+                }
+                commit
+            }
+            outcome => outcome?,
+        };
         self.joined = joined;
         moved.iter().for_each(|ty| self.pins.remains.set(ty, None));
         moved.iter().filter(|ty| !self.joined.selection.contains(ty)).for_each(|ty| self.marks.note_deselected(ty));
         moved.iter().for_each(|ty| self.reconsider(core, ty));
         Ok(commit)
+    }
+
+    /// Whether the held content of `trees` can be written anew on a full disk. What cannot be read is not kept.
+    fn fit_in_reserve(&self, core: &Core, trees: &[(&TypeName, TreeId)]) -> bool {
+        let mut bytes = 0;
+        trees.iter().all(|&(ty, tree)| {
+            let Ok(Some(stub)) = core.store.stub(self.id, ty, tree) else { return true };
+            core.store.history(self.id, ty, tree, &stub.held).map_while(|stored| stored.ok()).all(|stored| {
+                bytes += stored.end.saturating_sub(stored.offset);
+                bytes <= PINNED_IN_RESERVE_BYTES
+            })
+        })
     }
 
     pub fn pin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {

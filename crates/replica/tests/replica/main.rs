@@ -8,6 +8,7 @@ mod cut_off;
 mod damage;
 mod damaged_batches;
 mod fetching;
+mod full_disk;
 mod leases;
 mod links;
 mod many_heads;

@@ -115,36 +115,46 @@ fn a_batch_that_has_lost_any_one_change_stays_refused_with_what_follows_it() {
     // 0.7.0 stored no batch's length, so there damage to a batch's first change goes unseen.
     let cases = (0..3).flat_map(|gone| [(gone, true, false), (gone, false, false), (gone, true, true)]);
     for (gone, is_discarded, is_of_0_7_0) in cases.chain([(1, false, true), (2, false, true)]) {
-        let mut depot = Depot::new(3);
-        let (crew, space) = (depot.crew, depot.space);
-        let (batch, follower, whole) = depot.be_refused(|Depot { world, .. }| {
-            let mut write = || world.write_batch(crew, vec![(Target::Create(crate::ty("order")), None); 3]).unwrap();
-            let (batch, whole) = (write(), write());
-            let follower = world.edit(crew, batch[(gone + 1) % 3].object);
-            (batch, follower, whole)
-        });
-        depot.world.call(crew, |replica, _| {
-            let store = replica.store_mut();
-            for (key, value) in store.scan_meta(b"r", b"r").map(Result::unwrap).collect::<Vec<_>>() {
-                if !is_discarded && key.ends_with(&batch[gone].change.0) {
-                    store.remove_meta(&key).unwrap();
-                } else if is_of_0_7_0 {
-                    store.put_meta(&key, &[&[value[0] & !0x40], &value[1..17], &value[21..]].concat()).unwrap();
-                }
-            }
-            store.commit_durably().unwrap();
-        });
-        depot.restart_crew();
-        if is_discarded {
-            depot.world.call(crew, |replica, _| replica.discard_refused(space, batch[gone].change)).unwrap();
-            depot.restart_crew();
-        }
-        depot.set_role(Some(Role::Writer));
-        depot.retry();
-        let rest = batch.iter().map(|it| it.change).filter(|id| *id != batch[gone].change);
-        assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain([follower])));
-        assert!(whole.iter().all(|it| depot.world.is_saved(it.change)));
+        retry_after_losing(gone, is_discarded, is_of_0_7_0);
     }
+}
+
+#[test]
+#[should_panic(expected = "a part of a batch is saved")]
+fn a_batch_whose_first_change_went_under_0_7_0_stays_refused() {
+    retry_after_losing(0, false, true);
+}
+
+fn retry_after_losing(gone: usize, is_discarded: bool, is_of_0_7_0: bool) {
+    let mut depot = Depot::new(3);
+    let (crew, space) = (depot.crew, depot.space);
+    let (batch, follower, whole) = depot.be_refused(|Depot { world, .. }| {
+        let mut write = || world.write_batch(crew, vec![(Target::Create(crate::ty("order")), None); 3]).unwrap();
+        let (batch, whole) = (write(), write());
+        let follower = world.edit(crew, batch[(gone + 1) % 3].object);
+        (batch, follower, whole)
+    });
+    depot.world.call(crew, |replica, _| {
+        let store = replica.store_mut();
+        for (key, value) in store.scan_meta(b"r", b"r").map(Result::unwrap).collect::<Vec<_>>() {
+            if !is_discarded && key.ends_with(&batch[gone].change.0) {
+                store.remove_meta(&key).unwrap();
+            } else if is_of_0_7_0 {
+                store.put_meta(&key, &[&[value[0] & !0x40], &value[1..17], &value[21..]].concat()).unwrap();
+            }
+        }
+        store.commit_durably().unwrap();
+    });
+    depot.restart_crew();
+    if is_discarded {
+        depot.world.call(crew, |replica, _| replica.discard_refused(space, batch[gone].change)).unwrap();
+        depot.restart_crew();
+    }
+    depot.set_role(Some(Role::Writer));
+    depot.retry();
+    let rest = batch.iter().map(|it| it.change).filter(|id| *id != batch[gone].change);
+    assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain([follower])), "a part of a batch is saved");
+    assert!(whole.iter().all(|it| depot.world.is_saved(it.change)));
 }
 
 #[test]

@@ -1,0 +1,49 @@
+//! Narrowing is the way out of a full disk, whatever the app has done before.
+
+use instep_model::Selection;
+use instep_replica::State;
+use instep_sim::{Options, World, secs};
+
+use crate::ty;
+
+#[test]
+fn narrowing_works_after_repeated_joins_and_beside_more_pins_than_the_reserve_holds() {
+    for (pins, joins) in [(300, 0), (0, 4)] {
+        let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+        let space = world.create_space();
+        let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["photo", "order"]));
+        let photos = Vec::from_iter((0..1500).map(|_| world.try_create(office, "photo", Some(10_000)).unwrap().object));
+        world.sync(office);
+        world.sync(tablet);
+        for photo in &photos[..pins] {
+            world.call(tablet, |replica, now| replica.pin(space, *photo, true, now)).unwrap();
+        }
+        world.run_for(secs(5));
+        world.isolate(tablet);
+        world.set_free_bytes(tablet, Some(0));
+        let select = |world: &mut World, types: &[&str]| {
+            let selection = Selection::from_iter(types.iter().map(|name| ty(name)));
+            world.call(tablet, |replica, now| replica.select(space, selection, now))
+        };
+        for _ in 0..joins {
+            for bytes in [4000, 100, 0] {
+                world.run_for(secs(2));
+                while world.try_create(tablet, "order", Some(bytes)).is_ok() {
+                    world.run_for(instep_sim::ms(10));
+                }
+            }
+            select(&mut world, &["photo", "order"]).unwrap();
+        }
+        world.run_for(secs(2));
+        let before = world.disk(tablet).used_bytes();
+        world.select(tablet, &["order"]);
+        world.run_for(secs(10));
+        assert!(world.disk(tablet).used_bytes() < before - 5_000_000);
+
+        world.heal();
+        world.sync(tablet);
+        let is_present = |photo| world.replica(tablet).entry(space, photo).unwrap().state == State::Present;
+        assert!(photos[..pins].iter().copied().all(is_present));
+        world.settle();
+    }
+}
