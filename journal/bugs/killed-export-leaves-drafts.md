@@ -10,3 +10,5 @@
 Locking the folder itself would deadlock `flock DIR instep export DIR`. Handling SIGHUP would undo `nohup`, and do nothing for SIGKILL.
 
 **Test.** `whole_or_error::what_a_killed_export_left…`.
+
+**What the first fix missed,** as a model testing it found: the drafts of `export --records` and `get --output`, which now have a mark too. Test: `the_draft_of_a_single_file_is_known_for_one`.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{ChangedObjects, Changes, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
+    bodies::{ChangedObjects, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
     limits::PAGE_ITEMS,
 };
 use serde::Serialize;
@@ -112,10 +112,9 @@ impl Action for Log {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let object = space.object(&self.object)?;
         let since = self.since.map(|since| space.heads(object, &since)).transpose()?;
-        let request = space.get(&format!("/objects/{object}/changes"));
         let mut listing = Listing::new(format, "changes");
-        space.each_page(request.query_if("since", since).query("limit", PAGE_ITEMS), |page: Changes| {
-            listing.add(&page.changes, |change| {
+        space.each_change(object, since, |changes| {
+            listing.add(changes, |change| {
                 let (id, kind, author) = (change.id, &change.kind, change.author);
                 if change.parents.is_empty() {
                     return format!("{id}  {kind:9}  by {author:.8}");

@@ -1,11 +1,11 @@
-//! Finds the change that the start of an id means.
+//! Reads an object's changes, and finds the one that the start of an id means.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
 use instep_api::{
     Code,
-    bodies::{Changes, Refusals},
+    bodies::{Change, Changes, Refusals},
     limits::PAGE_ITEMS,
 };
 use instep_device::{ChangeId, TreeId};
@@ -40,12 +40,32 @@ impl Space {
     }
 
     fn history(&self, object: TreeId) -> Result<BTreeSet<ChangeId>> {
-        let (request, mut ids) = (self.get(&format!("/objects/{object}/changes")), BTreeSet::new());
-        self.each_page(request.query("limit", PAGE_ITEMS), |page: Changes| {
-            ids.extend(page.changes.iter().map(|change| change.id));
-            Ok(())
-        })?;
-        Ok(ids)
+        self.each_change(object, None, |_| Ok(()))
+    }
+
+    /// Shows `each` the held changes of `object` that `since` does not cover, parents first, and returns their ids.
+    ///
+    /// A new host does not know where the last one's pages ended. The history is then read again, for what is left.
+    pub fn each_change(
+        &self,
+        object: TreeId,
+        since: Option<String>,
+        mut each: impl FnMut(&[Change]) -> Result<()>,
+    ) -> Result<BTreeSet<ChangeId>> {
+        let request =
+            self.get(&format!("/objects/{object}/changes")).query_if("since", since).query("limit", PAGE_ITEMS);
+        let mut shown = BTreeSet::new();
+        loop {
+            let before = shown.len();
+            let outcome = self.each_page(request.clone(), |mut page: Changes| {
+                page.changes.retain(|change| shown.insert(change.id));
+                each(&page.changes)
+            });
+            match outcome {
+                Err(error) if code_of(&error) == Some(Code::CursorExpired) && shown.len() > before => {}
+                outcome => return outcome.map(|()| shown),
+            }
+        }
     }
 
     /// The refused changes of one object, or of all.

@@ -193,9 +193,11 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
     Ok(after)
 }
 
-/// The status, once the index is complete and no wanted object is pending, or once they have stopped coming.
+/// The status, once the index has all that was saved before the call and no wanted object is pending, or once they have
+/// stopped coming.
 pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<Status> {
-    let (mut status, mut last_sound) = (space.status()?, Instant::now());
+    let started = Instant::now();
+    let (mut status, mut last_sound, mut is_current) = (space.status()?, started, false);
     let is_whole = |status: &Status| {
         status.index_complete && status.by_type.iter().all(|(ty, counts)| counts.pending == 0 || !is_wanted(ty))
     };
@@ -203,14 +205,19 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
     let mut least_pending = u64::MAX;
     // A first connection can take long. One that has failed gives a problem.
     let patience = |status: &Status| if status.problem.is_some() { OFFLINE_NOTICE } else { OFFLINE_LIMIT };
-    while !is_whole(&status) && last_sound.elapsed() < patience(&status) {
+    while !(is_current && is_whole(&status)) && last_sound.elapsed() < patience(&status) {
         thread::sleep(TYPES_POLL);
+        let waited = started.elapsed();
         status = space.status()?;
-        if status.index_complete && status.pending < least_pending {
+        is_current |= heads_age(&status).is_some_and(|age| age <= waited);
+        if is_current && status.pending < least_pending {
             (least_pending, last_sound) = (status.pending, Instant::now());
-        } else if !status.index_complete && status.connected && status.problem.is_none() {
+        } else if !is_current && status.connected && status.problem.is_none() {
             last_sound = Instant::now();
         }
+    }
+    if !is_current && is_whole(&status) {
+        note("the device is not in step, so it goes by what it had; `instep status` says why");
     }
     Ok(status)
 }

@@ -199,9 +199,16 @@ fn guess_kind(path: &Path, file: &File, is_change: bool) -> Result<Kind> {
 }
 
 /// Reads a patch, or enough of one to show that it is over the limit.
-fn json_text(file: &File) -> io::Result<Vec<u8>> {
+fn json_text(mut file: &File) -> Result<Vec<u8>> {
     let mut text = Vec::new();
-    as_utf8(Steady::new(file.try_clone()?)?).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
+    // Even in UTF-16, a larger one is no patch, and need not be read whole.
+    let source: Box<dyn Read> = if file.metadata()?.len() > 4 * PATCH_BYTES {
+        file.rewind()?;
+        Box::new(file)
+    } else {
+        Box::new(Steady::new(file.try_clone()?)?)
+    };
+    as_utf8(source).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
     Ok(text)
 }
 

@@ -66,6 +66,15 @@ pub enum Turn {
     Import,
 }
 
+impl Turn {
+    fn file(self) -> &'static str {
+        match self {
+            Self::Select => "select.lock",
+            Self::Import => "import.lock",
+        }
+    }
+}
+
 /// A device's folder.
 pub struct Folder {
     /// Where it is.
@@ -93,6 +102,8 @@ impl Folder {
             fs::create_dir_all(&locks).with_context(|| format!("cannot make {}", locks.display()))?;
             // Where this fails, as on a file system without modes, the token is no better kept.
             drop(keep_like(&locks, &path.join("token")));
+            // A client that must not write in the folder cannot make these, and takes turns too.
+            [Turn::Select, Turn::Import].iter().for_each(|turn| drop(open_to_write(&locks.join(turn.file()))));
         }
         Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks })
     }
@@ -136,13 +147,10 @@ impl Folder {
     pub fn try_turn(&self, turn: Turn) -> Result<Option<Lock>> {
         let is_full =
             |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        match turn {
-            Turn::Import => self.try_lock("import.lock", File::try_lock),
-            Turn::Select => match self.try_lock("select.lock", File::try_lock) {
-                // Narrowing is the way out of a full disk.
-                Err(error) if error.downcast_ref().is_some_and(is_full) => Ok(Some(Lock(None))),
-                lock => lock,
-            },
+        match (turn, self.try_lock(turn.file(), File::try_lock)) {
+            // Narrowing is the way out of a full disk.
+            (Turn::Select, Err(error)) if error.downcast_ref().is_some_and(is_full) => Ok(Some(Lock(None))),
+            (_, lock) => lock,
         }
     }
 

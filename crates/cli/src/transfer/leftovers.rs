@@ -11,6 +11,7 @@ use std::{
 };
 
 use cap_std::fs::Dir;
+use instep_device::TreeId;
 
 const PREFIX: &str = ".instep-";
 const LOCK_SUFFIX: &str = ".lock";
@@ -31,6 +32,11 @@ impl Mark {
         // Where there are no locks, no export is taken for dead either.
         drop(lock.lock());
         Ok(Self { name, root: root.into(), _lock: lock })
+    }
+
+    /// The name of a draft. It differs for each `id` and `number`.
+    pub fn draft(&self, id: TreeId, number: usize) -> String {
+        format!("{}-{id:.16}-{number}", self.name)
     }
 
     /// Removes what dead exports have left in `folder`, below `root`. What cannot be removed does no harm.

@@ -8,9 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use cap_std::{ambient_authority, fs::Dir};
 use instep_api::Code;
+use instep_device::TreeId;
 use instep_disk::durable;
 
+use super::leftovers::Mark;
 use crate::{everyday::Space, exit::failure, signals};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -53,8 +56,8 @@ pub fn write_output(space: &Space, path: &Path, fill: impl FnOnce(&mut dyn Write
         write(&file)?;
         return if file.metadata()?.is_file() { file.sync_all().with_context(cannot) } else { Ok(()) };
     };
-    let folder = durable::parent_of(path);
-    if folder.canonicalize().with_context(cannot)?.starts_with(space.client.link.dir().canonicalize()?) {
+    let folder = &durable::parent_of(path).canonicalize().with_context(cannot)?;
+    if folder.starts_with(space.client.link.dir().canonicalize()?) {
         return Err(failure(
             Code::Invalid,
             format!("{} is in the device's own folder; write elsewhere", path.display()),
@@ -63,7 +66,13 @@ pub fn write_output(space: &Space, path: &Path, fill: impl FnOnce(&mut dyn Write
     signals::tidy("interrupted");
     let old = fs::metadata(path).ok();
     let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-    let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder).with_context(cannot)?;
+    let mark = Mark::new(folder).with_context(cannot)?;
+    if let Ok(opened) = Dir::open_ambient_dir(folder, ambient_authority()) {
+        mark.clear_away(&opened, Path::new(""));
+    }
+    let name = mark.draft(TreeId([0; 32]), 0);
+    let draft = tempfile::Builder::new().prefix(&name).rand_bytes(0).permissions(permissions).tempfile_in(folder);
+    let draft = draft.with_context(cannot)?;
     write(draft.as_file())?;
     durable::keep(draft, path).with_context(cannot)
 }

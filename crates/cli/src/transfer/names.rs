@@ -55,7 +55,7 @@ impl Names {
 
     /// A name beside `path` for its draft, which differs for each `number`.
     pub fn draft(&self, id: TreeId, path: &Path, number: usize) -> PathBuf {
-        path.with_file_name(format!("{}-{id:.16}-{number}", self.mark.name))
+        path.with_file_name(self.mark.draft(id, number))
     }
 
     /// Keeps files out of `path`, however they spell it.

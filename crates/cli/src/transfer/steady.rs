@@ -7,8 +7,12 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use instep_model::limits::PAYLOAD_BYTES;
 
 use crate::signals;
+
+/// How much is read between two looks for a signal.
+const STEP_BYTES: u64 = 8 << 20;
 
 /// Another program has written the file.
 #[derive(Debug, thiserror::Error)]
@@ -20,17 +24,27 @@ pub struct Steady {
     file: File,
     size: u64,
     modified: SystemTime,
+    /// Of a first reading. A file's time misses writes through a memory map.
+    hash: blake3::Hash,
     read: blake3::Hasher,
     /// Why a read failed. It fails before the last bytes, so that no receiver takes what it has for whole.
     pub failure: Option<anyhow::Error>,
 }
 
 impl Steady {
-    /// Notes what the file is like now.
-    pub fn new(mut file: File) -> io::Result<Self> {
+    /// Notes what the file is like now, for which it reads all of it. One that is too large to store is not read.
+    pub fn new(mut file: File) -> Result<Self> {
+        let (about, mut first) = (file.metadata()?, blake3::Hasher::new());
+        let size = about.len();
         file.rewind()?;
-        let about = file.metadata()?;
-        Ok(Self { file, size: about.len(), modified: about.modified()?, read: blake3::Hasher::new(), failure: None })
+        while size <= PAYLOAD_BYTES && first.count() < size {
+            signals::check()?;
+            let before = first.count();
+            ensure!(first.update_reader((&file).take(STEP_BYTES.min(size - before)))?.count() > before, Changed);
+        }
+        file.rewind()?;
+        let (modified, hash) = (about.modified()?, first.finalize());
+        Ok(Self { file, size, modified, hash, read: blake3::Hasher::new(), failure: None })
     }
 
     /// How many bytes there are in all.
@@ -50,14 +64,11 @@ impl Steady {
         Ok(count)
     }
 
-    fn is_unchanged(&mut self) -> io::Result<bool> {
+    fn is_unchanged(&self) -> io::Result<bool> {
         let about = self.file.metadata()?;
-        if about.len() <= self.size {
-            return Ok((about.len(), about.modified()?) == (self.size, self.modified));
-        }
         // A log that only grows is taken as it was.
-        self.file.rewind()?;
-        Ok(blake3::Hasher::new().update_reader((&self.file).take(self.size))?.finalize() == self.read.finalize())
+        let is_untouched = about.len() > self.size || (about.len(), about.modified()?) == (self.size, self.modified);
+        Ok(is_untouched && self.read.finalize() == self.hash)
     }
 }
 
@@ -71,16 +82,21 @@ impl Read for Steady {
 fn a_file_that_is_rewritten_is_never_read_to_its_end_and_one_that_grows_is() {
     use std::os::unix::fs::FileExt;
 
-    let read_beside = |writes: &[(u64, &str)]| {
+    let read_beside = |writes: &[(u64, &str)], keeps_time: bool| {
         let file = tempfile::tempfile().unwrap();
         file.write_all_at(b"aaaa", 0).and_then(|()| file.set_modified(SystemTime::UNIX_EPOCH)).unwrap();
         let (mut steady, mut bytes) = (Steady::new(file.try_clone().unwrap()).unwrap(), vec![0; 2]);
         steady.read_exact(&mut bytes).unwrap();
         writes.iter().for_each(|(at, text)| file.write_all_at(text.as_bytes(), *at).unwrap());
+        // As after writes through a memory map.
+        if keeps_time {
+            file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
         (steady.read_to_end(&mut bytes).is_ok(), String::from_utf8(bytes).unwrap())
     };
-    assert_eq!(read_beside(&[]), (true, "aaaa".into()));
-    assert_eq!(read_beside(&[(4, "bb")]), (true, "aaaa".into()));
-    assert_eq!(read_beside(&[(0, "bbbb")]), (false, "aa".into()));
-    assert_eq!(read_beside(&[(0, "bbbbbb")]), (false, "aa".into()));
+    assert_eq!(read_beside(&[], false), (true, "aaaa".into()));
+    assert_eq!(read_beside(&[(4, "bb")], false), (true, "aaaa".into()));
+    assert_eq!(read_beside(&[(0, "bbbb")], false), (false, "aa".into()));
+    assert_eq!(read_beside(&[(0, "bbbbbb")], false), (false, "aa".into()));
+    assert_eq!(read_beside(&[(0, "bbbb")], true), (false, "aa".into()));
 }

@@ -16,7 +16,7 @@ use instep_server::testing::wait_for;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    fixture::{Cluster, Process},
+    fixture::{Cluster, JSON, Process},
     sharing::watch,
 };
 
@@ -124,4 +124,34 @@ fn a_sync_whose_client_has_left_gives_up_its_thread() {
     wait_for("all places to be taken", || (!has_place()).then_some(()));
     drop(waiting);
     wait_for("a free place", || has_place().then_some(()));
+}
+
+#[test]
+fn a_long_history_is_listed_whole_although_its_host_ends() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let mut api = device.serve();
+    let id = api.patch("/objects?type=order", "{}").0;
+    let edits = serde_json::json!({"writes": vec![serde_json::json!({"object": id, "patch": {}}); 4000]}).to_string();
+    (0..6).for_each(|_| drop(api.send("POST /batch", JSON, &edits).json(200)));
+    let mut log = Process::start(&mut device.command(&format!("log {id}")));
+    let mut lines = log.lines().map(Result::unwrap);
+    lines.next().unwrap();
+    api.patch(&format!("/objects/{id}/changes"), "{}");
+    assert_eq!(api.process.stop(Signal::TERM), Some(0));
+    assert!(matches!(1 + lines.count(), 24_002 | 24_003) && log.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_client_that_may_not_write_in_the_folder_takes_turns_too() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--none");
+    fs::remove_dir_all(cluster.path("tablet/api")).unwrap();
+    let (device, _run) = (&device, device.serve());
+    let set_mode = |mode| fs::set_permissions(cluster.path("tablet"), Permissions::from_mode(mode)).unwrap();
+    set_mode(0o555);
+    let add = |thread| (0..4).for_each(|n| drop(device.run(&format!("select --add t{thread}-{n}")).text()));
+    thread::scope(|scope| (0..8).for_each(|thread| drop(scope.spawn(move || add(thread)))));
+    set_mode(0o755);
+    assert_eq!(device.run("status --json").json()["types"].as_array().unwrap().len(), 32);
 }

@@ -5,12 +5,14 @@ use std::{
     io::Write,
     net::TcpStream,
     os::unix::fs::symlink,
+    path::PathBuf,
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::{
-    fixture::{Cluster, JSON, noise_bytes},
+    fixture::{Cluster, JSON, Process, noise_bytes},
     transfer::{files, read_files, write_files},
 };
 
@@ -160,4 +162,37 @@ fn a_name_to_join_is_not_taken_for_the_start_of_another_spaces_id() {
     device.run(&format!("select payroll --space {:.4}", device.space)).fails(2, "may be the name of another");
     assert_eq!(device.run(&format!("status --space {:.4} --json", device.space)).json()["types"], "all");
     device.run(&format!("select payroll --space {:.8}", device.space)).text();
+}
+
+#[test]
+fn an_import_first_hears_what_others_have_saved() {
+    let cluster = Cluster::start();
+    let (office, laptop) = (cluster.device("office", "--all"), cluster.device("laptop", "--all"));
+    laptop.sync();
+    write_files(&cluster.path("in"), &files([("axle.md", "320 Nm")]));
+    office.run("import in --wait").text();
+    let tell_nodes =
+        |signal| cluster.nodes.iter().for_each(|node| kill_process(Pid::from_child(&node.0), signal).unwrap());
+    tell_nodes(Signal::STOP);
+    let mut import = Process::start(&mut laptop.command("import in --json"));
+    // This gives the import time to go wrong: it waits a second for the nodes, or for the import's turn to open the device.
+    laptop.run("status").text();
+    tell_nodes(Signal::CONT);
+    let report: serde_json::Value = import.lines().next().unwrap().unwrap().parse().unwrap();
+    assert_eq!(report["unchanged"], 1);
+}
+
+#[test]
+fn the_draft_of_a_single_file_is_known_for_one() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    device.pipe("import --records - --type order", "{}\n".repeat(20_000)).text();
+    fs::create_dir(cluster.path("out")).unwrap();
+    let mut export = Process::start(&mut device.command("export --records out/orders.jsonl --type order"));
+    while fs::read_dir(cluster.path("out")).unwrap().next().is_none() {
+        assert!(export.0.try_wait().unwrap().is_none_or(|status| status.success()));
+    }
+    drop(export);
+    device.run("export --records out/orders.jsonl --type order").text();
+    assert_eq!(Vec::from_iter(read_files(&cluster.path("out")).into_keys()), ["orders.jsonl"].map(PathBuf::from));
 }
