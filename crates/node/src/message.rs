@@ -41,7 +41,7 @@ pub(crate) enum Message {
     /// otherwise those that have lately brought changes that the shipper could pass on.
     Ping { number: u64, synced: Offset, absorbed: Vec<Position> },
     /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
-    Pong(Pong),
+    Pong(Box<Pong>),
     /// Shipper: what it knows about the next change of map.
     Agreement(Agreement),
     /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy.

@@ -77,13 +77,48 @@ pub(crate) struct Standing {
 /// Where a node stands towards the old map, after a seal.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seal {
-    /// Whether no old disk can take its seal back: it has seen one of each pair sealed too, its partner if it has one.
-    pub is_firm: bool,
+    pub firmness: Firmness,
     pub past: Past,
     /// The lanes that it has read to the end, from peers with a firm seal that awaited no old owner.
     pub reads: Vec<(NodeIndex, Lane)>,
     /// The old nodes among those whose past is in doubt.
     pub doubted: Vec<(NodeIndex, Past)>,
+    /// The further lanes that it has read so, from peers in no doubt whose seal was firm in some spaces only.
+    pub partial_reads: Vec<((NodeIndex, Lane), Firmness)>,
+}
+
+/// In which spaces no old disk can take a node's seal back: it has seen a co-owner sealed too, its partner if it has one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Firmness {
+    #[default]
+    Nowhere,
+    /// In all but those that it shared with these two, such as a dead node and one that has restarted beside it.
+    ExceptBeside(Pair),
+    Everywhere,
+}
+
+impl Firmness {
+    /// Whether the seal of `node`, an old owner of the space, is firm there.
+    pub fn covers(self, node: NodeIndex, place: &Placement) -> bool {
+        match self {
+            Self::Nowhere => false,
+            Self::ExceptBeside(pair) => Pair::among(place.old, node) != Some(pair),
+            Self::Everywhere => true,
+        }
+    }
+}
+
+impl Seal {
+    pub fn is_firm(&self) -> bool {
+        self.firmness == Firmness::Everywhere
+    }
+
+    /// Whether it has read all that an `old` owner had of the space at its seal, which comes on this `lane`.
+    fn has_read(&self, (old, lane): (NodeIndex, Lane), place: &Placement) -> bool {
+        let is_doubted = !place.is_owner(old) && self.doubted.iter().any(|(peer, _)| *peer == old);
+        !is_doubted && self.reads.contains(&(old, lane))
+            || self.partial_reads.iter().any(|(read, firmness)| *read == (old, lane) && firmness.covers(old, place))
+    }
 }
 
 /// What is known of a node's log in the spaces that it is leaving. It stops following those at the seal, so it cannot
@@ -108,9 +143,10 @@ impl Standing {
         }
         // A change saved under the old map is in the logs of two old owners, so any two sealed logs include it.
         let has_log_of = |old: &&NodeIndex| match **old == node {
-            true => self.seal.is_firm && !place.old.iter().any(|owner| self.awaited.contains(owner)),
-            false if !place.is_owner(**old) && self.seal.doubted.iter().any(|(peer, _)| peer == *old) => false,
-            false => place.lane(node, **old).is_some_and(|lane| self.seal.reads.contains(&(**old, lane))),
+            true => {
+                self.seal.firmness.covers(node, place) && !place.old.iter().any(|owner| self.awaited.contains(owner))
+            }
+            false => place.lane(node, **old).is_some_and(|lane| self.seal.has_read((**old, lane), place)),
         };
         !place.has_moved() || place.old.iter().filter(has_log_of).count() >= QUORUM
     }

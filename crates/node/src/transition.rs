@@ -127,7 +127,7 @@ impl Saver {
             Phase::Steady { .. } => false,
             Phase::Copying { .. } => node == ledger.index || self.peers.read.contains(&(node, Lane::Copy)),
             Phase::Sealed { .. } if node == ledger.index => {
-                standing.seal.is_firm && !standing.awaited.iter().any(is_old)
+                standing.seal.is_firm() && !standing.awaited.iter().any(is_old)
             }
             Phase::Sealed { .. } => {
                 [Lane::Kept, Lane::Moving].iter().all(|lane| standing.seal.reads.contains(&(node, *lane)))

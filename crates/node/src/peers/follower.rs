@@ -249,6 +249,7 @@ impl Follower {
                 self.peer_end = log_end;
             }
             Message::Pong(pong) => {
+                let pong = *pong;
                 link.inbox.pop_back_if(|last| matches!(last, Arrival::Pong(_)));
                 link.inbox.push_back(Arrival::Pong(pong));
             }

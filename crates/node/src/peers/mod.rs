@@ -55,7 +55,7 @@ use crate::{
     second_look::Urgency,
     share::{STARTING_TURN_CHANGES, fair_share, keeping_up},
     shared::Shared,
-    standing::{Past, QUORUM, Standing},
+    standing::{Firmness, Past, QUORUM, Standing},
 };
 
 /// How often a follower pings, if nothing else makes it.
@@ -319,8 +319,8 @@ impl Peers {
     /// map, which would miss a change saved under the new one.
     fn is_old_quorum_sealed(&self, me: NodeIndex, place: &Placement) -> bool {
         let has_sealed = |old: &&NodeIndex| match **old == me {
-            true => self.standing.seal.is_firm,
-            false => self.exchange.has_firm_seal(**old),
+            true => self.standing.seal.firmness.covers(me, place),
+            false => self.exchange.firmness(**old).covers(**old, place),
         };
         place.old.iter().filter(has_sealed).count() >= QUORUM
     }
@@ -427,9 +427,16 @@ impl Peers {
         let theirs = pong.standing;
         let (layout, peer, seal) = (&shared.ledger.layout, lane.0, &mut self.standing.seal);
         let is_old = |node: &NodeIndex| layout.origin().node(*node).is_some();
-        if theirs.seal.is_firm && !theirs.awaited.iter().any(is_old) && !seal.reads.contains(&lane) {
+        let is_news = !theirs.awaited.iter().any(is_old) && !seal.reads.contains(&lane);
+        if is_news && theirs.seal.is_firm() {
             seal.reads.push(lane);
             seal.doubted.extend((theirs.seal.past != Past::Whole && is_old(&peer)).then_some((peer, theirs.seal.past)));
+        } else if is_news
+            && let Firmness::ExceptBeside(_) = theirs.seal.firmness
+            && theirs.seal.past == Past::Whole
+            && !seal.partial_reads.contains(&(lane, theirs.seal.firmness))
+        {
+            seal.partial_reads.push((lane, theirs.seal.firmness));
         }
         if lane.1 == Lane::Copy {
             shared.ledger.copied.insert(peer, pong.covers);
@@ -549,7 +556,7 @@ impl Peers {
     /// Whether the peer has had time to see the other old owners sealed, and has not.
     pub fn is_cut_off_at_seal(&self, shared: &Shared, peer: NodeIndex) -> bool {
         let has_had_time = shared.ledger.layout.is_sealed() && shared.now >= self.stage_began + LINKS_UP;
-        has_had_time && !self.exchange.has_firm_seal(peer)
+        has_had_time && self.exchange.firmness(peer) != Firmness::Everywhere
     }
 
     pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {

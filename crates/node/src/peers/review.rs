@@ -10,7 +10,7 @@ use instep_rules::{Facts, Kept, Side, Word};
 use instep_store::Offset;
 
 use super::{
-    LaneOf, Peers,
+    LINKS_UP, LaneOf, Peers,
     votes::{Pact, Vote, Votes},
     words::{Said, Words},
 };
@@ -21,7 +21,7 @@ use crate::{
     payloads::{Lacking, Payloads},
     salvage::Salvaged,
     shared::Shared,
-    standing::{Pair, Past},
+    standing::{Firmness, Pair, Past},
 };
 
 /// A review goes over all pacts, and a node of a hundred starts with 4,851. So it is followed by a pause of a millisecond
@@ -260,7 +260,7 @@ impl Peers {
                 beside: beside.remove(&peer).unwrap_or_default(),
                 misses: misses.clone(),
                 given_up: shared.ledger.pledges.given_up.clone(),
-                has_firm_seal: self.standing.seal.is_firm,
+                firmness: self.standing.seal.firmness,
                 barred: if shared.ledger.layout.is_sealed() { self.votes.acks_barred(peer) } else { &[] }.to_vec(),
             };
             if let Some(words) = self.exchange.tell((peer, shipper.conn), shared.boot(), said) {
@@ -280,8 +280,13 @@ impl Peers {
                 (has_sealed || self.is_gone(shared, peer)) && self.votes.pact(pair).is_seal_firmed_by(side)
             })
         };
-        self.standing.seal.is_firm =
-            ledger.layout.is_sealed() && Pair::all(ledger.layout.origin(), ledger.index).all(is_firm);
+        let mut others = Pair::all(ledger.layout.origin(), ledger.index).filter(|pair| !is_firm(*pair));
+        self.standing.seal.firmness = match ledger.layout.is_sealed().then(|| (others.next(), others.next())) {
+            Some((None, _)) => Firmness::Everywhere,
+            // While the links come up, the last pair is usually just a moment behind.
+            Some((Some(pair), None)) if shared.now >= self.stage_began + LINKS_UP => Firmness::ExceptBeside(pair),
+            _ => Firmness::Nowhere,
+        };
     }
 
     /// For whom the node waits before it votes in all its spaces, and why.

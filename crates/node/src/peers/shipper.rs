@@ -251,7 +251,7 @@ impl Shipper {
             if self.told < self.next && (self.load.due.is_some() || !is_busy) {
                 self.ship(shared);
             }
-            shared.send(self.conn, &Message::Pong(pong));
+            shared.send(self.conn, &Message::Pong(Box::new(pong)));
             self.spoke = shared.now;
         } else if shared.now >= self.spoke + 2 * HEARTBEAT {
             shared.send_frame(self.conn, Bytes::new());

@@ -12,7 +12,7 @@ use instep_wire::{BootId, ConnId};
 use serde::{Deserialize, Serialize};
 
 use super::LaneOf;
-use crate::layout::Lane;
+use crate::{layout::Lane, standing::Firmness};
 
 /// Names one [`Words`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ pub(super) struct Said {
     /// The nodes that it has no stream from.
     pub misses: BTreeSet<NodeIndex>,
     pub given_up: BTreeSet<NodeIndex>,
-    pub has_firm_seal: bool,
+    pub firmness: Firmness,
     /// After a seal: the third owners beside which its own does not count for the receiver.
     pub barred: Vec<NodeIndex>,
 }
@@ -159,7 +159,7 @@ impl Exchange {
         self.heard.get(&peer).filter(|heard| heard.is_at_stage).map(|heard| &heard.words.said)
     }
 
-    pub fn has_firm_seal(&self, peer: NodeIndex) -> bool {
-        self.at_stage(peer).is_some_and(|said| said.has_firm_seal)
+    pub fn firmness(&self, peer: NodeIndex) -> Firmness {
+        self.at_stage(peer).map(|said| said.firmness).unwrap_or_default()
     }
 }

@@ -430,3 +430,22 @@ fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
     assert!(!world.is_saved(last));
     world.wait_until("the batch is saved", secs(120), |world| is_told(world, camera, last));
 }
+
+#[test]
+#[should_panic(expected = "payloads have left no room for small writes")]
+fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
+    let (mut world, space, owners) = cluster(Options::large(13));
+    let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
+    world.settle();
+    owners.into_iter().for_each(|node| world.set_quota(node, 8 * MB as u64));
+    let is_full = (0..100).any(|_| {
+        let change = photo(&mut world, camera, 200_000);
+        world.run_until(secs(10), |world| world.is_saved(change)).is_none()
+    });
+    assert!(is_full);
+    for _ in 0..100 {
+        let change = photo(&mut world, tablet, 10_000);
+        let saved = world.run_until(secs(10), |world| world.is_saved(change));
+        assert!(saved.is_some(), "payloads have left no room for small writes");
+    }
+}

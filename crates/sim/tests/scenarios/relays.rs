@@ -582,3 +582,29 @@ fn a_relay_with_a_larger_window_than_its_owner_keeps_its_devices() {
     let [equal, unequal] = [1000, 128 << 10].map(|relays_bytes| moves_with_windows(1000, relays_bytes));
     assert!(unequal <= equal + 2, "{unequal} moves, and {equal} with equal windows");
 }
+
+#[test]
+#[should_panic(expected = "the device on a relay is not asked")]
+fn a_device_on_a_relay_brings_back_a_payload_that_all_owners_have_lost() {
+    let mut hot = HotSpace::new();
+    let (holder, _) = hot.relayed()[0];
+    let camera = hot.world.join(hot.space, &["scan"]);
+    let scan = hot.world.try_create(camera, "scan", Some(100_000)).unwrap().change;
+    hot.world.select(holder, &["order", "scan"]);
+    hot.write_for(5);
+    assert!(hot.world.is_saved(scan) && hot.world.status(holder).counts.present == hot.orders + 1);
+    hot.world.wipe(camera);
+    let owners = hot.world.map().owners(&hot.space).map(|owner| hot.world.nodes()[usize::from(owner)]);
+    for owner in owners {
+        hot.world.crash(owner, Crash::Kill);
+        let disk = hot.world.disk(owner);
+        let payloads = disk.files().into_iter().filter(|(path, _)| path.starts_with("payloads/"));
+        payloads.for_each(|(path, _)| instep_disk::Disk::remove(disk, &path).unwrap());
+    }
+    owners.into_iter().for_each(|owner| hot.world.start(owner));
+    hot.world.keep_opening();
+    hot.write_for(60);
+    let is_back = owners.iter().all(|owner| hot.world.is_durable_on(scan, *owner));
+    assert!(is_back || hot.relayed().iter().any(|(reader, _)| *reader == holder));
+    assert!(is_back, "the device on a relay is not asked");
+}
