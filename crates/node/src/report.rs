@@ -89,7 +89,8 @@ impl Report<'_> {
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
             confirmed: ledger.confirmed,
-            transition: self.saver.transition_status(),
+            // A node that has left hears of no later stage, so it would report this one for good.
+            transition: self.saver.transition_status().filter(|_| !ledger.is_removed()),
             proposals: ledger.agreement.proposals.values().cloned().collect(),
             removed: ledger.is_removed(),
             spaces: places.len() as u64,

@@ -5,7 +5,9 @@ use std::process::Command;
 
 use instep_model::SpaceId;
 use instep_net::{generate_key, read_cluster};
-use instep_server::testing::{reserve_port, wait_for};
+use instep_node::{AdminReply, AdminRequest};
+use instep_server::testing::{block_on, reserve_port, wait_for};
+use instep_wire::{ToDevice, ToNode};
 use serde_json::json;
 
 use crate::{ACCESS, Shell, three_nodes};
@@ -108,4 +110,48 @@ fn spaces_are_created_with_a_cluster_file_whose_only_remaining_node_does_not_own
     for name in (0..).map(|number| format!("s{number}")).filter(is_elsewhere).take(3) {
         shell.run(&format!("space create {name} --cluster first.toml --admin c/admin.key"));
     }
+}
+
+#[test]
+fn a_node_that_leaves_during_the_next_change_reports_none() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let [leaver, _staying @ ..] = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    let [(_first, first), (_second, second)] = [(); 2].map(|()| reserve_port());
+    shell.run(&format!("cluster add-node c {first} --no-wait"));
+    let _added = start(3);
+    shell.run(&format!("cluster add-node c {first}"));
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    drop(leaver);
+    shell.run("cluster remove-node c 0");
+    shell.run(&format!("cluster add-node c {second} --no-wait"));
+    let _back = start(0);
+    let client = instep_net::Client::new(admin, map.clone());
+    let status = wait_for("the node to leave", || {
+        let ask = async {
+            let mut session = client.session(&map.nodes[0]);
+            session.send(&ToNode::Admin(instep_wire::encode(&AdminRequest::Status)));
+            session.receive().await
+        };
+        let ToDevice::Admin(reply) = block_on(ask).ok()? else { return None };
+        let AdminReply::Status(status) = instep_wire::decode(&reply).ok()? else { return None };
+        status.removed.then_some(status)
+    });
+    assert!(status.transition.is_none());
+}
+
+#[test]
+#[should_panic(expected = "the restore is taken for a restart")]
+fn snapshots_that_are_copied_over_the_folders_close_the_spaces() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    drop(nodes);
+    in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup; cp -a backup/. .");
+    let _nodes = [0, 1, 2].map(&start);
+    assert_eq!(shell.json("cluster status c --wait 30")["closed"], true, "the restore is taken for a restart");
 }

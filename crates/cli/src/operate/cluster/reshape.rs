@@ -13,7 +13,7 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
 use instep_node::AdminRequest;
 
-use super::proposing::{LOOK_EVERY, STARTING, ensure_spare, propose, watch};
+use super::proposing::{LOOK_EVERY, STARTING, ensure_handed_over, ensure_spare, propose, watch};
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
 use crate::operate::signals::StopSignals;
@@ -216,12 +216,16 @@ async fn survey_if_spare(client: &Client, leaver: NodeIndex) -> Result<Survey> {
     let deadline = Instant::now() + STARTING;
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
-        match ensure_others_answer(&survey, leaver).and_then(|()| ensure_spare(&survey, leaver)) {
+        match ensure_may_leave(&survey, leaver) {
             Ok(()) => return Ok(survey),
             Err(error) if Instant::now() >= deadline => return Err(error),
             Err(_) => tokio::time::sleep(LOOK_EVERY).await,
         }
     }
+}
+
+pub(super) fn ensure_may_leave(survey: &Survey, leaver: NodeIndex) -> Result<()> {
+    [ensure_others_answer, ensure_spare, ensure_handed_over].iter().try_for_each(|check| check(survey, leaver))
 }
 
 /// A node that is down may come back without a change that it shared with `leaver` alone.
