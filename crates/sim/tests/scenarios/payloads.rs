@@ -449,3 +449,19 @@ fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
         assert!(saved.is_some(), "payloads have left no room for small writes");
     }
 }
+
+#[test]
+#[should_panic(expected = "the node has not noticed that the file is gone")]
+fn a_node_that_is_asked_for_a_payload_whose_file_has_gone_fetches_it_again() {
+    let (mut world, space, owners) = cluster(Options { scrub_trees_per_s: Some(0), ..Options::large(14) });
+    let camera = world.join(space, &["photo"]);
+    saved_photo(&mut world, camera, 100_000);
+    world.settle();
+    let disk = world.disk(owners[0]);
+    payload_files(disk).iter().for_each(|path| disk.remove(path).unwrap());
+    let reader = world.join(space, &["photo"]);
+    world.reach_only(reader, owners[0]);
+    world.wait_until("it asks", secs(20), |world| world.status(reader).counts.pending == 1);
+    let back = world.run_until(secs(30), |world| !payload_files(world.disk(owners[0])).is_empty());
+    assert!(back.is_some(), "the node has not noticed that the file is gone");
+}
