@@ -20,6 +20,24 @@ Five losses had one root. A record was acknowledged, and its payload was tracked
 
 The price: another device can see a change whose payload only its author can still supply. It has the object as pending until then.
 
+## Why the guarantees keep that exception
+
+The order of old still holds. A batch is logged only once the owner that took it has each payload, and a co-owner has said the same on a link that stands (`intake/uploads.rs`).
+But that is a fact about the moment of logging. A logged record is finished unconditionally: it is shipped without its payload, and shown once two owners have it. In between, copies can go:
+
+| what happens after the logging | copies on owners when the change is shown | scenario in `payloads` |
+|---|---|---|
+| The second holder loses its disk, and the third owner takes the record | one | `a_second_copy_does_not_count…` |
+| The second holder leaves the map while the taker is cut off | one | `a_change_that_outlives_its_second_copy…` |
+| Both holders lose their disks in turn, while the third has the record alone and is cut off | none | `a_payload_that_both_pledged_owners_lose_in_turn…` |
+
+In the first two, the owners fetch the payload from the taker, and it takes the loss of that disk too to leave none. In the third, neither holder knows of the record when it recovers, so it has no payload to wait for.
+The third owner cannot take the record back, since a start takes in every record of a log, and cannot tell which were saved. So the record is either shown without its payload, or hidden with all behind it
+until an author returns who may never do so. It is shown.
+
+That is a choice, not a proof that nothing else can work: acknowledging a record only with its payload would end the first two cases, at the cost in the table above. What it gives up is no confirmed write, as the author has had no verdict in any of these cases.
+The simulator excuses only changes that had been offered, and had no verdict, when a disk was lost or while the map changed. Their authors must still have the bytes, unless their own disks were harmed.
+
 ## Options for giving up
 
 | option | why not, or why |

@@ -231,7 +231,8 @@ impl World {
         let host = host.into();
         if self.nodes.contains(&host) {
             assert!(self.may_lose_data(host) || self.record.cluster_restored, "a second node may not lose its disk");
-            (self.record.lossy_node, self.record.has_lost_a_disk) = (Some(host), true);
+            self.record.lossy_node = Some(host);
+            self.catch_changes_in_flight();
         }
         self.crash(host, Crash::PowerLoss);
         self.trace(host, format_args!("DISK REPLACED by one of {} bytes", backup.used_bytes()));

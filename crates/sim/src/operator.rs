@@ -192,6 +192,19 @@ impl World {
         self.schedule(self.now + ms(2000), Event::Call(Self::keep_opening));
     }
 
+    /// Waits for the closure that has to follow the losses of these nodes, checks that it blames no other, and
+    /// [keeps opening](World::keep_opening).
+    #[track_caller]
+    pub fn open_once_closed(&mut self, losers: &[Host]) {
+        let blamed = |world: &mut Self| {
+            let statuses = world.nodes.iter().filter_map(|node| Some(world.try_node(*node)?.status()));
+            Vec::from_iter(statuses.flat_map(|it| it.closure.nodes()).map(|node| world.nodes[usize::from(node)]))
+        };
+        self.wait_until("the losses close the cluster", ms(20_000), |world| !blamed(world).is_empty());
+        assert!(blamed(self).iter().all(|node| losers.contains(node)), "the closure blames a node that lost nothing");
+        self.keep_opening();
+    }
+
     /// Returns whether there is any.
     fn open_closures(&mut self) -> bool {
         let closures = self.nodes.iter().filter_map(|node| Some(self.try_node(*node)?.status()));
@@ -218,6 +231,7 @@ impl World {
         let map = self.map().successor(&self.admin, nodes).expect("a map of at least three nodes");
         self.trace(OPERATOR, format_args!("MAP {}: add {add}, remove {:?}", map.version, remove.map(|h| self.name(h))));
         self.maps.push(map.clone());
+        self.catch_changes_in_flight();
         let accepts_loss = remove.is_some_and(|node| self.machines[node.0].retired);
         self.instruct_operator(|operator| (operator.proposal, operator.accepts_loss) = (Some(map), accepts_loss));
         self.nodes.last().copied().filter(|_| add).inspect(|node| self.start(*node))

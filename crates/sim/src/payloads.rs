@@ -40,13 +40,30 @@ impl World {
         }
     }
 
+    /// A node loses its disk, or the map begins to change. That can take a copy from the payloads that are on their way.
+    pub(crate) fn catch_changes_in_flight(&mut self) {
+        let in_flight = self.record.changes.values_mut().filter(|it| it.signature.is_some() && it.awaits_verdict());
+        in_flight.for_each(|written| written.was_caught_in_flight = true);
+    }
+
+    /// A change that is offered while the map changes can have its second copy on an owner that is about to leave.
+    pub(crate) fn catch_if_map_changes(&mut self, offered: ChangeId) {
+        let is_changing = |node: &Host| {
+            let status = self.try_node(*node).map(|node| node.status()).filter(|status| !status.removed);
+            status.is_some_and(|status| status.transition.is_some() || status.map.version < self.map().version)
+        };
+        if self.record.changes[&offered].awaits_verdict() && self.nodes.iter().any(is_changing) {
+            self.record.changes.entry(offered).and_modify(|written| written.was_caught_in_flight = true);
+        }
+    }
+
     /// Whether a change may be shown although its payload is not on two nodes. That takes the loss of a disk or a change of
-    /// owners before its verdict, and its author must still have the bytes.
+    /// owners between its offer and its verdict. Its author must still have the bytes, unless its own disk was harmed too.
     pub(crate) fn is_left_to_its_author(&self, change: ChangeId) -> bool {
         let written = &self.record.changes[&change];
         let author = written.author.host;
         written.awaits_verdict()
-            && (self.record.has_lost_a_disk || self.maps.len() > 1)
+            && written.was_caught_in_flight
             && (!written.required || self.machines[author.0].corrupted || self.has_large_payload(change, author))
     }
 

@@ -27,6 +27,8 @@ pub(crate) struct Written {
     pub(crate) saved: Option<usize>,
     /// Whether a node has told a device so, if it has a large payload.
     pub(crate) has_verdict: bool,
+    /// It had been offered, and awaited that verdict, when a node lost its disk or while the map changed.
+    pub(crate) was_caught_in_flight: bool,
     /// Its key in [`Record::batches`].
     pub(crate) batch: Option<ChangeId>,
 }
@@ -52,8 +54,6 @@ pub(crate) struct Record {
     pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.
     pub(crate) lossy_node: Option<Host>,
-    /// Whether any node ever has.
-    pub(crate) has_lost_a_disk: bool,
     /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.
     pub(crate) cluster_restored: bool,
     /// The tablets that have subscribed since the last such restore.
@@ -84,6 +84,7 @@ impl Record {
                 forbidden_at,
                 saved,
                 has_verdict,
+                was_caught_in_flight: false,
                 batch,
             }
         })

@@ -126,10 +126,11 @@ impl World {
             let Some(written) = self.record.changes.get(&id) else {
                 panic!("{} offered {id:?}, from a write that failed", self.name(device))
             };
-            if written.signature.is_some() {
+            let (author, is_repeat) = (written.author, written.signature.is_some());
+            self.catch_if_map_changes(id);
+            if is_repeat {
                 continue;
             }
-            let author = written.author;
             let forbidden = device != OPERATOR && self.record.lacks_since(author, Role::Writer).is_some();
             let forbidden_at = forbidden.then(|| self.record.roles_of(author).len());
             self.record.changes.entry(id).and_modify(|written| {

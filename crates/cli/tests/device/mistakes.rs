@@ -35,8 +35,10 @@ fn a_huge_list_is_refused_without_being_built() {
 
 #[test]
 fn a_key_file_of_the_users_own_is_imported_and_the_clusters_is_not() {
-    let cluster = Cluster::start();
-    let (tablet, folder) = (cluster.device("tablet", "--all"), cluster.path("files"));
+    let mut cluster = Cluster::start();
+    cluster.device("tablet", "--all").sync();
+    cluster.nodes.clear();
+    let (folder, run) = (cluster.path("files"), |command: &str| cluster.run(&format!("{command} -d tablet")));
     fs::create_dir(&folder).unwrap();
     let admin = instep_net::read_key(&cluster.path("cluster/admin.key")).unwrap();
     let digits = |seed: &[u8; 32]| instep_model::DeviceId(*seed).to_string();
@@ -44,12 +46,12 @@ fn a_key_file_of_the_users_own_is_imported_and_the_clusters_is_not() {
     {
         fs::write(folder.join(name), text).unwrap();
     }
-    tablet.run("import files").text();
-    tablet.run("export copy").text();
+    run("import files").text();
+    run("export copy").text();
     let copied = fs::read_dir(cluster.path("copy")).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(Vec::from_iter(copied), ["door.key"]);
-    tablet.run("put files/door.key --type file").text();
-    tablet.run("put files/old.key --type file").fails(2, "is a secret");
+    run("put files/door.key --type file").text();
+    run("put files/old.key --type file").fails(2, "is a secret");
 }
 
 #[test]

@@ -105,22 +105,24 @@ fn export_fails_while_anything_asked_for_is_missing() {
 }
 
 #[test]
-fn importing_again_takes_in_only_what_differs() {
-    let cluster = Cluster::start();
+fn importing_again_offline_takes_in_only_what_differs() {
+    let mut cluster = Cluster::start();
     let folder = cluster.path("in");
     write_files(&folder, &files([("same.txt", "same"), ("edited.txt", "old"), ("deep/er/a.md", "")]));
     symlink("../cluster/admin.key", folder.join("link.txt")).unwrap();
-    let device = cluster.device("in/tablet", "txt");
-    device.run("import in").fails(5, "not selected: md");
-    assert_eq!(device.run("ls").text(), "");
+    cluster.device("in/tablet", "txt").sync();
+    cluster.nodes.clear();
+    let run = |command: &str| cluster.run(&format!("{command} -d in/tablet"));
+    run("import in").fails(5, "not selected: md");
+    assert_eq!(run("ls").text(), "");
 
-    device.run("select --all").text();
-    let first = device.run("import in --json").json();
+    run("select --all").text();
+    let first = run("import in --json").json();
     assert_eq!([&first["new"], &first["left_out"]], [3, 2]);
     write_files(&folder, &files([("edited.txt", "new"), ("added.txt", "added")]));
-    let second = device.run("import in --json").json();
+    let second = run("import in --json").json();
     assert_eq!([&second["new"], &second["changed"], &second["unchanged"]], [1, 1, 2]);
-    device.run("export out").text();
+    run("export out").text();
     let expected = files([("same.txt", "same"), ("edited.txt", "new"), ("added.txt", "added"), ("deep/er/a.md", "")]);
     assert_eq!(read_files(&cluster.path("out")), expected);
 }

@@ -128,10 +128,23 @@ impl Faults {
         }
     }
 
-    /// Two nodes that lose data together close their spaces, so from now on the runner acts as the operator.
-    fn keep_opening(&self) {
+    /// Two nodes that lose data together close their spaces. So if an earlier loser is not yet whole as `loser` is struck,
+    /// the runner acts as the operator from now on. Any other closure is a fault, and is left to fail the run.
+    fn keep_opening_if_losses_overlap(&self, loser: usize) {
+        let earlier = Vec::from_iter(self.losers.iter().filter(|node| **node != loser).map(|node| *node as NodeIndex));
+        if earlier.is_empty() {
+            return;
+        }
+        // How the nodes were before this part died can no longer be asked.
+        let can_ask = !self.replaying;
         let (stage, pause) = (Arc::downgrade(&self.stage), self.stage.poll_pause(Duration::from_millis(500), 10));
         self.stage.runtime.spawn(async move {
+            if let Some(stage) = stage.upgrade().filter(|_| can_ask) {
+                let statuses = stage.cluster.statuses().await;
+                if earlier.iter().all(|node| statuses.get(node).is_some_and(|it| it.ready && !it.has_loss)) {
+                    return;
+                }
+            }
             while let Some(stage) = stage.upgrade() {
                 stage.cluster.open(pause).await;
                 drop(stage);
@@ -194,8 +207,9 @@ impl Faults {
                 self.time_refill(index);
             }
         }
-        if matches!(fault, NodeFault::Wipe | NodeFault::Rewind) && self.losers.insert(index) && self.losers.len() == 2 {
-            self.keep_opening();
+        if begins && matches!(fault, NodeFault::Wipe | NodeFault::Rewind) {
+            self.keep_opening_if_losses_overlap(index);
+            self.losers.insert(index);
         }
         let what = match fault {
             _ if !begins => "back",

@@ -49,7 +49,7 @@ fn the_key_of_a_write_whose_fsync_failed_is_free_again() {
 
 #[test]
 fn a_power_cut_during_a_leave_keeps_all_of_the_space_or_nothing() {
-    let mut outcomes = [0, 0];
+    let (mut outcomes, mut confirmations) = ([0, 0], 0);
     for (writes, seed) in (0..12).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
         let mut alone = Alone::new(seed);
         let files = Files::open(alone.disk.shared()).unwrap();
@@ -65,8 +65,9 @@ fn a_power_cut_during_a_leave_keeps_all_of_the_space_or_nothing() {
         let files = Files::open(alone.disk.shared()).unwrap();
         assert!(is_left == files.lacks(&payload) && (is_left || !confirmed), "{writes} writes, seed {seed}");
         outcomes[usize::from(is_left)] += 1;
+        confirmations += usize::from(confirmed);
         drop(alone.replica);
         assert_eq!(verify(alone.disk.shared()).unwrap().problems, [""; 0]);
     }
-    assert!(outcomes[0] > 0 && outcomes[1] > 0);
+    assert!(outcomes[0] > 0 && outcomes[1] > 0 && confirmations > 0, "{outcomes:?}, {confirmations} confirmed");
 }

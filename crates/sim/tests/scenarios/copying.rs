@@ -371,13 +371,13 @@ fn a_sector_that_cannot_be_read_stops_no_refill_no_change_of_map_and_no_scrub() 
         world.run_for(secs(5));
         world.wipe(c);
         world.fail_log_reads(a, 8192..8704);
-        if !has_parity {
-            world.keep_opening();
-        }
         world.separate(c, &[b]);
         world.start(c);
         world.run_for(secs(10));
         world.heal();
+        if !has_parity {
+            world.open_once_closed(&[a, c]);
+        }
         wait_ready(&mut world, c);
         world.fail_log_reads(a, 20_480..20_992);
         let passes = world.node(a).status().counters.scrub_passes;

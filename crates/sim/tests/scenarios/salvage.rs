@@ -1,5 +1,7 @@
 //! Logs that are damaged beyond parity, on more owners than the promises allow. What any disk can read must survive.
 
+use std::collections::BTreeSet;
+
 use instep_model::{ChangeId, SpaceId};
 use instep_replica::Target;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
@@ -16,7 +18,6 @@ fn fragile(seed: u64) -> (World, SpaceId, [Host; 3], Tablet) {
     let options = Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(seed) };
     let (mut world, space, owners) = cluster(Options { scrub_trees_per_s: Some(0), ..options });
     let writer = world.join(space, &["order"]);
-    world.keep_opening();
     (world, space, owners, writer)
 }
 
@@ -57,6 +58,7 @@ fn two_owners_with_damage_in_different_places_lose_nothing_while_the_third_refil
     let (mut world, [a, b, c]) = two_damaged_beside_a_wiped_one(0);
     world.start(c);
     world.wait_until("both set their logs apart", secs(10), |world| world.has_set_apart(a) && world.has_set_apart(b));
+    world.open_once_closed(&[a, b, c]);
     world.settle();
     world.verify_disks();
 }
@@ -66,7 +68,7 @@ fn an_owner_may_crash_at_any_write_of_setting_apart_and_of_the_salvage() {
     let crashes = |writes| [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss].map(|how| (writes, how));
     for (writes, how) in (0..90).flat_map(crashes) {
         println!("{how:?} after {writes} writes");
-        let (mut world, [a, _, c]) = two_damaged_beside_a_wiped_one(writes);
+        let (mut world, [a, b, c]) = two_damaged_beside_a_wiped_one(writes);
         world.crash_after_writes(a, writes, how, ms(100));
         world.start(c);
         // Opening the node again takes the planned crash away.
@@ -75,6 +77,7 @@ fn an_owner_may_crash_at_any_write_of_setting_apart_and_of_the_salvage() {
             world.crash_after_writes(a, writes, how, ms(100));
         }
         world.run_for(secs(12));
+        world.open_once_closed(&[a, b, c]);
         world.settle();
     }
 }
@@ -86,6 +89,7 @@ fn a_log_is_kept_while_it_has_the_only_copy_of_changes_whose_parent_is_gone() {
     [a, b].into_iter().for_each(|node| world.spoil_record(node, changes[2]));
     world.wipe(c);
     world.start(c);
+    world.open_once_closed(&[a, b, c]);
     world.run_for(secs(60));
     for node in [a, b, c] {
         let (status, objects) = (world.node(node).status(), world.node(node).space(space).unwrap().objects);
@@ -117,6 +121,8 @@ fn salvage_is_held_up(wiped_one_dies: bool) {
     world.wait_until("it sets its log apart", secs(10), |world| world.has_set_apart(a));
     world.crash_for(c, Crash::Kill, ms(100));
     world.heal();
+    // A closed space would keep the reader waiting whatever the salvage did.
+    world.open_once_closed(&[a, b]);
     if wiped_one_dies {
         world.run_for(secs(5));
         world.crash(b, Crash::Kill);
@@ -165,12 +171,20 @@ fn shuffled(seed: u64) {
             world.stop_cleanly(node);
         }
     }
+    let mut losers = BTreeSet::from_iter(is_third_wiped.then_some(owners[2]));
     for change in changes {
         let count = if random.random() { 0 } else { random.random_range(1..holders.len()) };
-        holders.choose_multiple(&mut random, count).for_each(|node| world.spoil_record(*node, change));
+        for node in holders.choose_multiple(&mut random, count) {
+            world.spoil_record(*node, change);
+            losers.insert(*node);
+        }
     }
     if is_third_wiped {
         world.wipe(owners[2]);
+    }
+    // Whether two losses come to light together, and so close the space, is left to chance here.
+    if losers.len() >= 2 {
+        world.keep_opening();
     }
     for _ in 0..random.random_range(0..12) {
         let [node, other] = [(); 2].map(|()| *owners.choose(&mut random).unwrap());
