@@ -383,6 +383,9 @@ fn relays_keep_their_devices_through_a_change_of_map_whose_links_are_slow_to_com
     let (relayed, comparisons) = (hot.relayed(), hot.comparisons());
     hot.moves.take();
     hot.add_node(HotSpace::write_for);
+    // A late relay may rightly hand devices to a fresh one, so the new node is kept out of the pool.
+    let (new, owners) = (*hot.world.nodes().last().unwrap(), hot.world.owners(hot.space));
+    hot.world.separate(new, &owners);
     for _ in 0..8 {
         hot.world.nodes().to_vec().into_iter().for_each(|node| {
             hot.world.owners(hot.space).into_iter().for_each(|owner| hot.world.drop_connections(node, Some(owner)));
@@ -391,12 +394,7 @@ fn relays_keep_their_devices_through_a_change_of_map_whose_links_are_slow_to_com
     }
     hot.write_for(5);
     let moved = hot.moves.take();
-    // The new node may join the pool, and a relay whose stream is late may then hand it a device, once.
-    let new = hot.world.nodes().len() - 1;
-    for (reader, relay) in relayed {
-        let fate = (hot.node_of(reader), moved.iter().filter(|it| **it == reader).count());
-        assert!([(Some(relay), 0), (Some(new), 1)].contains(&fate), "{fate:?}");
-    }
+    assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
     assert_eq!(hot.comparisons(), comparisons);
     hot.world.settle();
 }
