@@ -194,7 +194,7 @@ impl Space {
     }
 
     pub fn reload(&mut self, core: &mut Core) {
-        self.uncommitted = Uncommitted::default();
+        self.syncs.roll_back(&std::mem::take(&mut self.uncommitted).events);
         self.end_session(core);
         self.drop_stashed(core, |_, _| true);
         self.must_reload = self.load(core).is_err();
@@ -213,6 +213,7 @@ impl Space {
         if core.store.committed() > before {
             (self.meter.moved, self.meter.storage_full, self.meter.lag.storage_failure) = (true, false, None);
         }
+        self.syncs.commit();
         let Uncommitted { changed, events, .. } = std::mem::take(&mut self.uncommitted);
         changed.into_iter().for_each(|(ty, objects)| core.tell(Event::Changed { space: self.id, ty, objects }));
         events.into_iter().for_each(|event| core.tell_durably(event));

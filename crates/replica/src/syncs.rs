@@ -1,6 +1,8 @@
 //! Whatever waits for a read barrier: calls of `sync`, and saved changes that the index has not been seen to cover.
 
 mod last_step;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -61,6 +63,8 @@ struct Waiter {
 #[derive(Debug, Default)]
 pub(crate) struct Syncs {
     waiters: BTreeMap<SyncToken, Waiter>,
+    /// Those whose end is told if the open commit succeeds.
+    ending: BTreeMap<SyncToken, Waiter>,
     last: u64,
     last_step: LastStep,
     /// The last token used. A barrier stands for all earlier ones, on any node.
@@ -111,6 +115,24 @@ impl Syncs {
 
     pub fn cancel(&mut self, token: SyncToken) {
         self.waiters.remove(&token);
+    }
+
+    pub fn commit(&mut self) {
+        self.ending.clear();
+    }
+
+    /// Follows a commit that has failed. The syncs wait again for its `untold` events, and for the content that it had.
+    pub fn roll_back(&mut self, untold: &[Event]) {
+        self.waiters.append(&mut self.ending);
+        for event in untold {
+            if let Event::ContentSynced { token, .. } = event {
+                self.waiters.entry(*token).and_modify(|waiter| waiter.content_told = false);
+            }
+        }
+        for waiter in self.waiters.values_mut() {
+            waiter.owed.clear();
+            waiter.is_closing = false;
+        }
     }
 }
 
@@ -184,9 +206,8 @@ impl Space {
         for token in self.syncs.waiters.keys().copied().collect::<Vec<_>>() {
             let Some(mut waiter) = self.syncs.waiters.remove(&token) else { continue };
             let done = self.advance_waiter(core, token, &mut waiter);
-            if !matches!(done, Ok(true)) {
-                self.syncs.waiters.insert(token, waiter);
-            }
+            let Syncs { waiters, ending, .. } = &mut self.syncs;
+            if matches!(done, Ok(true)) { ending } else { waiters }.insert(token, waiter);
             done?;
         }
         Ok(())
