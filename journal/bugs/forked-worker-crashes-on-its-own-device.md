@@ -8,4 +8,4 @@
 
 **Fix.** The device uses the system's locks. Its own is kept fair by a second mutex, which the next thread holds while it waits.
 
-**Test.** None in the project: forking a test with threads needs `unsafe`. The crate no longer depends on `parking_lot`.
+**Test.** `test_a_fork_can_use_a_device_of_its_own…` in `bindings/python/tests/test_forks.py`. It is a race, and crashes with 0.7.0.

@@ -1,10 +1,12 @@
 """Devices and `multiprocessing`."""
 
+import contextlib
 import gc
 import multiprocessing
 import signal
 import subprocess
 import sys
+import threading
 from collections.abc import Callable
 from datetime import timedelta
 from typing import Any
@@ -104,3 +106,43 @@ def test_a_fork_does_not_keep_the_folder_of_its_killed_parent_locked(site: Site)
         assert (parent.stdout.readline(), parent.wait()) == ("forked\n", -signal.SIGKILL)
         # The child lives on until its input is closed.
         site.join(folder, None, offline=True)
+
+
+def follow(space: instep.Space) -> None:
+    """Waits for events until the device is shut down."""
+    with contextlib.suppress(instep.Closed):
+        cursor = space.event_cursor()
+        while True:
+            cursor = space.events(cursor, timedelta(minutes=10)).cursor
+
+
+def start(count: int, work: Callable[[instep.Space], None], space: instep.Space) -> list[threading.Thread]:
+    threads = [threading.Thread(target=work, args=(space,), daemon=True) for _ in range(count)]
+    for thread in threads:
+        thread.start()
+    return threads
+
+
+def test_a_fork_can_use_a_device_of_its_own_while_its_parents_threads_wait(site: Site) -> None:
+    """A fork has none of those threads, so no lock may keep waiting threads in a table of the whole process."""
+    folder = site.enrol("worker")
+
+    def use(space: instep.Space) -> None:
+        for number in range(3):
+            space.events(space.event_cursor(), timedelta(milliseconds=1))
+            space.select(["note", f"type{number}"])
+            space.status()
+
+    def work() -> str:
+        for _ in range(3):
+            followers = start(2, follow, space := site.join(folder, ["note"], offline=True))
+            for thread in start(24, use, space):
+                thread.join()
+            site.devices[-1].shutdown()
+            for thread in followers:
+                thread.join()
+        return "done"
+
+    start(8, follow, site.join(site.enrol("tablet"), ["note"], offline=True))
+    for _ in range(20):
+        assert in_a_fork(work) == "done"
