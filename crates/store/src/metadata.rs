@@ -22,6 +22,12 @@ impl<S: Side> StoreOf<S> {
         self.index.table(TableId::Meta).get(&stored_key(key), <[u8]>::to_vec)
     }
 
+    /// Whether a key that has been read may have been removed or set again in a block that is lost. The next merge of
+    /// the metadata takes the trace of that, so act on it before [`crate::Damage::Metadata`] counts as dealt with.
+    pub fn may_meta_be_outdated(&self, key: &[u8]) -> Result<bool> {
+        self.index.table(TableId::Meta).may_be_outdated(&stored_key(key))
+    }
+
     /// Sets a metadata key of at most 1 KiB to a value of at most 16 MiB.
     pub fn put_meta(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
         self.write_meta(key, Some(value))

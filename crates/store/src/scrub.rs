@@ -24,6 +24,8 @@ use crate::{
 const SUSPECT_HISTORIES: usize = 100_000;
 /// After a type of this many trees, the pass stores how far it is, so that restarts do not starve the later types.
 const MARKED_TREES: u64 = 10_000;
+/// Comparing one part of a run with its spare counts as this many entries of a step.
+const TREES_PER_SPARE_PART: usize = 16;
 
 /// A node that commits nothing for this many scrub steps flushes its overlay, to give the memory back,
 const IDLE_STEPS: u32 = 32;
@@ -364,6 +366,10 @@ impl<S: Side> StoreOf<S> {
                 continue;
             }
             let Some((number, trees)) = self.next_to_check(self.scrub.next_type) else {
+                if self.index.table(TableId::Meta).compare_more_spares() {
+                    *budget = budget.saturating_sub(TREES_PER_SPARE_PART);
+                    continue;
+                }
                 self.check_metadata()?;
                 if self.index.number(Section::ScrubMark, 0)?.is_some_and(|mark| mark > 0) {
                     self.index.put_number(Section::ScrubMark, 0, 0);

@@ -223,6 +223,9 @@ pub(crate) struct Outbox {
     /// Local writes that another key has signed, which are about to be refused. A node would take them from this device
     /// even if their author is revoked, as it takes the saved changes that it has lost.
     foreign: Vec<Seq>,
+    /// Changes whose removal may have been in a block that is lost, which are about to be refused. Only the application
+    /// knows whether it has discarded them.
+    doubted: Vec<Seq>,
     /// Stored records of changes that have been discarded, which damage has brought back.
     discarded: Vec<Seq>,
     /// The changes with large payloads, by the start of the payload's hash.
@@ -266,6 +269,8 @@ impl Outbox {
             }
             outbox.upset(record.change.tree());
             outbox.foreign.extend((Lane::of(seq) == Lane::Local && record.change.author != me).then_some(seq));
+            let may_have_left = store.may_meta_be_outdated(&Table::Outbox.key(space, &seq.to_be_bytes()))?;
+            outbox.doubted.extend(may_have_left.then_some(seq));
             let bytes = marks::split_tag(&value).1.len();
             // What was durable is still offered if later commits never are.
             let commit = earlier.changes.get(&seq).map_or(store.committed(), |queued| queued.commit);
@@ -305,6 +310,7 @@ impl Outbox {
         if other.changes.len() > self.changes.len() {
             (other.taken, other.batches, other.broken) = (self.taken, take(&mut self.batches), take(&mut self.broken));
             (other.foreign, other.discarded) = (take(&mut self.foreign), take(&mut self.discarded));
+            other.doubted = take(&mut self.doubted);
             std::mem::swap(self, &mut other);
         }
         let Self {
@@ -319,6 +325,7 @@ impl Outbox {
             batches: _,
             broken: _,
             foreign: _,
+            doubted: _,
             discarded: _,
             taken: _,
             work: _,

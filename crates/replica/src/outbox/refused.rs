@@ -40,9 +40,10 @@ pub(crate) enum Reason {
     BatchDamaged = 8,
     /// For good: no retry offers it.
     Foreign = 9,
+    InDoubt = 10,
 }
 
-const REASONS: [(Reason, &str); 10] = [
+const REASONS: [(Reason, &str); 11] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
@@ -53,6 +54,7 @@ const REASONS: [(Reason, &str); 10] = [
     (Reason::Batch, "another change of its batch was refused"),
     (Reason::BatchDamaged, "damage on this device has taken other changes of its batch"),
     (Reason::Foreign, "it was written in this folder with another device's key, and only that device can offer it"),
+    (Reason::InDoubt, "damage on this device has left it unknown whether it was refused or discarded before"),
 ];
 
 impl Reason {

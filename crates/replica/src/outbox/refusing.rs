@@ -84,20 +84,23 @@ impl Space {
         slice.into_keys().try_for_each(|seq| self.outbox.take_back(&mut core.store, self.id, seq))
     }
 
-    /// Refuses other keys' writes, and what damage has left of batches, since the cluster must not save a part of one.
-    /// It also goes on with earlier refusals.
+    /// Refuses other keys' writes, those that damage may have brought back, and what it has left of batches, since the
+    /// cluster must not save a part of one. It also goes on with earlier refusals.
     pub(super) fn refuse_unfit(&mut self, core: &mut Core) -> Result<()> {
         // The end of the store's job brings the next turn.
         if self.is_refusing() && !core.is_backlogged() {
             self.move_doomed(core)?;
         }
-        if self.outbox.broken.is_empty() && self.outbox.foreign.is_empty() {
+        if self.outbox.broken.is_empty() && self.outbox.foreign.is_empty() && self.outbox.doubted.is_empty() {
             return Ok(());
         }
         // A batch of which the index shows anything was saved.
         self.refresh_overlays(core, true)?;
         let foreign = std::mem::take(&mut self.outbox.foreign);
         self.refuse(core, foreign, Reason::Foreign)?;
+        let mut doubted = std::mem::take(&mut self.outbox.doubted);
+        doubted.retain(|seq| self.outbox.unsaved.contains(seq));
+        self.refuse(core, doubted, Reason::InDoubt)?;
         for last in std::mem::take(&mut self.outbox.broken) {
             let left = self.outbox.batches.get(last).into_iter().flat_map(|_| self.outbox.members(last));
             let left = Vec::from_iter(left.filter(|seq| self.outbox.changes.contains_key(seq)));

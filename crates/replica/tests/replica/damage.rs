@@ -149,6 +149,54 @@ fn no_lost_commit_has_a_discarded_write_saved() {
     });
 }
 
+/// The write is in one run of `meta`. Its refusal and its discard are in the next, which is lost in both copies.
+#[test]
+fn no_lost_block_has_a_discarded_write_saved() {
+    for is_met_while_open in [false, true] {
+        let mut depot = Depot::new(0);
+        let (crew, space) = (depot.crew, depot.space);
+        depot.world.select(crew, &["order", "log", "photo"]);
+        ["log", "photo"].into_iter().for_each(|ty| _ = depot.world.create(crew, ty));
+        // Narrowing writes the index out.
+        let flush = |depot: &mut Depot, types| {
+            depot.world.select(crew, types);
+            depot.world.run_for(secs(2));
+        };
+        let mistake = depot.be_refused(|depot| {
+            let mistake = depot.world.create(crew, "order");
+            flush(depot, &["order", "log"]);
+            mistake
+        });
+        depot.world.call(crew, |replica, _| replica.discard_refused(space, mistake.change)).unwrap();
+        flush(&mut depot, &["order"]);
+        depot.world.isolate(crew);
+        depot.set_role(Some(Role::Writer));
+        let restart = |depot: &mut Depot| {
+            depot.world.crash(crew, Crash::Kill);
+            depot.world.start(crew);
+        };
+        let files = depot.world.disk(crew).files().into_iter();
+        let runs = Vec::from_iter(files.map(|(path, _)| path).filter(|path| path.contains("/meta-")));
+        assert!(runs.len() > 1, "{runs:?}");
+        depot.world.flip_both_copies(crew.host, runs.iter().max().unwrap(), 20);
+        if is_met_while_open {
+            let stored = depot.world.call(crew, |replica, _| replica.store_mut().scan_meta(b"o", b"o").count());
+            assert_eq!(stored, 1, "the damage brings the record back");
+            depot.world.run_for(secs(5));
+        }
+        restart(&mut depot);
+        depot.world.run_for(secs(5));
+        restart(&mut depot);
+        depot.catch_up();
+        assert!(!depot.office_has(mistake.object, mistake.change), "the discarded write is saved");
+        let refused = depot.world.replica(crew).refused(space, None, 9).unwrap().items;
+        assert!(matches!(&refused[..], [only] if only.reason.contains("unknown")), "{refused:?}");
+        depot.world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
+        depot.catch_up();
+        assert!(depot.office_has(mistake.object, mistake.change));
+    }
+}
+
 #[test]
 fn a_space_whose_joining_is_lost_keeps_its_writes_and_the_loss_is_told_until_a_repair() {
     let mut alone = Alone::new(0);

@@ -189,3 +189,27 @@ fn a_long_write_that_is_given_up_gives_its_room_back() {
     (0..100).for_each(|_| drop(alone.run()));
     assert!(tables(&alone) < taken / 10, "{} of {taken} bytes", tables(&alone));
 }
+
+/// A known issue: the room comes back only by a flush and a merge, which do not fit.
+#[test]
+#[should_panic(expected = "the failed write keeps its room")]
+fn a_long_write_that_fills_the_disk_gives_its_room_back() {
+    let mut alone = Alone::new(9);
+    alone.disk.set_capacity(Some(44 << 20));
+    for _ in 0..3 {
+        let mut write = alone.replica.begin_write(SPACE, alone.now).unwrap();
+        write.add((0..8000).map(|_| alone.patch(note(), json!("x".repeat(8000)))).collect(), 1).unwrap();
+        let error = loop {
+            match alone.replica.store_slice(&mut write, alone.now) {
+                Ok(stored) => assert_ne!(stored, instep_replica::Stored::All),
+                Err(error) => break error,
+            }
+            alone.run();
+        };
+        assert!(matches!(error, instep_replica::Error::StorageFull), "{error:?}");
+        drop(write);
+        (0..300).for_each(|_| drop(alone.run()));
+        let used = alone.disk.used_bytes();
+        assert!(used < 19 << 20, "the failed write keeps its room: {used} bytes");
+    }
+}

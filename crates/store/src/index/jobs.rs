@@ -455,7 +455,7 @@ impl Index {
             || self.table(TableId::Meta).is_worn()
             || (mended && self.holes() > 0))
         {
-            return None;
+            return self.spare_job();
         }
         let trees = self.catalog.from(0).map(|(_, state)| state.summary.trees).sum();
         let (id, rewrite) = TableId::ALL.into_iter().find_map(|id| {
@@ -474,6 +474,17 @@ impl Index {
             // Opening deletes what this fails to.
             rewrite.replaced().for_each(|path| drop(disk.remove(&path)));
             Ok((id, run))
+        }))
+    }
+
+    /// Takes a merge's place, so that none replaces the run meanwhile.
+    fn spare_job(&mut self) -> Option<Job> {
+        let write_spare = self.table(TableId::Meta).plan_spare()?;
+        let (disk, dir) = (self.folder.disk.clone(), index_dir(self.edition));
+        Some(start("merge", &self.folder, &mut self.jobs.merging, move || {
+            let run = write_spare()?;
+            disk.sync_dir(&dir)?;
+            Ok((TableId::Meta, run))
         }))
     }
 }

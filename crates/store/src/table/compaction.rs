@@ -19,6 +19,8 @@ use crate::{Error, Result, spare::spare_path};
 
 /// How much of a run is copied to its spare at a time.
 const COPIED_BYTES: u64 = 256 << 10;
+/// A missing spare is not written unless that leaves this much for the writes and flushes that come meanwhile.
+const FREE_BESIDE_SPARE_BYTES: u64 = 8 << 20;
 
 /// A table is rewritten whole once it has this many entries for every two that count.
 const ENTRIES_PER_TWO_LIVE: u64 = 3;
@@ -63,34 +65,15 @@ impl Rewrite {
         }
         written?;
         if self.shape.spares.is_some() {
-            self.write_spare(&path)?;
+            // A full disk needs its flushes and merges most, so there the run goes without a spare until there is room.
+            match write_spare(&self.shape, &path) {
+                Err(Error::Full) => disk.remove(&spare_path(&path))?,
+                outcome => outcome?,
+            }
         }
         let mut run = Run::new(self.generations, Arc::new(RunFile::open(&**disk, &path, &self.shape)?));
         run.absorbed_holes = self.known_holes;
         Ok(run)
-    }
-
-    /// A full disk needs its flushes and merges most, so there the run goes without a spare until the next opening.
-    fn write_spare(&self, path: &str) -> Result<()> {
-        let (disk, spare) = (&self.shape.disk, spare_path(path));
-        let draft = format!("{spare}.new");
-        let copy = || {
-            // Then a spare without its original always means damage.
-            disk.sync_dir(folder_of(path))?;
-            let (from, to) = (disk.open(path)?, disk.create(&draft)?);
-            let len = from.len()?;
-            for offset in (0..len).step_by(COPIED_BYTES as usize) {
-                let mut bytes = vec![0; (len - offset).min(COPIED_BYTES) as usize];
-                from.read_at(offset, &mut bytes)?;
-                to.write_at(offset, &bytes)?;
-            }
-            to.sync()?;
-            disk.rename(&draft, &spare)
-        };
-        match copy().inspect_err(|_| drop(disk.remove(&draft))).map_err(Error::from) {
-            Err(Error::Full) => Ok(disk.remove(&spare)?),
-            outcome => outcome,
-        }
     }
 
     fn write(&self, path: &str) -> Result<()> {
@@ -136,7 +119,41 @@ impl Rewrite {
     }
 }
 
+fn write_spare(shape: &Shape, path: &str) -> Result<()> {
+    let (disk, spare) = (&shape.disk, spare_path(path));
+    let draft = format!("{spare}.new");
+    let copy = || {
+        // Then a spare without its original always means damage.
+        disk.sync_dir(folder_of(path))?;
+        let (from, to) = (disk.open(path)?, disk.create(&draft)?);
+        let len = from.len()?;
+        for offset in (0..len).step_by(COPIED_BYTES as usize) {
+            let mut bytes = vec![0; (len - offset).min(COPIED_BYTES) as usize];
+            from.read_at(offset, &mut bytes)?;
+            to.write_at(offset, &bytes)?;
+        }
+        to.sync()?;
+        disk.rename(&draft, &spare)
+    };
+    Ok(copy().inspect_err(|_| drop(disk.remove(&draft)))?)
+}
+
 impl Table {
+    /// The work of giving a run the spare that a full disk has left out, once that fits with room to spare. It gives the
+    /// run to install. The folder is not synced.
+    pub fn plan_spare(&self) -> Option<impl FnOnce() -> Result<Run> + Send + use<>> {
+        let fits = |run: &Run| self.shape.disk.room().free_bytes >= run.file.bytes + FREE_BESIDE_SPARE_BYTES;
+        let run = self.runs.iter().find(|run| run.file.lacks_spare() && self.holes() == 0 && fits(run))?;
+        let (shape, generations) = (self.shape.clone(), run.generations);
+        Some(move || {
+            let path = shape.path(generations);
+            write_spare(&shape, &path)?;
+            let file = Some(RunFile::open(&*shape.disk, &path, &shape)?);
+            let file = file.filter(|file| !file.is_lost() && !file.lacks_spare());
+            Ok(Run::new(generations, Arc::new(file.ok_or(Error::Damaged("a new spare cannot be read"))?)))
+        })
+    }
+
     /// Sets the overlay aside, to become the run of these generations, of which a growing run has the first.
     /// Nothing may be uncommitted or set aside already.
     pub fn freeze(&mut self, (first, last): (u64, u64), live: LiveTypes) -> Rewrite {

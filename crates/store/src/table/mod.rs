@@ -168,7 +168,33 @@ impl Table {
 
     /// Compares the two copies of each run in full.
     pub fn check_spares(&self) {
-        self.runs.iter().for_each(|run| run.file.check_spare());
+        self.runs.iter().for_each(|run| run.file.rewind_comparison());
+        while self.compare_more_spares() {}
+    }
+
+    /// Compares one more part of some run with its spare. False if none was left, and the next call then begins again.
+    pub fn compare_more_spares(&self) -> bool {
+        let has_compared = self.runs.iter().any(|run| run.file.compare_more());
+        if !has_compared {
+            self.runs.iter().for_each(|run| run.file.rewind_comparison());
+        }
+        has_compared
+    }
+
+    /// Whether a damaged block that has been met may have had a later word on `key` than the one that is read.
+    pub fn may_be_outdated(&self, key: &[u8]) -> Result<bool> {
+        let is_recent = |overlay: &Shards| overlay.of(key).first(key).is_some_and(|(found, _)| found == key);
+        if self.holes() == 0 || self.overlays().any(is_recent) {
+            return Ok(false);
+        }
+        for run in &self.runs {
+            match run.has_entry(key, self.shape.hash(key))? {
+                Probe::Absent => {}
+                Probe::Found(()) => break,
+                Probe::Unsure => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     fn overlays(&self) -> impl Iterator<Item = &Shards> {

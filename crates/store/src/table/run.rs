@@ -7,7 +7,7 @@ use std::{
     ops::{Deref, DerefMut, Range},
     sync::{
         Arc, Mutex, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -77,6 +77,8 @@ struct Twin {
     other: Option<Arc<dyn File>>,
     /// Whether either copy has been found wanting.
     is_worn: AtomicBool,
+    /// How far the two have been compared.
+    compared: AtomicU64,
     path: String,
     mends: Mends,
 }
@@ -93,7 +95,7 @@ impl RunFile {
     pub fn open(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
         let main = Self::open_copy(disk, path, shape);
         let Some(mends) = shape.spares.clone() else { return main };
-        let twin = |other| Twin { other, is_worn: false.into(), path: path.into(), mends };
+        let twin = |other| Twin { other, is_worn: false.into(), compared: 0.into(), path: path.into(), mends };
         match (main, Self::open_copy(disk, &spare_path(path), shape)) {
             (Ok(main), spare) if !main.is_lost() => {
                 // A crash can leave the spare of an earlier run that had this name.
@@ -163,23 +165,33 @@ impl RunFile {
             .for_each(|twin| twin.is_worn.store(true, Ordering::Release));
     }
 
+    pub fn lacks_spare(&self) -> bool {
+        self.twin.as_ref().is_some_and(|twin| twin.other.is_none())
+    }
+
     pub fn is_worn(&self) -> bool {
         self.twin.as_ref().is_some_and(|twin| twin.is_worn.load(Ordering::Acquire))
     }
 
-    /// Compares the run with its spare, which other reads leave alone.
-    pub fn check_spare(&self) {
-        let Some(twin @ Twin { other: Some(other), .. }) = &self.twin else { return };
-        let (mut own, mut others) = (Vec::new(), Vec::new());
-        let is_alike = |start: u64| {
-            let range = start..self.bytes.min(start + COMPARED_BYTES);
-            let read =
-                self.read(range.clone(), &mut own).and_then(|()| self.read_copy(Some(other), range, &mut others));
-            read.is_ok() && own == others
-        };
-        if !(0..self.bytes).step_by(COMPARED_BYTES as usize).all(is_alike) {
+    /// Compares one more part of the run with its spare, which other reads leave alone. False if no part was left.
+    pub fn compare_more(&self) -> bool {
+        let Some(twin @ Twin { other: Some(other), .. }) = &self.twin else { return false };
+        let start = twin.compared.load(Ordering::Relaxed);
+        if start >= self.bytes {
+            return false;
+        }
+        let (range, mut own, mut others) = (start..self.bytes.min(start + COMPARED_BYTES), Vec::new(), Vec::new());
+        twin.compared.store(range.end, Ordering::Relaxed);
+        let read = self.read(range.clone(), &mut own).and_then(|()| self.read_copy(Some(other), range, &mut others));
+        if read.is_err() || own != others {
             twin.note_damage();
         }
+        true
+    }
+
+    /// Has [`RunFile::compare_more`] begin again.
+    pub fn rewind_comparison(&self) {
+        self.twin.iter().for_each(|twin| twin.compared.store(0, Ordering::Relaxed));
     }
 
     /// The first key beyond a group. The last group ends just after the last key.
@@ -426,6 +438,30 @@ impl Run {
         if self.file.is_holed() {
             return Ok(Probe::Unsure);
         }
+        self.probe_blocks(last_block, start, hash, read)
+    }
+
+    /// Whether the run has an entry for the whole `key`, which may be a removal. It is unsure only if damage may hide one.
+    pub fn has_entry(&self, key: &[u8], hash: u64) -> io::Result<Probe<()>> {
+        if self.file.is_lost() {
+            return Ok(Probe::Unsure);
+        }
+        let is_key = |[shared, rest]: [&[u8]; 2], _: Option<&[u8]>| shared.len() + rest.len() == key.len();
+        Ok(match self.probe_blocks(|| Box::new(None), key, hash, is_key)? {
+            Probe::Found(true) => Probe::Found(()),
+            Probe::Unsure if self.file.is_holed() => Probe::Unsure,
+            _ => Probe::Absent,
+        })
+    }
+
+    #[inline]
+    fn probe_blocks<T, Last: DerefMut<Target = LastBlock>>(
+        &self,
+        last_block: impl FnOnce() -> Last,
+        start: &[u8],
+        hash: u64,
+        read: impl FnOnce([&[u8]; 2], Option<&[u8]>) -> T,
+    ) -> io::Result<Probe<T>> {
         let Some(at) = self.group_of(start) else { return Ok(Probe::Absent) };
         let Some(group) = self.group(at)? else { return Ok(Probe::Unsure) };
         if !filter::may_have(group.extra(), hash) {

@@ -95,6 +95,45 @@ fn no_fault_in_one_file_takes_any_metadata_and_the_file_is_made_again() {
 }
 
 #[test]
+fn the_scrub_mends_a_damaged_spare_before_it_is_needed() {
+    let (sound, keys, _) = filled();
+    let runs = Vec::from_iter(sound.files().into_iter().filter(|(path, _)| path.contains("/meta-")));
+    assert!(runs.len() > 1);
+    for (path, len) in runs {
+        let disk = sound.snapshot();
+        disk.flip_byte(&spare_of(&path), len / 2);
+        assert_eq!(problems(&disk), 1, "{path}");
+        healed(&disk);
+        assert_eq!(problems(&disk), 0, "{path}");
+        let originals = disk.files().into_iter().filter(|(path, _)| path.contains("/meta-"));
+        originals.for_each(|(path, _)| disk.shared().remove(&path).unwrap());
+        assert!(healed(&disk) == (keys.clone(), Vec::new()), "{path}");
+    }
+}
+
+#[test]
+fn a_spare_that_a_full_disk_has_left_out_is_written_once_there_is_room() {
+    let disk = SimDisk::new(0);
+    let count = |part: &str| disk.files().iter().filter(|(path, _)| path.contains(part)).count();
+    let mut store = device(&disk, 1 << 20);
+    (1..1000).for_each(|number| put(&mut store, number));
+    let all = keys(&store);
+    disk.set_capacity(Some(disk.used_bytes() + all.values().map(Vec::len).sum::<usize>() as u64 * 3 / 2));
+    store.flush_next();
+    put(&mut store, 1000);
+    store.run_jobs();
+    assert_eq!((count("/meta-"), count("/spare-meta-")), (1, 0));
+
+    disk.set_capacity(None);
+    store.run_jobs();
+    let all = keys(&store);
+    disk.power_loss();
+    drop(store);
+    disk.shared().remove("store/index-1/meta-1-1").unwrap();
+    assert!(healed(&disk) == (all, Vec::new()), "the keys had one copy");
+}
+
+#[test]
 fn verify_reports_what_a_spare_makes_good_and_mends_it() {
     let (sound, keys, _) = filled();
     assert_eq!(problems(&sound), 0);
@@ -214,4 +253,24 @@ fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
     store.harm(SPACE, &log, &ids[..1], instep_store::Half::Stub, instep_store::Harm::Garble).unwrap();
     (0..100).for_each(|_| _ = store.scrub(48).unwrap());
     assert!(store.needs_scrub() || !store.take_damage().is_empty(), "the wrong stub waits for the slow pass");
+}
+
+/// A known issue: a run's blocks are found only through its index.
+#[test]
+#[should_panic(expected = "sound blocks are lost with their index")]
+fn one_place_that_is_damaged_in_both_copies_takes_no_more_than_a_block_of_keys() {
+    let sound = SimDisk::new(0);
+    let mut store = device(&sound, 1 << 20);
+    (1..500).for_each(|number| put(&mut store, number));
+    store.flush_next();
+    put(&mut store, 500);
+    store.run_jobs();
+    let all = keys(&store).len();
+    drop(store);
+    let (path, len) = sound.files().into_iter().find(|(path, _)| path.contains("/meta-")).unwrap();
+    for at in (0..len).rev().step_by(50).take(40) {
+        let disk = sound.snapshot();
+        [path.clone(), spare_of(&path)].iter().for_each(|path| disk.flip_byte(path, at));
+        assert!(healed(&disk).0.len() > all / 2, "sound blocks are lost with their index");
+    }
 }
