@@ -136,3 +136,8 @@ A seed's number holds only for its commit, so each cause got a scenario where a 
 
 A seed takes 0.4 core-seconds, and the profile is flat: copying, hashing and signatures take 6% each, and the checks about 15%. mimalloc gained nothing
 (34.5 s against 34.0 s, side by side on a busy machine).
+
+## Seeds that failed in 0.7.0
+
+At 307c998, one of 24,000 seeds failed, and none of 4,000 with `--logs`. In seed 804906, heads wait behind long frames on a thin link, and digests agree too late.
+In 911203, a revoked device with a full disk offers the same changes again and again. Neither has a scenario yet.
