@@ -11,3 +11,8 @@ A node now shuts its listeners down as well as closing them, which acts on every
 A simulated test can be marginal too. One about relays needed each of three owners to draw 64 of 240 devices, and any change to the traffic before it draws them anew. It now has 300.
 
 To look for such faults, repeat whole test programs and not single tests, several at a time on a few cores.
+
+## Two runs on one port
+
+A split run of `instep-fleet` failed once beside other runs: a node found its address in use. Each run looked for ports that were free, and its nodes bound them
+up to 25 s later. `cluster up` and the demo had the same gap. All now use `LocalPorts`, which keeps a chosen port bound until the run ends.

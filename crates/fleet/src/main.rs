@@ -275,7 +275,7 @@ impl PartArgs {
         ensure!(self.index.is_none_or(|index| index < count), "--index must be less than --parts");
         let part = Part { index: self.index.unwrap_or_else(|| count.saturating_add(self.host[0])), count };
         let program = if self.host.is_empty() { PathBuf::new() } else { self.scratch.program()? };
-        let placement = Placement { addresses: self.nodes, hosted: self.host, program };
+        let placement = Placement { addresses: self.nodes, hosted: self.host, program, reserved: Arc::default() };
         let stores = self.give_stores.map(Stores::Give).or(self.take_stores.map(Stores::Take)).unwrap_or_default();
         let start_at = self.start_at.unwrap_or_default();
         let start = self.start_file.map_or(Start::At(start_at), Start::InFile);

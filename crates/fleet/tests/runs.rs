@@ -5,13 +5,13 @@
 //! ```
 
 use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use instep_fleet::record::Broken;
 use instep_fleet::report::{Report, Second};
+use instep_net::LocalPorts;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::{TempDir, tempdir};
 
@@ -115,7 +115,7 @@ fn an_interrupt_leaves_nothing_behind() {
 struct Split {
     workload: &'static str,
     folder: TempDir,
-    nodes: Vec<String>,
+    nodes: LocalPorts,
     start: u64,
     records: [PathBuf; 3],
 }
@@ -123,10 +123,8 @@ struct Split {
 impl Split {
     fn new(workload: &'static str) -> Self {
         let folder = tempdir().unwrap();
-        let free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
-        let ports = (rand::random_range(10_000..11_000)..).filter(free).take(3);
         Self {
-            nodes: ports.map(|port| format!("127.0.0.1:{port}")).collect(),
+            nodes: LocalPorts::reserve(3, &[]).unwrap(),
             start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 25,
             records: [0, 1, 2].map(|part| folder.path().join(format!("{part}.record"))),
             workload,
@@ -138,7 +136,10 @@ impl Split {
     fn part(&self, part: usize, behind_s: u64) -> Command {
         let mut command = fleet("part", self.workload, &self.folder);
         command.args(["--parts=2", ["--index=0", "--index=1", "--host=0,1,2"][part]]);
-        command.args([format!("--start-at={}", self.start + behind_s), format!("--nodes={}", self.nodes.join(","))]);
+        command.args([
+            format!("--start-at={}", self.start + behind_s),
+            format!("--nodes={}", self.nodes.addresses.join(",")),
+        ]);
         command.arg("--record").arg(&self.records[part]);
         command
     }

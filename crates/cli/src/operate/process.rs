@@ -15,8 +15,6 @@ use instep_net::ClusterFolder;
 
 /// How long a node may take to stop before it is killed.
 const GRACE: Duration = Duration::from_secs(10);
-/// Below the range from which Linux picks the ports of outgoing connections, so they stay free between runs.
-const LOCAL_PORTS: std::ops::Range<u16> = 20_000..32_000;
 
 /// A running node. Dropping it stops the node and waits for it.
 pub struct NodeProcess(Child);
@@ -69,13 +67,4 @@ impl Drop for NodeProcess {
 /// Where a node that runs from the cluster's folder keeps its data.
 pub fn data_folder(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
     folder.0.join(format!("node-{index}"))
-}
-
-/// `count` loopback addresses that are free now.
-pub fn free_local_addresses(count: usize) -> Result<Vec<String>> {
-    let first = rand::random_range(LOCAL_PORTS);
-    let addresses = (first..LOCAL_PORTS.end).chain(LOCAL_PORTS.start..first).map(|port| format!("127.0.0.1:{port}"));
-    let free: Vec<_> = addresses.filter(|address| std::net::TcpListener::bind(address).is_ok()).take(count).collect();
-    anyhow::ensure!(free.len() == count, "cannot find {count} free ports on 127.0.0.1");
-    Ok(free)
 }

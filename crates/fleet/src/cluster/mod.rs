@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, SpaceId};
-use instep_net::{Client, ClusterFolder, Session, tune, write_cluster, write_key};
+use instep_net::{Client, ClusterFolder, LocalPorts, Session, tune, write_cluster, write_key};
 use instep_node::{AdminReply, AdminRequest, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use tokio::net::TcpStream;
@@ -27,8 +27,6 @@ use crate::plan::event::{CutFrom, Verb};
 
 /// How long a node may take to answer an operator.
 const ANSWER: Duration = Duration::from_secs(2);
-/// Ports are taken below the ranges that systems give to outgoing connections, so none takes that of a dead node.
-const PORTS: std::ops::Range<u16> = 4_000..16_384;
 
 /// Where the nodes are, and which of them this part runs.
 #[derive(Clone, Debug)]
@@ -39,12 +37,15 @@ pub struct Placement {
     pub hosted: Vec<usize>,
     /// The `instep` program.
     pub program: PathBuf,
+    /// Keeps other runs off the addresses, if they were chosen here.
+    pub reserved: Arc<LocalPorts>,
 }
 
 impl Placement {
     /// All nodes on this machine, on free loopback ports.
     pub fn local(plan: &Plan, program: PathBuf) -> Result<Self> {
-        Ok(Self { addresses: free_addresses(plan.all_nodes(), &[])?, hosted: (0..plan.all_nodes()).collect(), program })
+        let reserved = Arc::new(LocalPorts::reserve(plan.all_nodes(), &[])?);
+        Ok(Self { addresses: reserved.addresses.clone(), hosted: (0..plan.all_nodes()).collect(), program, reserved })
     }
 }
 
@@ -62,6 +63,7 @@ pub struct Cluster {
     pub admin: Client,
     folder: ClusterFolder,
     nodes: Vec<Node>,
+    _ports: [Arc<LocalPorts>; 2],
 }
 
 impl Cluster {
@@ -78,8 +80,8 @@ impl Cluster {
         let mut nodes: Vec<Node> = infos.into_iter().map(node).collect();
         let isolations = plan.workload.events.iter().filter(|event| event.verb == Verb::IsolateNode);
         let cuts_nodes = isolations.into_iter().any(|event| event.from != Some(CutFrom::Devices));
-        for (&index, http) in placement.hosted.iter().zip(free_addresses(placement.hosted.len(), &placement.addresses)?)
-        {
+        let http_ports = LocalPorts::reserve(placement.hosted.len(), &placement.addresses)?;
+        for (&index, http) in placement.hosted.iter().zip(http_ports.addresses.clone()) {
             let peers = nodes.iter().filter(|peer| cuts_nodes && usize::from(peer.info.index) != index);
             let routes: Vec<_> = peers.map(|peer| proxy(&nodes[index], peer)).collect::<Result<_>>()?;
             let (key, data) = (files.node_key(index as NodeIndex), folder.join(format!("node-{index}")));
@@ -87,7 +89,7 @@ impl Cluster {
         }
         let mut admin = Client::new(plan.admin.clone(), map);
         admin.patience = Duration::from_secs(120);
-        Ok(Self { admin, folder: files, nodes })
+        Ok(Self { admin, folder: files, nodes, _ports: [placement.reserved.clone(), http_ports.into()] })
     }
 
     /// The newest map that is known to be in force.
@@ -204,15 +206,6 @@ fn node_infos(plan: &Plan, addresses: &[String]) -> Result<Vec<NodeInfo>> {
         zone: String::new(),
     };
     Ok(addresses.iter().enumerate().map(info).collect())
-}
-
-fn free_addresses(count: usize, taken: &[String]) -> Result<Vec<String>> {
-    let ports = PORTS.cycle().skip(rand::random_range(0..PORTS.len())).take(PORTS.len());
-    let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
-    let free = free.filter(|port| !taken.iter().any(|address| address.ends_with(&format!(":{port}"))));
-    let addresses: Vec<_> = free.take(count).map(|port| format!("127.0.0.1:{port}")).collect();
-    ensure!(addresses.len() == count, "there are not enough free ports");
-    Ok(addresses)
 }
 
 /// Starts a proxy for the connections that `node` makes to `peer`. Returns the peer's address and the proxy's.

@@ -9,11 +9,11 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use instep_disk::RealDisk;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, limits};
-use instep_net::{Client, ClusterFolder, read_cluster, read_key};
+use instep_net::{Client, ClusterFolder, LocalPorts, read_cluster, read_key};
 
 use super::{Folder, admin_client, init, reshape::unused_index};
 use crate::exit::bad_input;
-use crate::operate::process::{NodeProcess, data_folder, free_local_addresses};
+use crate::operate::process::{NodeProcess, data_folder};
 use crate::operate::signals::StopSignals;
 use crate::operate::survey::{Depth, Survey};
 use crate::output::note;
@@ -35,8 +35,10 @@ pub struct Up {
 pub async fn run(up: Up) -> Result<()> {
     let mut signals = StopSignals::catch()?;
     let folder = up.folder.files();
-    if !folder.cluster_file().exists() {
-        init(&folder, &free_local_addresses(up.nodes.map_or(OWNERS, usize::from))?)?;
+    let is_new = !folder.cluster_file().exists();
+    let ports = is_new.then(|| LocalPorts::reserve(up.nodes.map_or(OWNERS, usize::from), &[])).transpose()?;
+    if let Some(ports) = &ports {
+        init(&folder, &ports.addresses)?;
     }
     let client = admin_client(&folder)?;
     let count = client.map().nodes.len();

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use instep_device::{Device, Options, Selection, Space};
 use instep_model::{Digest, NodeIndex, OWNERS, Role};
-use instep_net::ClusterFolder;
+use instep_net::{ClusterFolder, LocalPorts};
 use tempfile::TempDir;
 
 use super::Network;
 use crate::operate::cluster::{admin_client, init};
-use crate::operate::process::{NodeProcess, free_local_addresses};
+use crate::operate::process::NodeProcess;
 use crate::operate::survey::{Depth, Survey};
 
 const SPACE: &str = "north-yard";
@@ -25,6 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub struct Stage {
     devices: BTreeMap<&'static str, (Device, Space)>,
     nodes: BTreeMap<NodeIndex, NodeProcess>,
+    ports: LocalPorts,
     /// Last, so that it is removed after all that writes to it has stopped.
     scratch: TempDir,
 }
@@ -32,13 +33,13 @@ pub struct Stage {
 impl Stage {
     pub fn new() -> Result<Self> {
         let scratch = TempDir::with_prefix("instep-demo-").context("cannot make a temporary folder")?;
-        Ok(Self { devices: BTreeMap::new(), nodes: BTreeMap::new(), scratch })
+        Ok(Self { devices: BTreeMap::new(), nodes: BTreeMap::new(), ports: LocalPorts::reserve(OWNERS, &[])?, scratch })
     }
 
     /// Starts the nodes, creates the space, and makes and enrols a device for each name.
     pub async fn start_cluster(&mut self, devices: &[&str]) -> Result<()> {
         let folder = self.cluster();
-        for node in init(&folder, &free_local_addresses(OWNERS)?)?.nodes {
+        for node in init(&folder, &self.ports.addresses)?.nodes {
             let process = self.start_node(node.index)?;
             writeln!(io::stdout(), "   node {} on {}, process {process}", node.index, node.address)?;
         }
