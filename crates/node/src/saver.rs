@@ -1,6 +1,9 @@
 //! The saving side's inputs and outputs, and the routing of each message to the part that handles it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::{Feed, Notice};
@@ -50,6 +53,8 @@ pub struct Saver {
     pub(crate) disk_watch: DiskWatch,
     /// The connections that others have opened, unless they have turned out to be followers'.
     pub(crate) devices: BTreeMap<ConnId, DeviceId>,
+    /// Those of them whose devices have been refused as no members. They give way when the node is full.
+    pub(crate) strangers: BTreeSet<ConnId>,
     /// An input has come since the last turn.
     pub(crate) stirred: bool,
     stopped: bool,
@@ -80,6 +85,7 @@ impl Saver {
             timers: Timers::new(&shared),
             disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),
+            strangers: BTreeSet::new(),
             stirred: true,
             stopped: false,
             shared,
@@ -106,12 +112,22 @@ impl Saver {
                 Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
                 None => self.shared.outputs.push_back(Output::Close { conn }),
             }
-        } else if self.devices.len() < self.shared.config.max_devices || is_admin || is_peer {
+        } else if is_admin || is_peer || self.make_room() {
             self.devices.insert(conn, peer);
         } else {
             self.tell(Notice::Closed(conn));
             self.shared.outputs.push_back(Output::Close { conn });
         }
+    }
+
+    /// Whether one more device may connect, if need be in the place of the longest-standing stranger.
+    fn make_room(&mut self) -> bool {
+        while self.devices.len() >= self.shared.config.max_devices {
+            let Some(conn) = self.strangers.pop_first() else { return false };
+            self.shared.outputs.push_back(Output::Close { conn });
+            self.forget_device(conn);
+        }
+        true
     }
 
     /// An attempt to connect has failed.
@@ -326,6 +342,7 @@ impl Saver {
 
     fn forget_device(&mut self, conn: ConnId) {
         if self.devices.remove(&conn).is_some() {
+            self.strangers.remove(&conn);
             self.tell(Notice::Closed(conn));
             let keys = self.intake.closed(conn);
             self.forget_source(conn, keys);

@@ -66,8 +66,8 @@ impl Saver {
     }
 
     pub(crate) fn source(&mut self) -> Served<'_> {
-        let Self { shared, peers, barriers, payloads, serving, stirred, .. } = self;
-        Served { shared, peers, barriers, files: &payloads.files, recorder: &mut serving.recorder, stirred }
+        let Self { shared, peers, barriers, payloads, serving, stirred, strangers, .. } = self;
+        Served { shared, peers, barriers, files: &payloads.files, recorder: &mut serving.recorder, stirred, strangers }
     }
 
     pub(crate) fn tell(&mut self, notice: Notice) {

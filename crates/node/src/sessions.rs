@@ -13,7 +13,7 @@ use instep_feed::{Recorder, Source, Standing};
 use instep_model::{DeviceId, Members, Role, SpaceId, TypeName};
 use instep_payload::Files;
 use instep_store::{Offset, Store};
-use instep_wire::{BootId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
+use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
     clearance::Clearance,
@@ -104,6 +104,7 @@ pub(crate) struct Served<'a> {
     pub recorder: &'a mut Recorder,
     /// Whether the node needs a turn.
     pub stirred: &'a mut bool,
+    pub strangers: &'a mut BTreeSet<ConnId>,
 }
 
 impl Served<'_> {
@@ -182,6 +183,10 @@ impl Source for Served<'_> {
 
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
         Ok(self.membership(space)?.saved.role(device))
+    }
+
+    fn set_stranger(&mut self, conn: ConnId, is_stranger: bool) {
+        _ = if is_stranger { self.strangers.insert(conn) } else { self.strangers.remove(&conn) };
     }
 
     fn members(&mut self, space: SpaceId, devices: Option<&[DeviceId]>) -> Option<Members> {

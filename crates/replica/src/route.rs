@@ -1,9 +1,9 @@
 //! Which node a space turns to next, and how long it waits when none will do.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
-use instep_wire::{ConnId, Cut, Now, StallWatch};
+use instep_wire::{ConnId, Cut, Now, StallWatch, limits::FAILED_RELAYS};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::{core::Core, links::Positions};
@@ -14,6 +14,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const DETOURS: usize = 8;
 /// How many other nodes are tried after a round in which every owner failed.
 const SCOUTS: usize = 3;
+/// How long a device asks not to be sent to a relay that has failed it.
+const GRUDGE: Duration = Duration::from_secs(300);
 /// How long a device stays with another owner before it tries its own again, so that a restarted node gets its share.
 const HOMING_SECONDS: Range<u64> = 30..120;
 
@@ -47,6 +49,10 @@ pub(crate) struct Route {
     detour: Vec<NodeIndex>,
     /// The node that last served the space, if that was no owner.
     relay: Option<NodeIndex>,
+    /// The relay that a redirect has named, until it serves the space or sends the device on.
+    sent_to: Option<NodeIndex>,
+    /// Those that did neither, and when. Such a relay may be full or out of this device's reach, which no owner can know.
+    failed_relays: VecDeque<(NodeIndex, Now)>,
     /// The owner that last served the space.
     host: Option<NodeIndex>,
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
@@ -77,6 +83,8 @@ impl Route {
             turn: 0,
             detour: Vec::new(),
             relay: None,
+            sent_to: None,
+            failed_relays: VecDeque::new(),
             host: None,
             attempts: 0,
             backoff: Backoff::default(),
@@ -144,7 +152,7 @@ impl Route {
 
     /// Notes the node whose stream has begun.
     pub fn served_by(&mut self, node: NodeIndex) {
-        (self.homing, self.has_stood_by) = (None, false);
+        (self.homing, self.has_stood_by, self.sent_to) = (None, false, None);
         self.relay = Some(node).filter(|node| !self.owners.contains(node));
         self.host = self.relay.map_or(Some(node), |_| self.host);
     }
@@ -236,6 +244,11 @@ impl Route {
         }
     }
 
+    /// The relays that the device has lately been sent to in vain.
+    pub fn failed_relays(&self, now: Now) -> Vec<NodeIndex> {
+        self.failed_relays.iter().filter(|(_, at)| now < *at + GRUDGE).map(|(relay, _)| *relay).collect()
+    }
+
     /// Whether every owner has been tried in vain.
     pub fn has_tried_all(&self) -> bool {
         self.attempts >= OWNERS
@@ -249,6 +262,10 @@ impl Route {
 
     /// Moves on from `node`, unless the route has moved on already.
     pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
+        if self.sent_to.take_if(|relay| *relay == node).is_some() {
+            self.failed_relays.push_front((node, core.clock.now));
+            self.failed_relays.truncate(FAILED_RELAYS);
+        }
         // On a thin link or a new network, the link is the likelier cause, and the same node can go on where it was.
         let is_shaky = core.links.is_thin() || core.links.doubts.is_moving(core.clock.now);
         let is_cut = is_shaky && core.links.to(node).is_none_or(|(_, link)| !link.up) && self.host == Some(node);
@@ -284,6 +301,7 @@ impl Route {
             Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
             None => self.detour = detour,
         }
+        self.sent_to = self.detour.last().copied();
         self.count_attempt(core);
     }
 

@@ -92,7 +92,7 @@ impl Syncs {
         self.waiters.values_mut().for_each(|it| (it.barrier, it.denied) = (it.barrier.or(Some(token)), false));
         self.saved.clear();
         (self.covering, self.is_hurried) = (None, false);
-        Opening { token, is_awaited: self.are_waiting(), goal, has_samples }
+        Opening { token, is_awaited: self.are_waiting(), goal, has_samples, ..Opening::default() }
     }
 
     pub fn are_waiting(&self) -> bool {

@@ -59,3 +59,5 @@ pub const SHORTEST_BEAT: Duration = Duration::from_millis(50);
 pub fn node_silence(lag: Duration) -> Duration {
     (4 * HEARTBEAT).max(2 * HEARTBEAT + 3 * lag)
 }
+/// The most relays that a subscription names as having failed it. A device that names so many stays with its owner.
+pub const FAILED_RELAYS: usize = 3;

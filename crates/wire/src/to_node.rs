@@ -3,7 +3,7 @@
 mod packing;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
+use instep_model::{DeviceId, NodeIndex, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId, ShortName};
@@ -172,6 +172,9 @@ pub struct Opening {
     pub goal: Option<Goal>,
     /// Whether `Samples` follow unasked, since the device has trees and no cursor for them.
     pub has_samples: bool,
+    /// The relays that the device was sent to in vain. It is sent to none of them, and with
+    /// [`FAILED_RELAYS`](crate::limits::FAILED_RELAYS) to no relay at all.
+    pub failed_relays: Vec<NodeIndex>,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

@@ -44,6 +44,8 @@ pub(crate) struct Connection {
     pub queued: [bool; 3],
     pub paged_at: Option<Now>,
     pub compared_at: Option<Now>,
+    /// See [`crate::Source::set_stranger`].
+    pub is_stranger: bool,
 }
 
 impl Connection {
@@ -65,6 +67,7 @@ impl Connection {
             queued: [false; 3],
             paged_at: None,
             compared_at: None,
+            is_stranger: false,
         }
     }
 

@@ -11,6 +11,7 @@ use instep_wire::{
 use super::{pooling::Welcome, state::Feed};
 use crate::{
     origin::Origin,
+    relay::Guest,
     requests::{Request, Want},
     seam::Source,
     session::{Session, Subscription},
@@ -30,8 +31,9 @@ impl Feed {
     fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
         let Some(device) = self.connections.get(&conn).map(|connection| connection.device) else { return Ok(()) };
         let welcome = match &message {
-            ToNode::Subscribe { space, channel, cursors, .. } => {
-                self.welcome(source, (*space, device), (conn, *channel), cursors)
+            ToNode::Subscribe { space, channel, cursors, opening, .. } => {
+                let guest = Guest { device, failed_relays: &opening.failed_relays };
+                self.welcome(source, (*space, guest), (conn, *channel), cursors)
             }
             _ => Welcome::Serve,
         };

@@ -44,6 +44,8 @@ pub(crate) enum Errand {
     Asked(ConnId, Box<ToNode>),
     FromNode(NodeIndex, Bytes),
     NodeLost(NodeIndex),
+    /// The node is to be told that a connection is a stranger's.
+    Refused(ConnId),
 }
 
 /// All of a node's connections to devices.
@@ -233,8 +235,13 @@ impl Feed {
         if matches!(why, End::Redirect(_)) {
             connection.push(&ToDevice::Map(self.map.clone()));
         }
+        let is_refused = why == End::NotAMember;
         connection.push(&ToDevice::Ended { channel, why });
         connection.remove_session(&mut self.rings, &mut self.desk, channel);
+        if is_refused && !connection.is_stranger && !connection.sessions.values().any(|it| it.is_started()) {
+            connection.is_stranger = true;
+            self.errands.push_back(Errand::Refused(conn));
+        }
     }
 
     /// Whether the session that a request came from is still open.

@@ -36,6 +36,9 @@ impl Feed {
                 Errand::Asked(conn, message) => self.handle(source, conn, *message),
                 Errand::FromNode(node, message) => self.hear_node(source, node, &message),
                 Errand::NodeLost(node) => self.node_lost(node),
+                Errand::Refused(conn) => {
+                    source.set_stranger(conn, self.connections.get(&conn).is_some_and(|it| it.is_stranger));
+                }
             }
         }
         if is_stirred {
@@ -91,6 +94,9 @@ impl Feed {
                     let session = connection.sessions.get(&channel).filter(|_| !messages.is_empty());
                     if session.is_some_and(|session| self.relays.get(session.space).is_some()) {
                         connection.push(&ToDevice::Map(self.map.clone()));
+                    }
+                    if !messages.is_empty() && std::mem::take(&mut connection.is_stranger) {
+                        source.set_stranger(conn, false);
                     }
                     messages.iter().for_each(|message| connection.push(message));
                 }

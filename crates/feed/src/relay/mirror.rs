@@ -28,6 +28,9 @@ const STALE: Duration = Duration::from_secs(3);
 /// How long it keeps them without a cut while entries come. The owners are then overloaded: they would not catch up sooner
 /// for having thousands of devices back.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// It gives them up in any case once its copy may be this old. Its own link may be too slow, and digests are to agree
+/// within a minute.
+const OLDEST: Duration = Duration::from_secs(30);
 /// It stops when no owner has wanted it for this long.
 const LEASE: Duration = Duration::from_secs(5);
 /// How often it asks for a barrier, to learn how old its copy is.
@@ -179,7 +182,8 @@ impl Mirror {
         let is_unwanted = self.barriers.fresh_at >= self.wanted_at + LEASE;
         // Owners that still send rosters will soon send a stream, and sooner without its devices.
         let silent_at = (self.heard_at.max(self.wanted_at) + STALE).min(self.heard_at + PATIENCE / 2);
-        self.is_over || is_unwanted || now >= silent_at.min(self.cut_at + PATIENCE)
+        let is_too_old = self.is_filled() && now >= self.barriers.fresh_at + OLDEST;
+        self.is_over || is_unwanted || is_too_old || now >= silent_at.min(self.cut_at + PATIENCE)
     }
 
     /// An owner has sent a roster. The link may have been down when it was asked for a stream, so it is asked again.

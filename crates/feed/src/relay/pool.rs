@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{DeviceId, NodeIndex, OWNERS, Selection};
-use instep_wire::Now;
+use instep_wire::{Now, limits::FAILED_RELAYS};
 
 use super::{
     line::Line,
@@ -30,6 +30,14 @@ const HOT_ABOVE_MEDIAN: u64 = 15;
 
 /// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
 pub(crate) type Count = i64;
+
+/// A device that may be handed on.
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct Guest<'a> {
+    pub device: DeviceId,
+    /// See [`instep_wire::Opening::failed_relays`].
+    pub failed_relays: &'a [NodeIndex],
+}
 
 #[derive(Debug, Default)]
 struct Member {
@@ -240,12 +248,12 @@ impl Pool {
     /// among those whose copy reaches back to the `count` of changes that the device has had.
     ///
     /// A node that `is_swamped` also uses relays that are still filling. Its link then has room for their copies.
-    pub fn hand(&mut self, device: DeviceId, count: Count, is_swamped: bool, now: Now) -> Option<NodeIndex> {
-        if self.kept.contains_key(&device) {
+    pub fn hand(&mut self, guest: Guest<'_>, count: Count, is_swamped: bool, now: Now) -> Option<NodeIndex> {
+        if self.kept.contains_key(&guest.device) || guest.failed_relays.len() >= FAILED_RELAYS {
             return None;
         }
         let most = self.share.saturating_add(self.share / 8);
-        let open = self.serving().filter_map(|(node, it)| {
+        let open = self.serving().filter(|(node, _)| !guest.failed_relays.contains(node)).filter_map(|(node, it)| {
             let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
             let devices = it.load.devices.saturating_add(it.coming);
             let has_room = node != self.me && !it.is_hot() && devices < most && now < it.heard_at + DOUBT;
@@ -300,7 +308,7 @@ mod tests {
                 self.pools[3..].iter_mut().for_each(|pool| pool.hear_roster(&roster, 0, self.now));
                 for (node, pool) in self.pools.iter_mut().enumerate() {
                     for _ in 0..pool.spare() {
-                        let Some(to) = pool.hand(DeviceId::default(), 0, false, self.now) else { break };
+                        let Some(to) = pool.hand(Guest::default(), 0, false, self.now) else { break };
                         (self.devices[node], moves) = (self.devices[node] - 1, moves + 1);
                         self.devices[to as usize] += 1;
                     }
@@ -339,7 +347,7 @@ mod tests {
 
     #[test]
     fn a_device_goes_only_where_it_can_be_served() {
-        let (mut pool, now, device) = (Pool::new(0), Duration::from_secs(1), DeviceId::default());
+        let (mut pool, now, device) = (Pool::new(0), Duration::from_secs(1), Guest::default());
         let load = |duty, devices| Load { duty, devices, ..Load::default() };
         pool.hear(0, load(Duty::Owner, 1000), 500, now);
         pool.hear(3, load(RELAY, 0), 500, now);
@@ -350,9 +358,11 @@ mod tests {
             hands.map(|(count, swamped)| pool.hand(device, count, swamped, now)),
             [Some(3), None, Some(4), None]
         );
+        assert_eq!(pool.hand(Guest { failed_relays: &[3], ..device }, 500, true, now), Some(4));
+        assert_eq!(pool.hand(Guest { failed_relays: &[9; FAILED_RELAYS], ..device }, 500, true, now), None);
         pool.doubt(3, now);
         assert_eq!(pool.hand(device, 500, false, now), None);
-        pool.keep(device, now);
+        pool.keep(device.device, now);
         assert_eq!(pool.hand(device, 500, true, now), None);
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
 use instep_store::{Offset, Store};
-use instep_wire::{BootId, Cut, End, Now, PayloadKey, PayloadPart};
+use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadPart};
 
 use super::notice::Recorder;
 
@@ -57,6 +57,9 @@ pub trait Source {
 
     /// A device's role, by the visible changes, if the node may answer in `space`.
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;
+
+    /// Says whether the device at `conn` has been refused as no member, with no space that serves it there since.
+    fn set_stranger(&mut self, _conn: ConnId, _is_stranger: bool) {}
 
     /// A space's membership, or the state of some devices in it, by the visible changes, if this node can tell.
     fn members(&mut self, _space: SpaceId, _devices: Option<&[DeviceId]>) -> Option<Members> {

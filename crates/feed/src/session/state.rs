@@ -2,13 +2,17 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use instep_model::{DeviceId, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, ConnId, Cursor, Now, Opening, limits::SHORTEST_BEAT};
+use instep_wire::{
+    Channel, ConnId, Cursor, Now, Opening,
+    limits::{FAILED_RELAYS, SHORTEST_BEAT},
+};
 
 use crate::{
     config::Config,
     history::History,
+    relay::Guest,
     ring::RingId,
     runs::{Key, Run},
     space::{Space, Spaces},
@@ -47,6 +51,7 @@ pub(crate) struct Session {
     pub(super) long_round_changes: u64,
     /// What the device came with, until the stream starts.
     pub(super) opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
+    failed_relays: Vec<NodeIndex>,
     /// For how many jobs it is waiting before it can start, and how often it has waited.
     pub(super) preparing: (usize, u8),
     pub(super) sampling: Sampling,
@@ -107,8 +112,14 @@ pub(crate) struct Subscription {
 }
 
 impl Session {
+    /// Its device, as a pool sees it.
+    pub fn guest(&self) -> Guest<'_> {
+        Guest { device: self.device, failed_relays: &self.failed_relays }
+    }
+
     pub fn new(subscription: Subscription, barrier: u64, config: &Config) -> Self {
-        let Subscription { conn, device, channel, space, selection, beat, cursors, opening } = subscription;
+        let Subscription { conn, device, channel, space, selection, beat, cursors, mut opening } = subscription;
+        let failed_relays = std::mem::take(&mut opening.failed_relays).iter().take(FAILED_RELAYS).copied().collect();
         Self {
             conn,
             device,
@@ -124,6 +135,7 @@ impl Session {
             told_token: None,
             is_awaited: opening.is_awaited,
             opening: Some((cursors, opening)),
+            failed_relays,
             echo_until: None,
             echoed: 0,
             paused_at: None,

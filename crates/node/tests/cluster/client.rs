@@ -175,7 +175,17 @@ impl Cluster {
         space: SpaceId,
         cursors: Vec<(TypeName, instep_wire::Cursor)>,
     ) -> ConnId {
-        let conn = self.connect(node, writer().id());
+        self.subscribe_as(node, writer().id(), space, cursors)
+    }
+
+    pub fn subscribe_as(
+        &mut self,
+        node: usize,
+        device: instep_model::DeviceId,
+        space: SpaceId,
+        cursors: Vec<(TypeName, instep_wire::Cursor)>,
+    ) -> ConnId {
+        let conn = self.connect(node, device);
         let selection = Selection::from_iter(None::<TypeName>);
         self.send(
             conn,

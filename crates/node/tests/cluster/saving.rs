@@ -236,6 +236,24 @@ fn devices_beyond_the_limit_are_closed_and_peers_still_get_in() {
 }
 
 #[test]
+fn a_full_node_lets_a_device_in_for_one_that_is_no_member_and_not_for_a_member() {
+    let mut cluster = Cluster::cold(3, 0);
+    cluster.machines[0].config.max_devices = 2;
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    let space = cluster.create_space("depot");
+    let member = cluster.subscribe(0, space);
+    let stranger = cluster.subscribe_as(0, key(50).id(), space, Vec::new());
+    cluster.until("both are answered", seconds(7), |it| {
+        [member, stranger].iter().all(|conn| it.client.streams.contains_key(conn))
+    });
+    assert_eq!(cluster.client.streams[&stranger], Err(End::NotAMember));
+    let [first, second] = [51, 52].map(|seed| cluster.connect(0, key(seed).id()));
+    cluster.run(seconds(1));
+    assert_eq!([member, stranger, first, second].map(|conn| cluster.is_open(conn)), [true, false, true, false]);
+}
+
+#[test]
 fn overlapping_offers_share_rounds_and_a_lone_writer_waits_for_none() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");

@@ -293,7 +293,8 @@ impl Space {
         }
         let unplaced =
             Vec::from_iter(cursors.keys().filter(|ty| !self.cursors.contains_key(ty) && !ty.is_members()).cloned());
-        let opening = self.syncs.open(self.goal.clone(), !unplaced.is_empty());
+        let mut opening = self.syncs.open(self.goal.clone(), !unplaced.is_empty());
+        opening.failed_relays = self.route.failed_relays(core.clock.now);
         (session.first_token, session.token) = (opening.token, opening.token);
         let subscribe = ToNode::Subscribe {
             channel: session.channel,

@@ -507,6 +507,38 @@ fn the_one_relay_whose_stream_lags_hands_its_devices_to_the_others() {
     hot.world.settle();
 }
 
+#[test]
+fn relays_whose_streams_fall_ever_further_behind_give_their_devices_back() {
+    let mut hot = HotSpace::new();
+    for (_, relay) in hot.relayed() {
+        hot.world.set_link(hot.world.nodes()[relay], Link { bits_per_second: 400_000, ..Link::LAN });
+    }
+    // The streams take half of what is written, so they would end a minute after the writes.
+    for _ in 0..1600 {
+        hot.world.try_create(hot.writer, "photo", Some(5000)).unwrap();
+        hot.world.run_for(ms(50));
+    }
+    let (readers, writer) = (hot.readers.clone(), hot.writer);
+    hot.world.wait_until("the digests agree", secs(45), |world| {
+        readers.iter().all(|reader| world.status(*reader).digest == world.status(writer).digest)
+    });
+}
+
+#[test]
+fn devices_that_reach_only_the_owners_stay_with_them() {
+    for nodes in [4, 9] {
+        let mut hot = HotSpace::quiet(nodes, 16, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+        let owners = hot.world.owners(hot.space);
+        let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
+        hot.readers.iter().for_each(|reader| hot.world.separate(*reader, &others));
+        hot.write_for(60);
+        assert!(!hot.moves.take().is_empty());
+        hot.write_for(30);
+        let unserved = hot.readers.iter().filter(|reader| hot.node_of(**reader).is_none()).count();
+        assert_eq!((unserved, hot.moves.take().len()), (0, 0), "with {nodes} nodes");
+    }
+}
+
 /// Owners that are to send 300 KB/s, and readers who want 800 KB/s from each. With six relays, that is within the limit.
 fn overloaded() -> HotSpace {
     let feed = FeedConfig { serve_bytes_per_s: 300_000, ..FeedConfig::default() };

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::{DeviceId, NodeIndex, OWNERS, Role, Selection, SpaceId, TypeName};
+use instep_model::{NodeIndex, OWNERS, Role, Selection, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Channel, ConnId, Cursor, End, Now};
 
@@ -10,7 +10,7 @@ use crate::{
     connection::Connection,
     feed::Feed,
     origin::Origin,
-    relay::{Duty, Load, Meter, Mirror, Note, Pool, Waiter, nodes_needed, widen},
+    relay::{Duty, Guest, Load, Meter, Mirror, Note, Pool, Waiter, nodes_needed, widen},
     seam::Source,
     session::Session,
 };
@@ -165,7 +165,7 @@ impl Feed {
             let spare = pool.spare() as usize;
             let movable = self.device_sessions(id).filter(|it| it.may_move(must, now)).filter_map(|it| {
                 let count = space.count_for(it.session.reached(space)?);
-                Some((it.conn, it.channel, pool.hand(it.connection.device, count, is_swamped, now)?))
+                Some((it.conn, it.channel, pool.hand(it.session.guest(), count, is_swamped, now)?))
             });
             handed.extend(movable.take(spare));
         }
@@ -184,10 +184,10 @@ impl Feed {
         // As many as its share has room for need not wait.
         let mut room = waiters.len().saturating_sub(if pool.wanted().is_empty() { 0 } else { pool.spare() as usize });
         for waiter in waiters {
-            let connection = self.connections.get(&waiter.conn).filter(|it| it.sessions.contains_key(&waiter.channel));
-            let Some(device) = connection.map(|connection| connection.device) else { continue };
+            let session = self.connections.get(&waiter.conn).and_then(|it| it.sessions.get(&waiter.channel));
+            let Some(guest) = session.map(Session::guest) else { continue };
             let count = self.spaces.peek(id).zip(waiter.reached).map(|(space, reached)| space.count_for(reached));
-            match count.and_then(|count| pool.hand(device, count, true, self.now)) {
+            match count.and_then(|count| pool.hand(guest, count, true, self.now)) {
                 None if room == 0 && !pool.line.starts_one(self.config.crowd_starts) => {
                     pool.line.waiters.push_back(waiter)
                 }
@@ -220,7 +220,7 @@ impl Feed {
     pub(crate) fn welcome(
         &mut self,
         source: &mut impl Source,
-        (id, device): (SpaceId, DeviceId),
+        (id, guest): (SpaceId, Guest<'_>),
         (conn, channel): (ConnId, Channel),
         cursors: &[(TypeName, Cursor)],
     ) -> Welcome {
@@ -238,12 +238,12 @@ impl Feed {
         let reached = cursors.iter().map(reached).min().flatten();
         let Some(pool) = self.relays.pools.get_mut(&id) else { return Welcome::Serve };
         let count = space.zip(reached).map(|(space, reached)| space.count_for(reached));
-        if let Some(relay) = count.and_then(|count| pool.hand(device, count, is_swamped, self.now)) {
+        if let Some(relay) = count.and_then(|count| pool.hand(guest, count, is_swamped, self.now)) {
             return Welcome::Redirect(relay);
         }
         let is_crowded = pool.own().duty == Duty::Owner && pool.spare() > 0 && !pool.wanted().is_empty();
         // An admin may have come to revoke a device, and that must not wait for a crowd.
-        let must_queue = is_crowded && source.role(id, &device) != Ok(Some(Role::Admin));
+        let must_queue = is_crowded && source.role(id, &guest.device) != Ok(Some(Role::Admin));
         if !must_queue || pool.line.waiters.is_empty() && pool.line.starts_one(self.config.crowd_starts) {
             return Welcome::Serve;
         }

@@ -183,7 +183,7 @@ impl Actor {
                 token: self.token,
                 is_awaited: self.catching_up,
                 goal: self.goal.clone(),
-                has_samples: false,
+                ..Opening::default()
             },
         });
     }
