@@ -9,10 +9,12 @@ mod holding;
 mod model;
 mod pact;
 mod pledging;
+mod release;
 mod sides;
 mod voting;
 
 pub use holding::{Finding, Holders, Holding, Search};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
+pub use release::Boot;
 pub use sides::{Side, Sides};
 pub use voting::Vote;

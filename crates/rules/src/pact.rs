@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Side, Sides, Vote,
+    Boot, Side, Sides, Vote,
     pledging::{Third, Tie},
     voting::Answer,
 };
@@ -13,7 +13,11 @@ pub trait Facts {
     /// A place in the node's own log.
     type Mark: Copy;
 
-    /// Where that log ends now.
+    /// The node's present start.
+    fn boot(&self) -> Boot;
+    /// Whether the node has no link with the co-owner, either way, but those that are known to be with this `boot`.
+    fn hears_no_other_boot(&self, side: Side, boot: Boot) -> bool;
+    /// Where its log ends now.
     fn log_end(&self) -> Self::Mark;
     /// Whether there is a stream from the co-owner.
     fn is_linked(&self, side: Side) -> bool;
@@ -56,13 +60,13 @@ pub struct Word {
     pub pledge: Option<Pledged>,
     /// Whether it holds the receiver's note.
     pub holds_note: bool,
-    /// Whether it is pledged to the third, and wants to know if the receiver has all its payloads.
-    pub asks_for_payloads: bool,
-    /// The answer to that.
-    pub has_payloads: bool,
-    /// Whether the third has said so, and it wants the receiver to read the third now.
-    pub asks_to_read_third: bool,
-    /// The answer to that: it has, and has the payloads of that log.
+    /// Its boot, if it is pledged to the receiver and wants that to read the third for it.
+    pub seeks_release: Option<Boot>,
+    /// The boot with which the third has asked that of it. It wants to know if the receiver has all its payloads.
+    pub asks_for_payloads: Option<Boot>,
+    /// The answer, with that boot: it has had them all, at a time when it could hear from no other boot of the third.
+    pub has_payloads: Option<Boot>,
+    /// Whether it has read the third after such an answer, for the receiver, and has the payloads of that log.
     pub has_read_third: bool,
 }
 
@@ -93,6 +97,7 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     pub fn hear(&mut self, side: Side, word: Word, answered: Option<Word>) {
         self.note_answer(side, word);
         self.hear_of_pledges(side, word);
+        self.hear_of_release(side, word);
         answered.into_iter().for_each(|told| self.erase_what_is_withdrawn(side, told, word));
     }
 
@@ -100,16 +105,17 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     /// only if the `Pong` was made after that.
     pub fn read(&mut self, side: Side, word: Option<Word>, end: M) {
         word.and_then(|word| word.pledge).into_iter().for_each(|pledged| self.read_pledger(side, pledged, end));
+        word.into_iter().for_each(|word| self.read_for_partner(side, word, end));
         self.read_third(side, end);
     }
 
     /// The stream from the co-owner has ended. Call this before anything that comes on the next.
     pub fn lose_link(&mut self, side: Side) {
         let tie = &mut self.ties[side];
-        (tie.noting, tie.asks_for_payloads, tie.asks_to_read_third) = Default::default();
-        if let third @ Third::Fetching(_) = &mut self.ties[side.other()].third {
-            *third = Third::Unread;
-        }
+        (tie.noting, tie.errand, tie.question) = Default::default();
+        let partner = &mut self.ties[side.other()];
+        let reads = partner.errand.iter_mut().map(|errand| &mut errand.third).chain([&mut partner.third]);
+        reads.filter(|third| matches!(third, Third::Fetching(_))).for_each(|third| *third = Third::Unread);
     }
 
     /// Takes every step that has become possible.
@@ -117,7 +123,10 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         while let Some(next) = self.next_vote(facts) {
             self.vote = next;
         }
-        Side::BOTH.into_iter().for_each(|side| self.advance_tie(side, facts));
+        for side in Side::BOTH {
+            self.advance_tie(side, facts);
+            self.advance_release(side, facts);
+        }
         self.is_short = self.lacks_payloads(facts);
     }
 
@@ -127,10 +136,10 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         Word {
             pledge: self.stands_by_pledge_to(side).then_some(state),
             holds_note: self.kept.notes[side],
-            asks_for_payloads: self.seeks_release_from(side.other()),
-            has_payloads: tie.asks_for_payloads && facts.has_payloads(facts.log_end()),
-            asks_to_read_third: tie.is_third_complete,
-            has_read_third: tie.asks_to_read_third && tie.third == Third::Read,
+            seeks_release: self.seeks_release_from(side).then(|| facts.boot()),
+            asks_for_payloads: self.ties[side.other()].errand.map(|errand| errand.pledger),
+            has_payloads: tie.question.filter(|question| question.is_answered).map(|question| question.pledger),
+            has_read_third: tie.errand.is_some_and(|errand| errand.third == Third::Read),
         }
     }
 

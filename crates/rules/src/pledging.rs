@@ -4,7 +4,10 @@
 //! and keeps a *note* of that. From there on a note's holder has all that the pledger confirms, so a pledger that
 //! starts need read nobody else. When the third is back, the notes are erased first and the pledges after them.
 
-use crate::{Facts, Pact, Pledged, Side, Vote, Word};
+use crate::{
+    Facts, Pact, Pledged, Side, Vote, Word,
+    release::{Errand, Question},
+};
 
 /// What is under way with one co-owner. None of it outlasts a restart.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -19,20 +22,14 @@ pub(crate) struct Tie<M> {
     pub third: Third<M>,
     /// It is no longer told of this node's pledge, and so erases its note. The pledge ends once its own is withdrawn too.
     pub is_withdrawn: bool,
-    /// The third has said that it has all its payloads, since this node started and pledged.
-    pub is_third_complete: bool,
-    /// As in its last [`Word`].
-    pub asks_to_read_third: bool,
-    pub asks_for_payloads: bool,
+    /// It seeks release from its pledge to this node.
+    pub errand: Option<Errand<M>>,
+    /// It has asked this node for the third's sake.
+    pub question: Option<Question>,
 }
 
-/// How far a node has come with the third, which is back, for its own pledge or for its partner's.
-///
-/// The third may bring a record whose payload had its second copy on a disk that is lost since. So a pledge is withdrawn
-/// only once two of the three have all payloads of that log: both partners, or else one of them and the third itself.
-///
-/// The second way is for a node whose disk is full, and can read nobody. It asks the third first, whose link with it then
-/// shows that nothing from before its own start is still on its way there. Only then does it ask its partner to read.
+/// How far a node has come with the third, which is back: its log is read first, and then the payloads of that are
+/// fetched. [`crate::release`] says why a pledge waits for those.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) enum Third<M> {
     #[default]
@@ -41,9 +38,21 @@ pub(crate) enum Third<M> {
     Read,
 }
 
+impl<M: Copy> Third<M> {
+    pub fn advance(&mut self, facts: &impl Facts<Mark = M>) {
+        if matches!(*self, Self::Fetching(end) if facts.has_payloads(end)) {
+            *self = Self::Read;
+        }
+    }
+}
+
 impl<M> Tie<M> {
     pub fn awaits_payloads(&self) -> bool {
-        self.noting.is_some() || matches!(self.third, Third::Fetching(_)) || self.asks_for_payloads
+        let is_fetching = |third: &Third<M>| matches!(third, Third::Fetching(_));
+        self.noting.is_some()
+            || is_fetching(&self.third)
+            || self.errand.as_ref().is_some_and(|errand| is_fetching(&errand.third))
+            || self.question.is_some_and(|question| !question.is_answered)
     }
 }
 
@@ -52,7 +61,8 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     pub fn pledge(&mut self, partner: Side, facts: &impl Facts<Mark = M>) {
         if self.is_whole(facts) && self.kept.pledge != Some(partner.other()) {
             let tie = &mut self.ties[partner];
-            (tie.third, tie.is_withdrawn, tie.is_third_complete) = Default::default();
+            (tie.third, tie.is_withdrawn) = Default::default();
+            tie.errand.iter_mut().for_each(|errand| errand.third = Third::Unread);
             self.kept.pledge = Some(partner);
         }
     }
@@ -88,13 +98,7 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     }
 
     pub(crate) fn hear_of_pledges(&mut self, side: Side, word: Word) {
-        self.ties[side.other()].is_third_complete |= word.has_payloads && self.seeks_release_from(side.other());
         let tie = &mut self.ties[side];
-        if word.asks_to_read_third && !tie.asks_to_read_third {
-            tie.third = Third::Unread;
-        }
-        (tie.asks_to_read_third, tie.asks_for_payloads) = (word.asks_to_read_third, word.asks_for_payloads);
-        tie.is_withdrawn |= word.has_read_third && tie.is_third_complete;
         if word.pledge.is_none() {
             (tie.noting, tie.is_heeded) = (None, false);
         }
@@ -126,7 +130,7 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     }
 
     pub(crate) fn read_third(&mut self, third: Side, end: M) {
-        let is_wanted = self.seeks_release_from(third.other()) || self.ties[third.other()].asks_to_read_third;
+        let is_wanted = self.seeks_release_from(third.other());
         let tie = &mut self.ties[third.other()];
         if is_wanted && tie.third == Third::Unread {
             tie.third = Third::Fetching(end);
@@ -140,12 +144,9 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         let tie = &mut self.ties[side];
         tie.noting.take_if(|_| !may_note);
         self.kept.notes[side] |= tie.noting.take_if(|end| facts.has_payloads(*end)).is_some();
-        if matches!(tie.third, Third::Fetching(end) if facts.has_payloads(end)) {
-            (tie.third, tie.is_withdrawn) = (Third::Read, true);
-        }
-        tie.is_withdrawn &= is_pledged;
-        tie.is_third_complete &= is_pledged && !tie.is_withdrawn;
-        if (!is_pledged || tie.is_withdrawn) && !tie.asks_to_read_third {
+        tie.third.advance(facts);
+        tie.is_withdrawn = is_pledged && (tie.is_withdrawn || tie.third == Third::Read);
+        if !is_pledged || tie.is_withdrawn {
             tie.third = Third::Unread;
         }
     }

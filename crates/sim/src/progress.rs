@@ -41,17 +41,11 @@ impl World {
                 && [a, b].into_iter().all(is_free)
                 && [a, b].iter().any(|it| self.are_linked(tablet.host, *it))
         };
-        // Where only some owners can talk, any two that can may have pledged to each other.
-        let can_talk = |(a, b): &(Host, Host)| self.is_up(*a) && self.is_up(*b) && self.are_linked(*a, *b);
-        let is_reached = |node: Host| self.is_sound(node) && self.are_linked(tablet.host, node);
-        let reaches_any_partners = pairs.iter().all(can_talk)
-            || pairs.into_iter().filter(can_talk).all(|(a, b)| is_pair((a, b)) && (is_reached(a) || is_reached(b)));
         let is_writer = |(grant, role): &(_, Option<Role>)| *role >= Some(Role::Writer) && self.is_saved(*grant);
         self.is_up(tablet)
             && !self.machines[tablet.host.0].corrupted
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)
-            && reaches_any_partners
             && pairs.into_iter().any(serves)
     }
 

@@ -6,8 +6,9 @@ use std::{
 };
 
 use instep_model::NodeIndex;
-use instep_rules::{Facts, Kept, Side, Word};
+use instep_rules::{Boot, Facts, Kept, Side, Word};
 use instep_store::Offset;
+use instep_wire::BootId;
 
 use super::{
     LINKS_UP, LaneOf, Peers,
@@ -39,6 +40,17 @@ pub(super) struct Beside<'a> {
 
 impl Facts for Beside<'_> {
     type Mark = Offset;
+
+    fn boot(&self) -> Boot {
+        Boot(self.shared.boot().0)
+    }
+
+    fn hears_no_other_boot(&self, side: Side, Boot(boot): Boot) -> bool {
+        let lanes = || [Lane::Kept, Lane::Copy, Lane::Moving].map(|lane| (self.pair.on(side), lane)).into_iter();
+        let followed = lanes().filter_map(|lane| Some(self.peers.followers.get(&lane)?.link.as_ref()?.boot));
+        let following = lanes().filter_map(|lane| Some(Some(self.peers.shippers.get(&lane)?.need.boot)));
+        followed.chain(following).all(|heard| heard == Some(BootId(boot)))
+    }
 
     fn log_end(&self) -> Offset {
         self.shared.log.end()

@@ -68,10 +68,37 @@ fn a_partner_whose_disk_is_full_lets_the_other_go_on_with_the_third() {
 }
 
 #[test]
+fn the_third_goes_on_with_the_one_partner_that_it_reaches() {
+    for is_full in [false, true] {
+        let (mut cluster, space) = with_space();
+        cluster.cut(0, 2);
+        cluster.cut(1, 2);
+        cluster.wait_for_notes(2);
+        cluster.write(0, space, 1, 100_000);
+        if is_full {
+            let disk = cluster.machines[1].disk.clone();
+            disk.set_capacity(Some(disk.used_bytes()));
+            let stuck =
+                Vec::from_iter((0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)));
+            cluster.offer(0, space, &stuck);
+            cluster.run(seconds(3));
+            assert!(cluster.status(0).unsaved > 0 && cluster.status(1).storage_full);
+        }
+        cluster.blocked.clear();
+        cluster.cut(1, 2);
+        assert_saves(&mut cluster, 2, space);
+        assert_saves(&mut cluster, 0, space);
+    }
+}
+
+#[test]
 fn partners_pledge_again_if_the_third_is_back_for_one_of_them_and_then_dies() {
     let (mut cluster, space) = with_space();
     cluster.freeze(2);
     cluster.wait_for_notes(2);
+    // While the third lacks a payload, only the partner that reads it withdraws its pledge.
+    cluster.write(0, space, 1, 100_000);
+    cluster.machines[2].held_label = Some("sync payloads");
     cluster.cut(1, 2);
     cluster.thaw(2);
     cluster.until("node 0 has lost its note", seconds(5), |it| it.status(0).can_restart_without.is_empty());

@@ -41,8 +41,10 @@ pub enum Flaw {
     ReleaseOnPartnersWord,
     /// A pledge is withdrawn because the third has its payloads, whatever the partner has.
     ReleaseOnThirdsWord,
-    /// A partner answers with a read of the third from before it was asked.
-    EarlierReadExcuses,
+    /// The third's answer about an earlier boot of the pledger serves for the present one.
+    EarlierAnswerExcuses,
+    /// The third answers although a message from an earlier boot of the pledger may still reach it.
+    EarlierBootIsHeard,
     /// A pledge ends before the partner has withdrawn its own.
     HolderReleasedFirst,
     /// A pledged owner calls a change saved before it has the payload.
@@ -51,7 +53,7 @@ pub enum Flaw {
     AcknowledgesWithoutPayload,
     /// A starter that has lost its own pledge pays no heed to its partner's.
     PartnersPledgeIgnored,
-    /// Each partner has to read the third itself, even with a full disk.
+    /// Each partner has to read the third itself, even with a full disk or no link to it.
     NobodyIsExcused,
     /// A pledge that is withdrawn is not given again when the third goes away again.
     NoSecondPledge,
@@ -78,7 +80,7 @@ impl Rule {
     }
 
     /// [`Pact::hear`].
-    pub fn hear(&self, pact: &mut Pact<Mark>, side: Side, mut word: Word, answered: Option<Word>) {
+    pub fn hear(&self, pact: &mut Pact<Mark>, side: Side, word: Word, answered: Option<Word>) {
         match self.flaw {
             Some(Flaw::RivalNoteCounts) if word.holds_note && pact.vote == Vote::Asking => pact.kept.pledge = None,
             Some(Flaw::HolderReleasedFirst)
@@ -86,14 +88,22 @@ impl Rule {
             {
                 pact.kept.pledge.take_if(|partner| *partner == side);
             }
-            Some(Flaw::ReleaseOnPartnersWord) => word.has_payloads = true,
-            Some(Flaw::EarlierReadExcuses) if pact.ties[side].is_withdrawn && word.asks_to_read_third => {
-                (pact.ties[side].asks_to_read_third, pact.ties[side].third) = (true, Third::Read);
+            Some(Flaw::ReleaseOnThirdsWord) if word.has_payloads.is_some() => {
+                pact.ties[side.other()].errand.iter_mut().for_each(|errand| errand.third = Third::Read);
             }
-            Some(Flaw::ReleaseOnThirdsWord) => word.has_read_third = true,
             _ => {}
         }
         pact.hear(side, word, answered);
+    }
+
+    /// [`Pact::read`].
+    pub fn read(&self, pact: &mut Pact<Mark>, side: Side, word: Option<Word>, end: Mark) {
+        let pledger = pact.ties[side.other()].errand.map(|errand| errand.pledger);
+        let misheard = |word: Word| match self.flaw {
+            Some(Flaw::EarlierAnswerExcuses) => Word { has_payloads: word.has_payloads.and(pledger), ..word },
+            _ => word,
+        };
+        pact.read(side, word.map(misheard), end);
     }
 
     /// [`Pact::advance`].
@@ -109,6 +119,10 @@ impl Rule {
                 if pact.vote == Vote::Whole && facts.content.payload >= facts.content.record =>
             {
                 Side::BOTH.into_iter().for_each(|side| pact.kept.notes[side] |= pact.ties[side].noting.is_some());
+            }
+            Some(Flaw::EarlierBootIsHeard) => facts.haunted_by = None,
+            Some(Flaw::ReleaseOnPartnersWord) => {
+                pact.ties.0.iter_mut().flat_map(|tie| &mut tie.question).for_each(|it| it.is_answered = true);
             }
             Some(Flaw::ReleaseWithoutPayloads) => {
                 Side::BOTH.into_iter().filter(is_fetching).for_each(|it| pact.ties[it].third = Third::Fetching(false));

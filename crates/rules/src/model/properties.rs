@@ -25,9 +25,10 @@ pub fn of(rule: &Rule) -> Vec<Property<Rule>> {
             Property::always("three owners that meet end all waits and pledges", all_go_on),
             Property::always("two owners go on beside a dead one, and get their notes", two_go_on_beside_the_dead),
         ]),
-        Scope::FullDisk => {
-            properties.push(Property::always("two go on beside a full disk", two_go_on_beside_a_full_disk))
-        }
+        Scope::FullDisk => properties.extend([
+            Property::always("two go on beside a full disk", two_go_on_beside_a_full_disk),
+            Property::always("the third goes on with the one partner that it reaches", third_goes_on_with_one_partner),
+        ]),
         Scope::NewOwner => properties
             .push(Property::sometimes("the new owner votes", |rule, world| is_quorum(rule, world, Id::A, Id::D))),
         Scope::DeadOwnerReplaced => {
@@ -61,9 +62,24 @@ fn pairs(nodes: Set) -> impl Iterator<Item = (Id, Id)> {
     nodes.iter().flat_map(move |one| nodes.without(one).iter().map(move |other| (one, other)))
 }
 
-/// Whether the `goal` is reached if the `live` nodes do all that they can for each other, and nothing else fails. One
-/// whose disk is `full` logs nothing. Two that are alone pledge.
-fn comes_to(rule: &Rule, world: &World, live: Set, full: Option<Id>, goal: impl Fn(&World) -> bool) -> bool {
+/// What keeps live nodes from doing all for each other.
+#[derive(Clone, Copy, Default)]
+struct Trouble {
+    /// This one logs nothing.
+    full: Option<Id>,
+    /// This one has no link with C.
+    cut: Option<Id>,
+}
+
+/// Whether the `goal` is reached if the `live` nodes do all that they can for each other, and nothing else fails. Two
+/// that are alone pledge.
+fn comes_to(
+    rule: &Rule,
+    world: &World,
+    live: Set,
+    Trouble { full, cut }: Trouble,
+    goal: impl Fn(&World) -> bool,
+) -> bool {
     // A payload that no live node has is waited for, or given up as `payloads` explores.
     let has = |part: fn(Content) -> bool| live.iter().any(|id| part(world[id].content));
     if has(|content| content.record) && !has(|content| content.payload) {
@@ -77,7 +93,8 @@ fn comes_to(rule: &Rule, world: &World, live: Set, full: Option<Id>, goal: impl 
             if goal(&world) {
                 return true;
             }
-            for (from, to) in pairs(live) {
+            for (from, to) in pairs(live).filter(|link| cut.is_none_or(|it| ![(it, Id::C), (Id::C, it)].contains(link)))
+            {
                 let is_possible = match act {
                     Act::IsReadBy | Act::Ships => full != Some(to),
                     Act::Acknowledges => full != Some(from),
@@ -98,12 +115,28 @@ fn are_quorums(rule: &Rule, world: &World, nodes: Set) -> bool {
 }
 
 fn all_go_on(rule: &Rule, world: &World) -> bool {
-    comes_to(rule, world, rule.nodes(), None, |world| are_quorums(rule, world, rule.nodes()))
+    comes_to(rule, world, rule.nodes(), Trouble::default(), |world| are_quorums(rule, world, rule.nodes()))
 }
 
 fn two_go_on_beside_a_full_disk(rule: &Rule, world: &World) -> bool {
     let all = rule.nodes();
-    all.iter().all(|full| comes_to(rule, world, all, Some(full), |world| are_quorums(rule, world, all.without(full))))
+    all.iter().all(|full| {
+        let trouble = Trouble { full: Some(full), cut: None };
+        comes_to(rule, world, all, trouble, |world| are_quorums(rule, world, all.without(full)))
+    })
+}
+
+/// The other partner's disk may be full as well. A start that needs the missing link has to wait, and so may a payload
+/// that only the other partner has.
+fn third_goes_on_with_one_partner(rule: &Rule, world: &World) -> bool {
+    let (all, has_read) = (rule.nodes(), |id: Id| world[id][Trio::Old].vote().has_read());
+    [Id::A, Id::B].into_iter().filter(|apart| has_read(*apart)).all(|apart| {
+        let (two, has_record) = (all.without(apart), all.iter().any(|id| world[id].content.record));
+        let goes_on = |full| {
+            comes_to(rule, world, all, Trouble { full, cut: Some(apart) }, |world| are_quorums(rule, world, two))
+        };
+        has_record && !two.iter().any(|id| world[id].content.payload) || goes_on(None) && goes_on(Some(apart))
+    })
 }
 
 /// These are all the cases in which two owners need the third: one is bound to it, or is starting and has no note with the other.
@@ -128,12 +161,14 @@ fn two_go_on_beside_the_dead(rule: &Rule, world: &World) -> bool {
             due.all(|(holder, _)| world[holder][Trio::Old].kept().notes.0.contains(&true))
         };
         !can_do_without_third(world, one, other)
-            || comes_to(rule, world, live, None, |world| are_quorums(rule, world, live) && has_notes(world))
+            || comes_to(rule, world, live, Trouble::default(), |world| {
+                are_quorums(rule, world, live) && has_notes(world)
+            })
     };
     [(Id::A, Id::B), (Id::A, Id::C), (Id::B, Id::C)].into_iter().all(goes_on)
 }
 
 fn new_owner_takes_over(rule: &Rule, world: &World) -> bool {
     let is_steady = |world: &World| world[Id::A].stage == Stage::Steady && are_quorums(rule, world, Trio::New.nodes());
-    comes_to(rule, world, rule.nodes(), None, is_steady)
+    comes_to(rule, world, rule.nodes(), Trouble::default(), is_steady)
 }

@@ -2,7 +2,7 @@
 
 use super::{
     Flaw, Rule, Scope,
-    world::{ALL, Content, Disk, Id, Mark, Message, Node, Said, Stage, Trio, World},
+    world::{ALL, Content, Disk, EARLIER, Id, Mark, Message, Node, Said, Stage, Trio, World},
 };
 use crate::{Kept, Pact, Pledged, Side, Sides, Word};
 
@@ -156,6 +156,9 @@ impl Rule {
         world.late.take_if(|late| late.to == id);
         world.late.iter_mut().for_each(|late| late.outlived_sender |= late.from == id);
         for (other, side) in ALL.iter().filter_map(|other| Some((other, Trio::Old.side(other, id)?))) {
+            let ties = &mut world[other][Trio::Old].ties;
+            ties[side].errand.iter_mut().for_each(|errand| errand.pledger = EARLIER);
+            ties[side.other()].question.iter_mut().for_each(|question| question.pledger = EARLIER);
             let mut noticing = world[other][Trio::Old];
             noticing.lose_link(side);
             if noticing != world[other][Trio::Old] {
@@ -248,7 +251,7 @@ impl Rule {
         let side = trio.side(from, to).expect("they are co-owners");
         let word = self.garble(world[from][trio].word(side, &world[from].facts(from, trio)));
         let pledge = word.pledge.map(|state| if self.is_noted(from) { state } else { Pledged::Starting });
-        Word { pledge, asks_for_payloads: word.asks_for_payloads && self.scope == Scope::FullDisk, ..word }
+        Word { pledge, seeks_release: word.seeks_release.filter(|_| self.scope == Scope::FullDisk), ..word }
     }
 
     fn tell(&self, world: &mut World, link: (Id, Id), trio: Trio) -> Word {
@@ -284,7 +287,7 @@ impl Rule {
                 let node = &mut world[to];
                 node.read = node.read.with(from);
                 let end = node.content.record;
-                node[trio].read(side, word, end);
+                self.read(&mut node[trio], side, word, end);
             }
             Said::Held => world[to].content.record |= self.deals_with(world, to, from),
             Said::Ack(upto) => {
@@ -298,9 +301,11 @@ impl Rule {
 
     /// Lets a node's pacts take their steps, after it has dealt with a `peer`, which may have acknowledged its log.
     pub fn review(&self, world: &mut World, (id, peer): (Id, Id), acknowledged: Option<(Trio, Mark)>) {
+        let ghost = world.late.filter(|late| late.outlived_sender && late.to == id).map(|late| late.from);
         let node = &mut world[id];
         for trio in self.trios(node.stage).filter(|trio| trio.nodes().has(id)) {
             let mut facts = node.facts(id, trio);
+            facts.haunted_by = ghost.and_then(|ghost| trio.side(id, ghost));
             facts.linked = trio.side(id, peer);
             facts.acknowledged = acknowledged.filter(|(of, _)| *of == trio).map(|(_, upto)| upto);
             facts.is_confirmed_anyway = self.skips_confirming();

@@ -1,6 +1,6 @@
 //! The state of the model: four nodes, one late message, and what only the checker knows.
 
-use crate::{Facts, Kept, Pact, Side, Word};
+use crate::{Boot, Facts, Kept, Pact, Side, Word};
 
 /// A node. A, B and C own the space at first, and A, B and D after a change of owners.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -98,6 +98,10 @@ pub struct Disk {
     pub kept: Kept,
 }
 
+/// Every node's present boot has one name, and all its earlier ones have another.
+pub const PRESENT: Boot = Boot(0);
+pub const EARLIER: Boot = Boot(1);
+
 /// A place in a log: whether the record lies before it.
 pub type Mark = bool;
 
@@ -127,7 +131,8 @@ impl Node {
 
     pub fn facts(&self, me: Id, trio: Trio) -> Seen {
         let read = Side::BOTH.map(|side| self.read.has(trio.on(me, side)));
-        Seen { content: self.content, read, linked: None, acknowledged: None, is_confirmed_anyway: false }
+        let (haunted_by, linked, acknowledged, is_confirmed_anyway) = Default::default();
+        Seen { content: self.content, read, haunted_by, linked, acknowledged, is_confirmed_anyway }
     }
 }
 
@@ -136,6 +141,8 @@ impl Node {
 pub struct Seen {
     pub content: Content,
     pub read: [bool; 2],
+    /// The co-owner from an earlier boot of which a message is still on its way.
+    pub haunted_by: Option<Side>,
     /// The co-owner that takes part in the step. A link to the other would only make a starter wait longer.
     pub linked: Option<Side>,
     /// How far that one has just acknowledged the log.
@@ -145,6 +152,14 @@ pub struct Seen {
 
 impl Facts for Seen {
     type Mark = Mark;
+
+    fn boot(&self) -> Boot {
+        PRESENT
+    }
+
+    fn hears_no_other_boot(&self, side: Side, boot: Boot) -> bool {
+        boot != PRESENT || self.haunted_by != Some(side)
+    }
 
     fn log_end(&self) -> Mark {
         self.content.record
