@@ -7,7 +7,10 @@ use instep_model::MapError;
 use instep_net::{ClientError, FileError};
 use instep_wire::Refusal;
 
-use crate::{output::note, signals};
+use crate::{
+    output::{Unprinted, note},
+    signals,
+};
 
 /// A failure that has the same kinds of cause, and so the same exit codes, as the API's.
 pub fn failure(code: Code, message: impl ToString) -> anyhow::Error {
@@ -30,6 +33,7 @@ fn other_exit_code(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {
         Some(ClientError::Refused(_, Refusal::NotPermitted)) => 5,
         _ if is_bad_file || error.is::<MapError>() => 2,
+        _ if error.is::<Unprinted>() => 7,
         _ => 1,
     }
 }

@@ -6,7 +6,7 @@ use std::{
     io::{self, Write},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
@@ -23,6 +23,21 @@ impl Format {
     /// Prints a result as one line of JSON, or as `text`.
     pub fn print(self, result: &impl Serialize, text: impl Display) -> Result<()> {
         if self.json { print(serde_json::to_string(result)?) } else { print(text) }
+    }
+
+    /// The same for the result of a write, which stands even if this fails.
+    pub fn print_written(self, result: &impl Serialize, text: impl Display) -> Result<()> {
+        self.print(result, &text).with_context(|| Unprinted(text.to_string()))
+    }
+}
+
+/// The result of a write that could not be printed. A script must be able to tell that from a write that failed.
+#[derive(Debug)]
+pub struct Unprinted(String);
+
+impl Display for Unprinted {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "the write was made, but its result cannot be printed ({})", self.0)
     }
 }
 

@@ -76,11 +76,12 @@ struct Waiting {
 const WAIT_SLICE: Duration = Duration::from_millis(200);
 const CUT_OFF: &str = "the write was cut off, and may or may not have been made";
 const QUEUED: &str = "the change is on this device, and stays queued";
+const LEFT: &str = "the write was made, so do not repeat it";
 
 impl Waiting {
     fn report(&self, space: &Space, mut written: Written, format: Format) -> Result<()> {
         if !self.wait {
-            let printed = format.print(&written, written.id);
+            let printed = format.print_written(&written, written.id);
             space.note_if_queued();
             return printed;
         }
@@ -90,8 +91,10 @@ impl Waiting {
             return waited;
         }
         written.saved = waited.is_ok();
-        let printed = format.print(&written, written.id);
-        waited.context(QUEUED).and(printed)
+        let printed = format.print_written(&written, written.id);
+        // The device can have changed hands since the write, and the next holder has not heard the verdict.
+        let has_left = waited.as_ref().is_err_and(|error| code_of(error) == Some(Code::NotHeld));
+        waited.context(if has_left { LEFT } else { QUEUED }).and(printed)
     }
 
     /// A write keeps its host from stopping, so the wait is a request of its own, which any host can answer.

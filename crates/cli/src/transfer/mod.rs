@@ -93,7 +93,7 @@ impl Action for Import {
         } else if report["imported"] != 0 {
             space.note_if_queued();
         }
-        format.print(&report, text)
+        format.print_written(&report, text)
     }
 }
 

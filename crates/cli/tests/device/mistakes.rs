@@ -22,6 +22,21 @@ fn a_misspelt_type_is_named_with_what_it_has_dropped() {
     assert!(cluster.device("tablet", "workorder").run("sync").notes.contains(warning));
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_write_whose_result_cannot_be_printed_is_not_called_failed() {
+    let cluster = Cluster::offline();
+    let tablet = cluster.device("tablet", "order");
+    fs::write(cluster.path("order.json"), "{}").unwrap();
+    for command in ["put order.json --type order", "import --records order.json --type order"] {
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        let ended = tablet.command(command).stdout(full).stderr(std::process::Stdio::piped()).output().unwrap();
+        let notes = String::from_utf8(ended.stderr).unwrap();
+        assert!(ended.status.code() == Some(7) && notes.contains("the write was made"), "{}: {notes}", ended.status);
+    }
+    assert_eq!(tablet.run("status --json").json()["unsaved"], 2);
+}
+
 #[test]
 fn a_huge_list_is_refused_without_being_built() {
     let cluster = Cluster::offline();
