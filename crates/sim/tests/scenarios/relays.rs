@@ -508,16 +508,13 @@ fn the_one_relay_whose_stream_lags_hands_its_devices_to_the_others() {
 }
 
 #[test]
-fn relays_whose_streams_fall_ever_further_behind_give_their_devices_back() {
-    let mut hot = HotSpace::new();
-    for (_, relay) in hot.relayed() {
-        hot.world.set_link(hot.world.nodes()[relay], Link { bits_per_second: 400_000, ..Link::LAN });
-    }
-    // The streams take half of what is written, so they would end a minute after the writes.
-    for _ in 0..1600 {
-        hot.world.try_create(hot.writer, "photo", Some(5000)).unwrap();
-        hot.world.run_for(ms(50));
-    }
+fn a_relay_whose_stream_falls_ever_further_behind_gives_its_devices_back() {
+    let mut hot = HotSpace::quiet(4, 12, FeedConfig { serve_bytes_per_s: 100_000, ..FeedConfig::default() });
+    hot.flood_for(38);
+    let (_, relay) = hot.relayed()[0];
+    // That carries under half of what is written, so the stream would end over a minute after the writes.
+    hot.world.set_link(hot.world.nodes()[relay], Link { bits_per_second: 350_000, ..Link::LAN });
+    hot.flood_for(60);
     let (readers, writer) = (hot.readers.clone(), hot.writer);
     hot.world.wait_until("the digests agree", secs(45), |world| {
         readers.iter().all(|reader| world.status(*reader).digest == world.status(writer).digest)
