@@ -133,6 +133,10 @@ pub struct Members {
 }
 
 impl Members {
+    /// The time in a creation that stands in for any lost one, since the operator has repeated the space's revocations.
+    /// Every other creation has the time at which it was made, and so differs from one that a restore has lost.
+    pub const CHECKED_CREATION: u64 = 0;
+
     /// The state before any change. `admin` is the cluster's admin key, which always has every right.
     pub fn new(space: SpaceId, admin: DeviceId) -> Self {
         Self { space, admin, name: None, members: BTreeMap::new() }
@@ -143,12 +147,19 @@ impl Members {
         Root::members(self.space, self.admin).id()
     }
 
+    /// Whether a change to the membership tree creates the space, be it for the first time or not.
+    pub fn is_creation(&self, change: &Body) -> bool {
+        matches!(MemberEdit::of(change), Some(MemberEdit::Create { name }) if self.is_named(&name))
+    }
+
+    fn is_named(&self, name: &str) -> bool {
+        SpaceId::named(&self.admin, name) == self.space
+    }
+
     /// Takes in a valid change to the membership tree. One that holds no edit changes nothing.
     pub fn apply(&mut self, change: &Change) {
         match MemberEdit::of(change) {
-            Some(MemberEdit::Create { name }) if SpaceId::named(&self.admin, &name) == self.space => {
-                self.name = Some(name);
-            }
+            Some(MemberEdit::Create { name }) if self.is_named(&name) => self.name = Some(name),
             Some(MemberEdit::Set { generation, role, devices }) => {
                 for device in devices {
                     let member = self.name_member(device, role);

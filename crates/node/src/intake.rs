@@ -373,18 +373,14 @@ impl Intake {
         if orphan.is_some() {
             return Ok(Outcome::Now(Verdict::ParentMissing));
         }
-        let creates = |record: &Record| {
-            let mut with_it = members.clone();
-            with_it.apply(&record.change);
-            record.ty.is_members() && with_it.name().is_some()
-        };
-        if members.name().is_none() {
-            if !records().all(creates) {
-                return refuse(Refusal::NotPermitted);
-            } else if sender.is_none() {
+        let creates = |record: &Record| record.ty.is_members() && members.is_creation(&record.change);
+        if members.name().is_none() && !records().all(creates) {
+            return refuse(Refusal::NotPermitted);
+        } else if records().any(creates) {
+            if sender.is_none() {
                 return Ok(Outcome::Now(Verdict::Unavailable));
             } else if !is_from_admin && !is_closed {
-                shared.close_returning_space(space);
+                shared.close_returning_space(space)?;
             }
         }
         if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {

@@ -23,7 +23,7 @@ use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Placements},
     peers::{Floors, Pledges},
-    restore::{Birthmark, Losses},
+    restore::Losses,
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -72,7 +72,6 @@ pub(crate) struct Ledger {
     /// Whether this disk holds all that was saved under the sealed map.
     pub settled: bool,
     pub pledges: Pledges,
-    pub birthmark: Option<Birthmark>,
     pub losses: Losses,
     /// Where the log has the spaces that were given up with no handover, while losses may make these the last copies.
     pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
@@ -103,7 +102,6 @@ impl Ledger {
             sealed_at: 0,
             settled: false,
             pledges: Pledges::default(),
-            birthmark: None,
             losses: Losses::default(),
             leftovers: BTreeMap::new(),
             floors: BTreeMap::new(),

@@ -15,6 +15,7 @@ use crate::{
     ledger::{Ledger, LedgerFile},
     log::Log,
     message::{Message, View},
+    restore::Birthmark,
     salvage::Salvaged,
     second_look::SecondLook,
 };
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub log: Log,
     pub ledger: Ledger,
     pub ledger_file: LedgerFile,
+    pub birthmark: Birthmark,
     pub places: Placements,
     pub scouts: Scouts,
     pub counters: Counters,

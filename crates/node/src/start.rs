@@ -51,7 +51,8 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         imprint.correct(&mut ledger);
         lost = true;
     }
-    if ledger.birthmark.take_if(|mark| !mark.is_on(&**disk)).is_some() {
+    let birthmark = Birthmark::new(disk.clone());
+    if birthmark.shows_a_copy().map_err(Error::Ledger)? {
         tracing::warn!("this folder is a copy, so it may be from a backup");
         lost = true;
     }
@@ -81,15 +82,13 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         ledger.boots.forget_emptied();
     }
 
-    // A full disk must not stop a start. The last mark then serves on.
-    ledger.birthmark = Birthmark::make(&**disk, ledger.boots.current().0).unwrap_or(ledger.birthmark);
-
     let mut shared = Shared {
         now,
         log: Log::new(store, config.map.admin, config.shipment_bytes),
         config,
         ledger,
         ledger_file,
+        birthmark,
         places: Placements::default(),
         scouts: Default::default(),
         counters: Counters::default(),
@@ -107,9 +106,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
     shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
-    if let Some(Err(error)) = shared.ledger.birthmark.as_ref().map(|mark| mark.remove_others(&**disk)) {
-        tracing::warn!(%error, "cannot remove the marks of earlier starts");
-    }
+    shared.birthmark.renew(shared.boot());
     catch_up_index(&mut shared, damaged || is_index_foreign)?;
     shared.imprint_ledger();
     Ok(shared)

@@ -179,6 +179,8 @@ impl Saver {
             && let Some(job) = self.shared.log.store.log_sync_job()
         {
             self.shared.counters.log_syncs += 1;
+            let (boot, edited) = (self.shared.boot(), self.shared.log.members_edited_to);
+            let job = self.shared.birthmark.follow(job, boot, edited);
             self.shared.outputs.push_back(Output::Job(self.disk_watch.time_log(job, self.shared.now)));
         }
     }

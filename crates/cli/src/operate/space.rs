@@ -193,7 +193,7 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
         && is_closed(client, space).await
     {
         note(format_args!("the backup has no space {:?}, so it is created; check that the name is right", whom.space));
-        client.create_space(&whom.space).await?;
+        client.create_checked_space(&whom.space).await?;
         members = client.members_among(space, &asked).await;
     }
     let members = members.map_err(in_space(&whom.space))?;

@@ -1,7 +1,7 @@
 //! Restoring a cluster, and the commands that change its map.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use instep_model::SpaceId;
 use instep_net::{generate_key, read_cluster};
@@ -10,7 +10,10 @@ use instep_server::testing::{block_on, reserve_port, wait_for};
 use instep_wire::{ToDevice, ToNode};
 use serde_json::json;
 
-use crate::{ACCESS, Shell, three_nodes};
+use crate::{ACCESS, Running, Shell, three_nodes};
+
+/// A thread ends the call that it is in before it stops.
+const UNTIL_STOPPED: &str = "while grep -h ^State /proc/$node/task/*/status | grep -qv stopped; do sleep 0.01; done";
 
 fn in_shell(shell: &Shell, script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).current_dir(shell.path("")).status().unwrap().success());
@@ -143,15 +146,53 @@ fn a_node_that_leaves_during_the_next_change_reports_none() {
 }
 
 #[test]
-#[should_panic(expected = "the restore is taken for a restart")]
-fn snapshots_that_are_copied_over_the_folders_close_the_spaces() {
+fn snapshots_that_are_copied_over_the_folders_close_the_spaces_if_they_lack_a_revocation() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let (nodes, stolen) = ([0, 1, 2].map(&start), generate_key().id());
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run(&format!("space grant old {stolen} --role writer {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    if fs::metadata(shell.path("d0")).unwrap().created().is_err() {
+        return eprintln!("this file system keeps no birth times");
+    }
+    let all = nodes.each_ref().map(|node| node.child.id().to_string()).join(" ");
+    let stop = format!("kill -STOP {all}; for node in {all}; do {UNTIL_STOPPED}; done");
+    in_shell(&shell, &format!("{stop}; mkdir backup; cp -a d0 d1 d2 backup; kill -CONT {all}"));
+    shell.run(&format!("space revoke old {stolen} {ACCESS}"));
+    drop(nodes);
+    in_shell(&shell, "cp -a backup/. .");
+    let _nodes = [0, 1, 2].map(&start);
+    assert_eq!(shell.json("cluster status c --wait 30")["closed"], true, "the restore is taken for a restart");
+}
+
+#[test]
+fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
     let nodes = [0, 1, 2].map(&start);
     shell.run(&format!("space create old {ACCESS}"));
     shell.run("cluster status c --wait 30");
     drop(nodes);
-    in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup; cp -a backup/. .");
-    let _nodes = [0, 1, 2].map(&start);
-    assert_eq!(shell.json("cluster status c --wait 30")["closed"], true, "the restore is taken for a restart");
+    in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup");
+    let (nodes, (_port, address)) = ([0, 1, 2].map(&start), reserve_port());
+    let replace = format!("cluster replace-node c 1 --address {address}");
+    shell.run("cluster status c --wait 30");
+    shell.run(&format!("{replace} --no-wait"));
+    let new = start(3);
+    shell.run(&replace);
+    drop((nodes, new));
+
+    in_shell(&shell, "rm -r d0 d1 d2 d3; cp -a backup/. .");
+    let restore = |node| {
+        let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --recover");
+        Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
+    };
+    let _nodes = [0, 1, 2].map(restore);
+    shell.run("cluster status c --wait 30");
+    shell.fails(1, "cluster open c", "node 1 had been replaced");
+    shell.run(&format!("{replace} --no-wait"));
+    let _new = start(3);
+    shell.run(&replace);
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
 }

@@ -20,10 +20,23 @@ impl Client {
     /// Creates a space with the cluster's admin key, and returns once that is saved. A repeat changes nothing.
     pub async fn create_space(&self, name: &str) -> Result<SpaceId, ClientError> {
         let space = SpaceId::named(&self.key.id(), name);
+        match self.members_among(space, &[]).await {
+            Err(ClientError::NoSuchSpace) => self.create_at(name, clock_ms().max(1)).await,
+            found => found.map(|_| space),
+        }
+    }
+
+    /// Creates a space that a restore has lost, so that its revocations can be repeated. Unlike one that
+    /// [`Client::create_space`] makes again, it is not closed when a device brings back its earlier members.
+    pub async fn create_checked_space(&self, name: &str) -> Result<SpaceId, ClientError> {
+        self.create_at(name, Members::CHECKED_CREATION).await
+    }
+
+    async fn create_at(&self, name: &str, time_ms: u64) -> Result<SpaceId, ClientError> {
+        let space = SpaceId::named(&self.key.id(), name);
         let root = Root::members(space, self.key.id());
-        // With no time in it, every attempt makes the very same change.
-        let change =
-            self.sign_edit(&root, Heads::one(root.id().as_change()), 0, MemberEdit::Create { name: name.into() })?;
+        let edit = MemberEdit::Create { name: name.into() };
+        let change = self.sign_edit(&root, Heads::one(root.id().as_change()), time_ms, edit)?;
         self.offer(space, &[Record { ty: root.ty, nonce: Some(root.nonce), change }]).await?;
         Ok(space)
     }
@@ -48,7 +61,7 @@ impl Client {
     ) -> Result<Members, ClientError> {
         let (members, heads) = self.membership(space, Some(devices)).await?;
         let root = Root::members(space, self.map().admin);
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        let time_ms = clock_ms();
         let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();
         let mut records = Vec::new();
         for edit in members.edits(devices, role) {
@@ -79,6 +92,10 @@ impl Client {
             }
         }
     }
+}
+
+fn clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }
 
 fn subscribe(session: &mut Session, space: SpaceId) {

@@ -8,7 +8,7 @@ mod lately;
 pub(crate) mod replay;
 mod reveal;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
@@ -96,6 +96,8 @@ pub(crate) struct Log {
     lately: Lately,
     /// Only for spaces in use.
     members: BTreeMap<SpaceId, Membership>,
+    /// Where the last edit of any space's members ends, if one has been logged since the start.
+    pub members_edited_to: Offset,
     tail: VecDeque<Shipment>,
     tail_bytes: usize,
     most_tail_bytes: usize,
@@ -131,6 +133,7 @@ impl Log {
             fresh_changes: 0,
             lately: Lately::default(),
             members: BTreeMap::new(),
+            members_edited_to: 0,
             tail: VecDeque::new(),
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
@@ -230,10 +233,9 @@ impl Log {
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
         let logged =
             self.store.log_tied_change(space, &record.ty, root.as_ref(), basis.tip(), &record.change, (tag, ties))?;
-        if record.ty.is_members()
-            && let Some(members) = self.members.get_mut(&space)
-        {
-            members.logged.apply(&record.change);
+        if record.ty.is_members() {
+            self.members_edited_to = logged.end;
+            self.members.entry(space).and_modify(|members| members.logged.apply(&record.change));
         }
         via.inspect(|_| self.lately.add(logged.id));
         self.track_with(logged, if let Basis::Saved(prior) = basis { Some(prior) } else { None }, &record.change);
@@ -359,19 +361,31 @@ impl Log {
 
     /// The space's members.
     pub fn members(&mut self, space: SpaceId) -> Result<&Membership> {
-        let entry = match self.members.entry(space) {
-            btree_map::Entry::Occupied(entry) => return Ok(entry.into_mut()),
-            btree_map::Entry::Vacant(entry) => entry,
-        };
-        let (mut saved, ty) = (Members::new(space, self.admin), TypeName::members());
-        let tip = self.store.stub(space, &ty, saved.tree())?.map(|stub| stub.held).unwrap_or_default();
-        for stored in self.store.history(space, &ty, saved.tree(), &tip) {
-            saved.apply(&stored?.change);
+        if !self.members.contains_key(&space) {
+            let mut saved = Members::new(space, self.admin);
+            self.read_saved_edits(space, |change| saved.apply(change))?;
+            let mut logged = saved.clone();
+            self.unsaved_edits(space).for_each(|change| logged.apply(change));
+            self.members.insert(space, Membership { saved, logged });
         }
-        let mut logged = saved.clone();
-        let unsaved = self.unsaved.get(&space).into_iter().flat_map(Unsaved::of_members);
-        unsaved.for_each(|change| logged.apply(change));
-        Ok(entry.insert(Membership { saved, logged }))
+        Ok(&self.members[&space])
+    }
+
+    /// Whether any logged edit of the space's members is as `wanted`. It reads them all.
+    pub fn has_edit(&self, space: SpaceId, wanted: impl Fn(&Change) -> bool) -> Result<bool> {
+        let mut has_one = self.unsaved_edits(space).any(&wanted);
+        self.read_saved_edits(space, |change| has_one |= wanted(change))?;
+        Ok(has_one)
+    }
+
+    fn unsaved_edits(&self, space: SpaceId) -> impl Iterator<Item = &Change> {
+        self.unsaved.get(&space).into_iter().flat_map(Unsaved::of_members)
+    }
+
+    fn read_saved_edits(&self, space: SpaceId, mut take: impl FnMut(&Change)) -> Result<()> {
+        let (ty, tree) = (TypeName::members(), Members::new(space, self.admin).tree());
+        let tip = self.saved_tip(space, &ty, tree)?;
+        self.store.history(space, &ty, tree, &tip).try_for_each(|stored| stored.map(|it| take(&it.change)))
     }
 
     /// The space's name, read from its first change if its members are not in memory.

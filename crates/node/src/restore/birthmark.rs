@@ -1,42 +1,77 @@
 //! Noticing that the folder is a copy, so that a restore is not taken for a restart if the operator forgets the flag.
 //!
-//! Each start makes a new empty file, and the ledger notes when the file system says that it was born. `tar`, `cp` and
-//! `rsync` cannot bring that time back, not even over the old folder, since the next start has removed that file there.
-//! A snapshot of the file system does, and some file systems keep no such time, so this is only one sign among others.
+//! The folder has an empty file whose name says when the file system made it. `tar`, `cp` and `rsync` cannot bring that
+//! time back. They keep it if they write over a file of the same name, so the file is renamed at each start, and with each
+//! edit of members: a copy that lacks a revocation then has to make its own mark anew. A rollback of the file system
+//! brings back everything, and some file systems keep no such time, so this is only one sign among others.
 
-use std::io;
+use std::{io, sync::Arc};
 
-use instep_disk::Disk;
-use serde::{Deserialize, Serialize};
+use instep_disk::{Disk, Job};
+use instep_store::Offset;
+use instep_wire::BootId;
 
-const PREFIX: &str = "started-";
+const PREFIX: &str = "born-";
+const DRAFT: &str = "born.new";
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Birthmark {
-    file: String,
-    born: u64,
+    disk: Arc<dyn Disk>,
+    /// The edits of members before this offset have moved it.
+    moved_for: Offset,
 }
 
 impl Birthmark {
-    /// Makes one that is durable, and whose name is new if `random` is.
-    pub fn make(disk: &dyn Disk, random: u64) -> io::Result<Option<Self>> {
-        if disk.born("")?.is_none() {
-            return Ok(None);
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, moved_for: 0 }
+    }
+
+    /// Whether any mark was not born when its name says.
+    pub fn shows_a_copy(&self) -> io::Result<bool> {
+        Ok(marks(&*self.disk)?.iter().any(|(_, born)| born.is_none()))
+    }
+
+    /// Leaves one mark, under a new name. Call it once the ledger has noted a copy durably.
+    pub fn renew(&self, boot: BootId) {
+        leave_one(&*self.disk, boot, 0);
+    }
+
+    /// The same fsync of the log, after which the mark moves if members have been `edited` at a later offset than before.
+    pub fn follow(&mut self, sync: Job, boot: BootId, edited: Offset) -> Job {
+        if edited <= self.moved_for {
+            return sync;
         }
-        let file = format!("{PREFIX}{random:016x}");
-        disk.create(&file)?.sync()?;
-        disk.sync_dir("")?;
-        Ok(disk.born(&file)?.map(|born| Self { file, born }))
+        self.moved_for = edited;
+        let disk = self.disk.clone();
+        Job::new(sync.label(), move || (sync.run(), leave_one(&*disk, boot, edited))).0
     }
+}
 
-    /// Whether this is still the very file that was made.
-    pub fn is_on(&self, disk: &dyn Disk) -> bool {
-        disk.born(&self.file).is_ok_and(|born| born == Some(self.born))
-    }
+/// Each mark, with its time of birth if its name is right about that.
+fn marks(disk: &dyn Disk) -> io::Result<Vec<(String, Option<u64>)>> {
+    let check = |name: String| {
+        let born = disk.born(&name)?.filter(|born| name.starts_with(&format!("{PREFIX}{born}-")));
+        Ok((name, born))
+    };
+    disk.list("")?.into_iter().filter(|name| name.starts_with(PREFIX)).map(check).collect()
+}
 
-    /// Removes those of earlier starts. Call it once the ledger has this one durably.
-    pub fn remove_others(&self, disk: &dyn Disk) -> io::Result<()> {
-        let is_other = |name: &String| name.starts_with(PREFIX) && *name != self.file;
-        disk.list("")?.into_iter().filter(is_other).try_for_each(|name| disk.remove(&name))
+/// A full disk must not stop a start, so a failure is only logged.
+fn leave_one(disk: &dyn Disk, boot: BootId, edited: Offset) {
+    let attempt = || {
+        if disk.born("")?.is_none() {
+            return marks(disk)?.iter().try_for_each(|(name, _)| disk.remove(name));
+        }
+        let mut all = marks(disk)?;
+        let own = all.iter().position(|(_, born)| born.is_some()).map(|at| all.swap_remove(at));
+        all.iter().try_for_each(|(name, _)| disk.remove(name))?;
+        let (name, born) = match own {
+            Some(own) => own,
+            None => disk.create(DRAFT)?.sync().and_then(|()| Ok((DRAFT.into(), disk.born(DRAFT)?)))?,
+        };
+        born.map_or(Ok(()), |born| disk.rename(&name, &format!("{PREFIX}{born}-{:016x}-{edited}", boot.0)))?;
+        disk.sync_dir("")
+    };
+    if let Err(error) = attempt() {
+        tracing::warn!(%error, "cannot renew the mark by which a copy of this folder is known");
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Members, NodeIndex, SpaceId};
 
 use super::{LossId, Losses, OwnLoss};
 use crate::{Saver, message::Message, peers::Peers, shared::Shared};
@@ -30,12 +30,18 @@ impl Shared {
         device != self.ledger.layout.map.admin && self.is_closed(space)
     }
 
-    /// Closes a space whose creation a device is bringing back. No operator has seen it listed, or checked its members.
-    /// The peers hear of that from [`Saver::enforce_closure`], before they are sent anything of the space.
-    pub fn close_returning_space(&mut self, space: SpaceId) {
-        tracing::warn!(%space, "a device has brought back a space that no node had; it is closed until `cluster open`");
-        self.ledger.losses.close_space(LossId(self.boot().0).beside(&space.0), space);
-        self.save_ledger();
+    /// Closes a space whose creation a device is bringing back, with members that no operator has checked. That the space
+    /// has been created again since changes nothing, unless that was done to repeat its revocations.
+    /// The peers hear of it from [`Saver::enforce_closure`], before they are sent anything of the space.
+    pub fn close_returning_space(&mut self, space: SpaceId) -> instep_store::Result<()> {
+        let members = Members::new(space, self.ledger.layout.map.admin);
+        if !self.log.has_edit(space, |edit| members.is_creation(edit) && edit.time_ms == Members::CHECKED_CREATION)? {
+            tracing::warn!(%space, "a device has brought back a space that was lost; it is closed until `cluster open`");
+            let id = LossId(self.boot().0).beside(&[&space.0[..], &self.log.end().to_le_bytes()].concat());
+            self.ledger.losses.close_space(id, space);
+            self.save_ledger();
+        }
+        Ok(())
     }
 }
 

@@ -5,12 +5,12 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, OWNERS};
+use instep_model::{ClusterMap, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::admin_client;
-use super::proposing::{LOOK_EVERY, propose, removal_mark, watch};
+use super::proposing::{LOOK_EVERY, Retirement, propose, watch};
 use crate::operate::survey::{Depth, SpaceSummary, Survey, ask};
 use crate::output::note;
 
@@ -31,6 +31,7 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
         late.join(", ")
     );
     if !closure.is_empty() {
+        ensure_no_replaced_key(folder, survey.require_newest()?)?;
         let map = begin_era(folder, &client, &survey).await?;
         let request = AdminRequest::Open(closure.losses().collect());
         let mut is_open = false;
@@ -44,15 +45,23 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
         }
         ensure!(is_open, "nothing was opened: no node answers");
         closed.iter().for_each(|space| note(format_args!("opened {}", space.label())));
-        for node in map.nodes.iter().filter(|node| removal_mark(folder, node.index).exists()) {
-            note(format_args!(
-                "warning: node {0} had been retired, and the restore has made its key valid again. If that key may \
-                 have leaked, run `instep cluster replace-node` for node {0} now.",
-                node.index
-            ));
+        for node in map.nodes.iter().filter(|node| Retirement::of(folder, node.index).is_some()) {
+            note(format_args!("Node {} had been removed, and the restore has brought it back.", node.index));
         }
     }
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
+}
+
+/// A node is replaced if its key has leaked, and that key reads all that is saved while the map has it.
+fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> {
+    match map.nodes.iter().find(|node| Retirement::of(folder, node.index) == Some(Retirement::Replaced)) {
+        Some(NodeInfo { index, .. }) => bail!(
+            "nothing was opened: node {index} had been replaced, and the restore has made its key valid again; run \
+             `instep cluster replace-node` for it once more or, if that key cannot have leaked, delete {}",
+            Retirement::mark(folder, *index).display()
+        ),
+        None => Ok(()),
+    }
 }
 
 fn closed_spaces(survey: &Survey) -> impl Iterator<Item = SpaceSummary> {

@@ -1,6 +1,7 @@
 //! Handing the next map to the nodes, and watching them move to it.
 
 use std::fs;
+use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -51,21 +52,19 @@ pub async fn propose(
     client: &Client,
     survey: &Survey,
     request: &AdminRequest,
-    leaver: Option<NodeIndex>,
+    leaver: Option<(NodeIndex, Retirement)>,
     newcomer: Option<(NodeIndex, SecretKey)>,
 ) -> Result<()> {
     if let Some((index, key)) = &newcomer {
         write_key(&folder.node_key(*index), key)?;
     }
     let (mut refusal, mut all_refused) = (String::new(), true);
-    let is_staying = |node: &&NodeInfo| Some(node.index) != leaver && survey.answer(node.index).is_some();
+    let is_staying =
+        |node: &&NodeInfo| leaver.is_none_or(|(index, _)| index != node.index) && survey.answer(node.index).is_some();
     for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
         match ask(client, node, request).await {
             Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
-            Ok(_) => {
-                let mark = |path: std::path::PathBuf| durable::keep(durable::draft_of(&path)?, &path);
-                return Ok(leaver.map_or(Ok(()), |index| mark(removal_mark(folder, index)))?);
-            }
+            Ok(_) => return leaver.map_or(Ok(()), |(index, how)| how.note(folder, index)),
             Err(error) => {
                 refusal += &format!("\n  node {}: {error}", node.index);
                 all_refused = false;
@@ -78,9 +77,39 @@ pub async fn propose(
     bail!("no node that stays has taken the new map{refusal}")
 }
 
-/// Keeps a number from being given out again, even after its key file has been deleted.
-pub fn removal_mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
-    folder.node_key(index).with_extension("removed")
+/// How a node has left. A file in the cluster's folder says so, which outlasts a restore of the nodes. It also keeps the
+/// number from being given out again, even after the key file has been deleted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Retirement {
+    Removed,
+    Replaced,
+}
+
+impl Retirement {
+    /// Up to 0.7.0 the file was empty in either case.
+    const REMOVED: &[u8] = b"removed, not replaced\n";
+
+    pub fn mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
+        folder.node_key(index).with_extension("removed")
+    }
+
+    pub fn of(folder: &ClusterFolder, index: NodeIndex) -> Option<Self> {
+        match fs::read(Self::mark(folder, index)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Ok(text) if text == Self::REMOVED => Some(Self::Removed),
+            _ => Some(Self::Replaced),
+        }
+    }
+
+    fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
+        if Self::of(folder, index) == Some(Self::Replaced) {
+            return Ok(());
+        }
+        let path = Self::mark(folder, index);
+        let mut draft = durable::draft_of(&path)?;
+        draft.write_all(if self == Self::Removed { Self::REMOVED } else { b"" })?;
+        Ok(durable::keep(draft, &path)?)
+    }
 }
 
 /// Shows progress until `target`, or a map that is no older, is in force on every node that answers, and no node is still moving to it or handing

@@ -13,7 +13,7 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
 use instep_node::AdminRequest;
 
-use super::proposing::{LOOK_EVERY, STARTING, ensure_handed_over, ensure_spare, propose, watch};
+use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_handed_over, ensure_spare, propose, watch};
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
 use crate::operate::signals::StopSignals;
@@ -31,11 +31,16 @@ pub enum Reshape {
 }
 
 impl Reshape {
-    fn leaver(&self) -> Option<NodeIndex> {
+    fn retires(&self) -> Option<(NodeIndex, Retirement)> {
         match self {
             Self::Add(_) => None,
-            Self::Remove(index) | Self::Replace(index, _) => Some(*index),
+            Self::Remove(index) => Some((*index, Retirement::Removed)),
+            Self::Replace(index, _) => Some((*index, Retirement::Replaced)),
         }
+    }
+
+    fn leaver(&self) -> Option<NodeIndex> {
+        self.retires().map(|(index, _)| index)
     }
 
     fn is_done_in(&self, map: &ClusterMap) -> bool {
@@ -124,7 +129,7 @@ impl Command<'_> {
             None if !proposals.is_empty() && !self.accept_loss => return Ok(None),
             None => self.successor(newest)?,
         };
-        propose(self.folder, self.client, survey, &self.request(&target), self.reshape.leaver(), newcomer).await?;
+        propose(self.folder, self.client, survey, &self.request(&target), self.reshape.retires(), newcomer).await?;
         self.announce(survey, &target)?;
         Ok(None)
     }
@@ -146,7 +151,7 @@ impl Command<'_> {
         note(format_args!("Node {index} is already out of the map."));
         if survey.is_changing() {
             // The change may be waiting for it, and the loss be accepted only now.
-            propose(self.folder, self.client, survey, &self.request(newest), Some(index), None).await?;
+            propose(self.folder, self.client, survey, &self.request(newest), self.reshape.retires(), None).await?;
         }
         Ok(())
     }

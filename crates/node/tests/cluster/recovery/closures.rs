@@ -1,9 +1,9 @@
 //! Two owners that lose data together, and restores across changes of map.
 
 use instep_disk::SimDisk;
-use instep_model::{ClusterMap, MemberEdit, NodeInfo, Role, Root, SpaceId};
+use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
 use instep_node::AdminRequest;
-use instep_wire::{End, Refusal, Verdict};
+use instep_wire::{End, Record, Refusal, Verdict};
 
 use crate::{
     client::{child, first, writer},
@@ -153,6 +153,28 @@ fn a_space_that_a_device_brings_back_is_closed_and_listed() {
     cluster.write(1, other, 1, 10);
     cluster.open();
     cluster.write(1, space, 1, 10);
+}
+
+#[test]
+fn a_lost_space_that_was_created_again_closes_when_a_device_brings_back_its_members_unless_those_were_checked() {
+    for (time_ms, closes) in [(2, true), (Members::CHECKED_CREATION, false)] {
+        let (mut cluster, space) = (Cluster::new(3), SpaceId::named(&admin().id(), "depot"));
+        let root = Root::members(space, admin().id());
+        let create = |time_ms| {
+            let (parents, edit) = (Heads::one(root.id().as_change()), MemberEdit::Create { name: "depot".into() });
+            let change = Change::sign(&admin(), root.id(), parents, time_ms, Kind::Opaque, edit.payload()).unwrap();
+            Record { ty: root.ty.clone(), nonce: Some(root.nonce), change }
+        };
+        cluster.save(0, space, &[create(time_ms)]);
+        let grant = MemberEdit::Set { generation: 1, role: Some(Role::Writer), devices: vec![writer().id()] };
+        cluster.offer_as(&writer(), 0, space, &[create(1), child(&admin(), &create(1), grant.payload())]);
+        cluster.run(seconds(1));
+        if closes {
+            cluster.assert_closed(space);
+            cluster.open();
+        }
+        cluster.write(1, space, 1, 10);
+    }
 }
 
 #[test]
