@@ -65,6 +65,32 @@ pub enum Since {
     Heads(Heads),
     /// With these of its changes, counted from 1 in the order that the answering replica has. Another's order differs.
     Changes(Range<u64>),
+    /// With a guess, by somebody who holds too many heads to name them.
+    Guess(Box<Guess>),
+}
+
+/// Replicas store a tree's changes in nearly one order, so the number that one holds says about where it goes on.
+///
+/// The answer has the changes from there to the last of `lacked`. One that is too late brings changes without their parents.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guess {
+    /// How many changes to leave out, unless one of `lacked` is among them.
+    pub skipped: u64,
+    /// Some known heads that are not held.
+    pub lacked: Heads,
+    /// Some held heads that are not known heads. Any that the answering replica lacks shows that it has lost content.
+    pub replaced: Heads,
+}
+
+impl Since {
+    /// How many changes it names.
+    pub fn named(&self) -> usize {
+        match self {
+            Self::Heads(held) => held.len(),
+            Self::Changes(_) => 0,
+            Self::Guess(guess) => guess.lacked.len() + guess.replaced.len(),
+        }
+    }
 }
 
 impl Heads {

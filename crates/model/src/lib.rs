@@ -20,7 +20,7 @@ mod value;
 pub use change::{Body, Change, InvalidChange, Kind};
 pub use cluster::{ClusterMap, MapError, NodeIndex, NodeInfo, OWNERS};
 pub use digest::{SetHash, space_digest};
-pub use heads::{Heads, Since};
+pub use heads::{Guess, Heads, Since};
 pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
 pub use json::{Json, Number};
 pub use keys::{SECRET_MARK, SecretKey, Signature, verify_changes};

@@ -8,7 +8,7 @@ use std::{
     ops::Range,
 };
 
-use instep_model::{ChangeId, Heads, Since, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Guess, Heads, Since, SpaceId, TreeId, TypeName};
 
 use crate::{
     Error, Offset, Result, Side, Store, StoreOf, StoredChange, Tip,
@@ -157,6 +157,10 @@ impl<S: Side> StoreOf<S> {
                 tree.uncovered(tip, held, max_bytes, REACH_FROM_HELD * self.index.folder.long_history())
             }
             Since::Changes(ordinals) => tree.stored(tip, ordinals, max_bytes),
+            Since::Guess(guess) => {
+                let unknown = self.missing(space, ty, tree.id, tip, &guess.replaced)?;
+                Ok(Lacking { unknown, ..tree.guessed(tip, guess, max_bytes)? })
+            }
         }
     }
 
@@ -287,6 +291,16 @@ impl Tree<'_> {
                 _ => Ok(stretch),
             }
         })
+    }
+
+    /// It ends at one of the asker's heads, which is how the asker knows that those cover all of it. A history without an
+    /// index gives nothing: a short one cannot have so many heads, and a long one gets its index back.
+    fn guessed(self, tip: &Tip, guess: &Guess, max_bytes: usize) -> Result<Lacking> {
+        let Some(places) = Places::of(self, tip) else { return Ok(Lacking::default()) };
+        let lacked = guess.lacked.iter().filter_map(|id| places.find(*id).transpose());
+        let lacked = lacked.collect::<Result<BTreeSet<_>>>()?;
+        let Some((first, last)) = lacked.first().zip(lacked.last()) else { return Ok(Lacking::default()) };
+        self.stored(tip, &(first.ordinal.min(guess.skipped.saturating_add(1))..last.ordinal + 1), max_bytes)
     }
 
     /// A history that has lost its index meanwhile is not counted any more, so the answer is only that there is more.

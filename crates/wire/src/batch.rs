@@ -106,10 +106,10 @@ impl HeadSum {
     }
 }
 
-/// How a tree's many heads have changed between two cuts. It fits the heads at any point between those.
+/// How a tree's many heads have changed between two cuts. It fits the heads at the first, and for some changes after that.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Difference {
-    /// Changes that have got a child.
+    /// Changes that have got a child, but for those that were made long after the first cut.
     pub removed: Heads,
     /// The heads that are new.
     pub added: Heads,
@@ -118,7 +118,7 @@ pub struct Difference {
 }
 
 impl Difference {
-    /// The heads at the later cut, if `known` are from between the two.
+    /// The heads at the later cut, if it fits `known`.
     pub fn apply(&self, known: &Heads) -> Option<Heads> {
         let mut heads = known.clone();
         self.removed.iter().for_each(|id| heads.remove(id));

@@ -9,6 +9,8 @@ use instep_wire::{HeadSum, Told};
 
 /// More heads than this are kept, and sent, as differences.
 pub(crate) const FEW_HEADS: usize = 8;
+/// Up to this many are also kept whole now and then, so that a span with more changes than heads can send the heads.
+pub(crate) const SOME_HEADS: usize = 256;
 /// The memory for one entry, with an allowance for its chunk's order and spare capacity.
 pub(super) const ENTRY_BYTES: usize = size_of::<Entry>() + 8;
 /// The memory for one change, besides its payload.
@@ -89,6 +91,10 @@ impl Entry {
         let (before, after) = (before.map_or_else(Heads::default, |stub| stub.known), &logged.tip.heads);
         let tips = match after.len() {
             ..=FEW_HEADS => Tips::all(after),
+            // That takes no more memory than an id for each change.
+            heads @ ..=SOME_HEADS if logged.tip.length.is_multiple_of(heads.next_power_of_two() as u64) => {
+                Tips::all(after)
+            }
             _ => {
                 let parents = before.difference(after).collect();
                 Tips::Many(Arc::new(Step { id: logged.id, parents, sum: HeadSum::of(after) }))

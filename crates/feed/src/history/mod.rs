@@ -13,6 +13,6 @@ mod tests;
 
 pub(crate) use chunks::{Excerpt, SLICE_BITS};
 pub(crate) use copying::{copy_in, copy_out};
-pub(crate) use entry::{Entry, Tips, find};
+pub(crate) use entry::{Entry, SOME_HEADS, Tips, find};
 pub(crate) use rebuilding::Older;
 pub(crate) use recent::{Detail, History, Reach, SPARE_ENTRIES};

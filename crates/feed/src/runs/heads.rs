@@ -1,5 +1,7 @@
 //! The heads of the trees that changed between two cuts, as at the later one: each tree once, in order of id.
 
+use std::collections::BTreeSet;
+
 use instep_model::Heads;
 use instep_wire::{BatchWriter, Difference, Told, TreeRef, TypeState};
 
@@ -7,7 +9,7 @@ use super::{
     key::Slice,
     run::{Piece, Run},
 };
-use crate::history::{Entry, Excerpt, Tips};
+use crate::history::{Entry, Excerpt, SOME_HEADS, Tips};
 
 /// Names are brief if at least one tree in this many has changed. A device's scan then costs less than its look-ups would.
 const BRIEF_SPARSENESS: u64 = 48;
@@ -52,7 +54,11 @@ fn put(batch: &mut BatchWriter, changes: &[&Entry]) {
         (_, Some((author, nonce))) if is_whole => batch.root(author, nonce, &heads),
         _ if is_whole => batch.heads(tree, &heads),
         (Tips::Many(step), _) => {
-            let removed: Heads = steps.flat_map(|step| step.parents.iter().copied()).collect();
+            // A reader may be a little past the span's start, so it is told of the first changes too. One that is further
+            // finds the sum wrong, and compares.
+            let passing = BTreeSet::from_iter(steps.clone().skip(SOME_HEADS).map(|step| step.id));
+            let parents = steps.flat_map(|step| step.parents.iter().copied());
+            let removed: Heads = parents.filter(|id| !passing.contains(id)).collect();
             batch.told(tree, &Told::Difference(Box::new(Difference { removed, added: heads, sum: step.sum })));
         }
         // It is left to a comparison.

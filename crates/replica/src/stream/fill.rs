@@ -3,6 +3,7 @@
 //! Which trees are pending follows from the index. Memory only holds hints; whenever the hints do not account for the
 //! count in the summary, a sweep of the index finds the rest.
 
+mod guesses;
 mod parts;
 
 use std::{
@@ -10,10 +11,10 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{Prefix, Since, TreeId, TypeName};
+use instep_model::{ChangeId, Prefix, Since, TreeId, TypeName};
 use instep_wire::{Fetch, Now, TreeRef, limits::PULL_TREES};
 
-use self::parts::Parts;
+use self::{guesses::Guesses, parts::Parts};
 use super::{Asked, Request};
 use crate::{
     Result,
@@ -47,6 +48,7 @@ pub(crate) struct Filler {
     asked: BTreeSet<TreeId>,
     /// Those of them that come in parts.
     parts: BTreeMap<TreeId, Parts>,
+    guesses: Guesses,
     /// The last tree of which an answer had a change that could not be stored.
     unstored: Option<TreeId>,
     /// Ranges to be asked for as pages.
@@ -74,6 +76,7 @@ impl Default for Filler {
             pressing: false,
             asked: BTreeSet::new(),
             parts: BTreeMap::new(),
+            guesses: Guesses::default(),
             unstored: None,
             ranges: VecDeque::new(),
             pages: 0,
@@ -138,6 +141,7 @@ impl Filler {
             if pending == 0 {
                 (self.sweeps, self.eager) = (0, false);
                 self.hints.clear();
+                self.guesses = Guesses::default();
             }
             return;
         }
@@ -189,7 +193,10 @@ impl Space {
     /// Notes that an answer has a change which cannot be stored now, so that what follows it is not asked for yet.
     pub(super) fn note_unstored(&mut self, ty: &TypeName, tree: TreeId) {
         self.end_parts(ty, tree);
-        self.filler(ty).into_iter().for_each(|filler| filler.unstored = Some(tree));
+        if let Some(filler) = self.filler(ty) {
+            filler.unstored = Some(tree);
+            filler.guesses.note_unstored(tree);
+        }
     }
 
     pub(super) fn unhint(&mut self, ty: &TypeName, tree: TreeId) {
@@ -356,23 +363,34 @@ impl Space {
         by_type.into_iter().try_for_each(|(ty, trees)| self.pull(core, &ty, trees, true))
     }
 
-    /// Asks for those of the hinted `trees` that are still pending.
+    /// Asks for those of the hinted `trees` that are still pending, as far as one request has room. The others stay hinted.
     fn pull(&mut self, core: &mut Core, ty: &TypeName, mut trees: Vec<TreeId>, urgent: bool) -> Result<()> {
-        let mut named = Vec::with_capacity(trees.len());
+        let (mut named, most_bytes) = (Vec::new(), core.links.most_answer_bytes().unwrap_or(PULL_BYTES));
+        // The number of trees bounds their first heads, so only further ones are counted.
+        let mut heads_bytes = 0;
         for tree in trees.drain(..) {
+            if heads_bytes >= most_bytes || named.len() == PULL_TREES {
+                self.filler(ty).into_iter().for_each(|filler| filler.pressing = true);
+                core.clock.again();
+                break;
+            }
             self.unhint(ty, tree);
             let stub = self.look_up(core, ty, TreeRef::Id(tree))?;
             if let Some(stub) = stub.filter(|stub| !stub.is_present())
                 && self.wants(ty, tree)
                 && !self.stash.is_downloading(tree)
+                && let Some(filler) = self.filler(ty)
             {
-                named.push((tree, Since::Heads(stub.held.heads)));
+                let since = filler.guesses.since(stub, &mut core.rng);
+                heads_bytes += since.named().saturating_sub(1) * size_of::<ChangeId>();
+                named.push((tree, since));
             }
         }
         let Some(filler) = self.filler(ty).filter(|_| !named.is_empty()) else { return Ok(()) };
         trees.extend(named.iter().map(|(tree, _)| *tree));
         filler.asked.extend(&trees);
-        let expected = filler.tree_bytes * trees.len();
+        // The window also has to keep long requests from piling up.
+        let expected = heads_bytes.max(filler.tree_bytes * trees.len());
         self.ask_content(core, ty, Asked::Pull(trees), Fetch::Pull { trees: named, urgent }, expected);
         Ok(())
     }

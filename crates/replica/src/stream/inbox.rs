@@ -11,7 +11,7 @@ use std::{
 use instep_compare::StoredType;
 use instep_model::{SpaceId, TypeName};
 use instep_store::Found;
-use instep_wire::{Codebook, Now, ToDevice};
+use instep_wire::{Codebook, Now, ToDevice, limits::FRAME_BYTES};
 
 use super::{
     Asked, Request, Session,
@@ -252,7 +252,8 @@ impl Session {
         if self.inbox.is_empty() {
             self.inbox.recent = RecentIds::default();
         }
-        let bytes = bytes + size_of::<Arrival>();
+        // A longer message is one tree's heads, and must not pass for a node that sends on without credit.
+        let bytes = bytes.min(FRAME_BYTES) + size_of::<Arrival>();
         self.inbox.bytes += bytes;
         self.inbox.arrivals.push_back(Arrival { message, at: now, bytes, steps });
         is_content

@@ -11,6 +11,7 @@ mod dead_ends;
 mod far_behind;
 mod field_cases;
 mod getting_in_step;
+mod large_data;
 mod links;
 mod maps;
 mod payloads;

@@ -91,8 +91,9 @@ pub(super) struct Section {
 impl Section {
     pub fn read(input: &mut Reader<'_>) -> Result<Self, Malformed> {
         let flagged = input.varint()?;
-        let len = usize::try_from(flagged >> 1).ok().filter(|len| *len <= FRAME_BYTES);
-        let len = len.ok_or(Malformed("a section is longer than a frame may be"))?;
+        // A plain one takes no memory besides its message, and may have any number of one tree's heads.
+        let len = usize::try_from(flagged >> 1).ok().filter(|len| flagged & 1 == 0 || *len <= FRAME_BYTES);
+        let len = len.ok_or(Malformed("a section inflates to more than a frame"))?;
         let (stored_len, full_len) = if flagged & 1 == 1 { (input.count(1)?, Some(len)) } else { (len, None) };
         Ok(Self { bytes: input.bytes(stored_len)?, full_len })
     }

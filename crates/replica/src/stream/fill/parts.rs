@@ -9,7 +9,7 @@ use std::{collections::VecDeque, ops::Range};
 use instep_model::{Since, TreeId, TypeName};
 use instep_wire::Fetch;
 
-use super::{Asked, PULL_BYTES};
+use super::{Asked, PULL_BYTES, guesses::NAMED_HEADS};
 use crate::{core::Core, space::Space};
 
 /// The most parts of one tree on their way. It starts with one, and grows by one with each that is stored.
@@ -87,6 +87,12 @@ impl Space {
             waiting.min_by_key(|(_, parts)| parts.asked.len()).and_then(|(tree, parts)| Some((*tree, parts.next()?)))
         });
         let Some((tree, since)) = next else { return false };
+        // The history was wider where the node's search has got to than it is now.
+        if since.named() > NAMED_HEADS {
+            self.filler(ty).into_iter().for_each(|filler| filler.guesses.begin(tree));
+            self.end_parts(ty, tree);
+            return true;
+        }
         let what = Fetch::Pull { trees: vec![(tree, since)], urgent: false };
         self.ask_content(core, ty, Asked::Pull(vec![tree]), what, PULL_BYTES);
         true

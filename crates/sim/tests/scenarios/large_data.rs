@@ -1,0 +1,140 @@
+//! Whatever was saved can be synced, at a cost that follows what was missed.
+
+use std::{cell::Cell, rc::Rc};
+
+use instep_model::{ChangeId, Heads, TreeId};
+use instep_replica::{Target, Written};
+use instep_sim::{Crash, Options, Tablet, Traffic, World, secs};
+use instep_wire::ToDevice;
+
+use crate::cluster;
+
+/// Gives `object` a child of each of these `parents`.
+fn extend(world: &mut World, writer: Tablet, object: TreeId, parents: &[ChangeId]) -> Vec<ChangeId> {
+    let child = |parent: &ChangeId| (Target::Append { object, parents: Some(Heads::one(*parent)) }, None);
+    let written = world.write_batch(writer, parents.iter().map(child).collect()).unwrap();
+    written.iter().map(|written| written.change).collect()
+}
+
+/// A new object's first change, and its `heads`.
+fn forked(world: &mut World, writer: Tablet, heads: usize) -> (Written, Vec<ChangeId>) {
+    let first = world.create(writer, "log");
+    let heads = extend(world, writer, first.object, &vec![first.change; heads]);
+    (first, heads)
+}
+
+/// What it takes `tablet` to get in step after it was off during `work`.
+fn cost_of_missing(world: &mut World, tablet: Tablet, work: impl FnOnce(&mut World)) -> Traffic {
+    world.sync(tablet);
+    world.crash(tablet, Crash::Kill);
+    work(world);
+    let before = world.traffic(tablet);
+    world.start(tablet);
+    world.sync(tablet);
+    let Traffic { bytes_down, bytes_up, comparisons, pulls } = world.traffic(tablet);
+    Traffic {
+        bytes_down: bytes_down - before.bytes_down,
+        bytes_up: bytes_up - before.bytes_up,
+        comparisons: comparisons - before.comparisons,
+        pulls: pulls - before.pulls,
+    }
+}
+
+#[test]
+fn a_stub_with_many_heads_costs_its_heads_and_not_the_changes_that_were_missed() {
+    for (heads, growing, most_bytes) in [(9, 9, 2000), (40, 20, 3000), (2000, 20, 12_000)] {
+        let (mut world, space, _) = cluster(Options::large(1));
+        let (writer, tablet) = (world.join(space, &["log"]), world.join(space, &[]));
+        let (first, mut tips) = forked(&mut world, writer, heads);
+        tips.truncate(growing);
+        world.sync(writer);
+        let cost = cost_of_missing(&mut world, tablet, |world| {
+            (0..3000 / growing).for_each(|_| tips = extend(world, writer, first.object, &tips));
+            world.sync(writer);
+        });
+        assert!(cost.bytes_down < most_bytes && cost.comparisons == 0, "{heads} heads: {cost:?}");
+        world.settle();
+    }
+}
+
+/// Pinned objects with so many `heads` each get one edit while their tablet is off. Gives what it then takes.
+fn cost_of_an_edit_to_pins(objects: usize, heads: usize) -> Traffic {
+    let (mut world, space, _) = cluster(Options::large(2));
+    let (writer, tablet) = (world.join(space, &["log"]), world.join(space, &[]));
+    let objects = Vec::from_iter((0..objects).map(|_| forked(&mut world, writer, heads)));
+    world.sync(writer);
+    world.sync(tablet);
+    for (first, _) in &objects {
+        world.call(tablet, |replica, now| replica.pin(space, first.object, true, now)).unwrap();
+    }
+    let cost = cost_of_missing(&mut world, tablet, |world| {
+        objects.iter().for_each(|(first, heads)| drop(extend(world, writer, first.object, &heads[..1])));
+        world.sync(writer);
+    });
+    assert!(objects.iter().all(|(first, _)| world.replica(tablet).object(space, first.object).is_ok()));
+    cost
+}
+
+#[test]
+fn a_pull_does_not_name_thousands_of_held_heads() {
+    let cost = cost_of_an_edit_to_pins(2, 2000);
+    assert!(cost.bytes_up < 2000 && cost.bytes_down < 3000, "{cost:?}");
+}
+
+#[test]
+fn the_heads_of_many_objects_are_spread_over_several_pulls() {
+    let cost = cost_of_an_edit_to_pins(70, 120);
+    assert!(cost.bytes_up / cost.pulls < 100_000, "{cost:?}");
+}
+
+#[test]
+fn an_object_with_many_heads_gets_a_change_that_lies_far_before_those_which_it_holds() {
+    let (mut world, space, _) = cluster(Options::large(3));
+    let [writer, tablet] = [(); 2].map(|()| world.join(space, &["log"]));
+    let (first, heads) = forked(&mut world, writer, 1000);
+    world.sync(writer);
+    world.sync(tablet);
+    // The tablet gets no pulls, and at first no feed either.
+    let withheld = Rc::new(Cell::new((true, true)));
+    world.intercept(tablet, {
+        let withheld = withheld.clone();
+        move |message| match (message, withheld.get()) {
+            (ToDevice::Feed { batch, .. }, (true, _)) | (ToDevice::Pulled { batch, .. }, (_, true)) => batch.clear(),
+            _ => {}
+        }
+    });
+    let missed = extend(&mut world, writer, first.object, &heads[..1]);
+    world.run_for(secs(3));
+    withheld.set((false, true));
+    extend(&mut world, writer, first.object, &heads[1..200]);
+    extend(&mut world, writer, first.object, &missed);
+    world.run_for(secs(3));
+    assert_eq!(world.status(tablet).counts.pending, 1);
+    let cost = {
+        let before = world.traffic(tablet).bytes_down;
+        withheld.set((false, false));
+        world.sync(tablet);
+        world.traffic(tablet).bytes_down - before
+    };
+    assert!(cost < 900 * 150, "{cost} bytes are about the whole history");
+    world.settle();
+}
+
+#[test]
+fn a_restored_cluster_gets_back_what_it_has_lost_of_an_object_with_many_heads() {
+    let (mut world, space, _) = cluster(Options::large(4));
+    let [writer, other] = [(); 2].map(|()| world.join(space, &["log"]));
+    let (first, heads) = forked(&mut world, writer, 600);
+    world.settle();
+    let backups = world.back_up_cluster();
+    world.isolate(other);
+    extend(&mut world, writer, first.object, &heads[..1]);
+    world.sync(writer);
+    world.isolate(writer);
+    world.restore_cluster(&backups);
+    world.reconnect(other);
+    extend(&mut world, other, first.object, &heads[300..]);
+    world.sync(other);
+    world.settle();
+    assert_eq!(world.heads(other, first.object).difference(&heads.into_iter().collect()).count(), 301);
+}
