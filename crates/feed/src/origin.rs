@@ -86,7 +86,14 @@ impl Origin<'_> {
         cut
     }
 
+    /// The offset that a device's cursor stands for, if that says anything of how far the device has got.
     pub fn locate(&self, space: &Space, cursor: &Cut) -> Option<Offset> {
-        self.relays.get(space.id).map_or_else(|| self.node.locate(cursor), |mirror| mirror.copy.locate(cursor))
+        if let Some(mirror) = self.relays.get(space.id) {
+            return mirror.copy.locate(cursor);
+        }
+        // Co-owners read this log while it waits for a copy, and put their places in it into cursors. The whole space
+        // follows such a place, however much the device has.
+        let copy = self.node.store(space.id).ok().and_then(|store| store.extent_of(space.id));
+        self.node.locate(cursor).filter(|offset| copy.is_none_or(|copy| *offset > copy.start))
     }
 }

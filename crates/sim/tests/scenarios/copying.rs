@@ -388,3 +388,29 @@ fn a_sector_that_cannot_be_read_stops_no_refill_no_change_of_map_and_no_scrub() 
         assert!(is_serving(&world, d, space) && world.node(a).status().damaged_trees == 0);
     }
 }
+
+#[test]
+fn a_refilled_owner_sends_a_tablet_only_what_it_has_missed() {
+    let (mut world, space, [a, b, c]) = cluster(Options::large(12));
+    let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
+    fill(&mut world, writer, "order", 500, Some(1000));
+    world.settle();
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, READING));
+    world.wipe(c);
+    world.start(c);
+    world.run_for(secs(5));
+    // This gives the tablet a cursor with a place in the log that is still waiting for its copy.
+    fill(&mut world, writer, "order", 1, None);
+    world.sync(tablet);
+    world.crash(tablet, Crash::Kill);
+    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    wait_ready(&mut world, c);
+    fill(&mut world, writer, "order", 20, Some(1000));
+    let before = world.traffic(tablet).bytes_down;
+    world.reach_only(tablet, c);
+    world.start(tablet);
+    world.sync(tablet);
+    let sent = world.traffic(tablet).bytes_down - before;
+    assert!(has_copied(&world, c) && sent < 50_000, "{sent} bytes");
+    world.settle();
+}

@@ -190,6 +190,12 @@ impl Store {
         self.side.log.segments().extent_from(offset)
     }
 
+    /// The copy that a space has come in, if any.
+    pub fn extent_of(&self, space: SpaceId) -> Option<Range<Offset>> {
+        let (_, members) = self.index.catalog.find(space, &TypeName::members())?;
+        Some(members.content.start..members.content.end).filter(|extent| !extent.is_empty())
+    }
+
     /// Whether the index has had the entries of the copy at `extent` since it was installed.
     pub fn has_installed(&self, extent: &Range<Offset>) -> bool {
         self.index.catalog.from(0).any(|(_, state)| state.content.end == extent.end)
