@@ -30,8 +30,8 @@ def last_type_within_the_limit_is_refused(rig: Rig) -> Seen:
     return refused > 0, f"{refused} of {len(types)} types were refused"
 
 
-def _add_types_together(rig: Rig) -> tuple[int, bool]:
-    """One writer at each owner adds 3,000 types. Gives their number, and whether a returning tablet syncs.
+def _add_types_together(rig: Rig) -> tuple[list[Device], Device]:
+    """One writer at each owner adds 3,000 types. Gives the writers, and a tablet that has synced since.
 
     In the control they take turns."""
     nodes, link = rig.init(), Link(rtt=0.04, buffer=1 << 20)
@@ -48,26 +48,51 @@ def _add_types_together(rig: Rig) -> tuple[int, bool]:
         waited(writer.is_saved, 60, 0.5)
 
     side_by_side(write, writers, 1 if rig.is_control else 3)
-    for writer in writers:
-        writer.kill()
     tablet.sync()
-    types = len(tablet.status()["by_type"])
-    for node in nodes:
-        node.restart()
-        rig.ready()
-    tablet.restart()
-    return types, tablet.syncs(40)
+    return writers, tablet
 
 
-@case(70)
-def writers_pass_the_limit_on_types_together(rig: Rig) -> Seen:
-    types, _ = _add_types_together(rig)
-    return types > 4096, f"the space has {types} types"
+@case(100)
+def space_past_the_limit_on_types_fails_or_keeps_growing(rig: Rig) -> Seen:
+    """Owners admit types side by side. All that they have saved must work, and then each must refuse further types."""
+    writers, _ = _add_types_together(rig)
+    saved = {f"{it.name}-{number}" for it in writers if not it.status()["refused"] for number in range(3000)}
+    need(rig.is_control or len(saved) > 4096, "the writers pass the limit together")
+    faults = []
+    for writer in writers:
+        refused = writer.status()["refused"]
+        writer.batch([{"type": f"late-{writer.name}-{number}", "patch": {}} for number in range(2000)])
+        writer.flush()
+        writer.save(min(saved), {})
+        if writer.status()["refused"] != refused + 2000:
+            faults.append(f"{writer.name} was not refused further types")
+        writer.kill()
+    refilled = rig.nodes[0]
+    refilled.wipe()
+    refilled.start()
+    rig.ready()
+    rig.nodes[1].kill()
+    newcomer = rig.device("newcomer", waits=False)
+    if not newcomer.syncs(60):
+        return True, f"a new device does not sync with {len(saved)} types: {newcomer.status()['problem']}"
+    status = newcomer.status()
+    held = {name for name, counts in status["by_type"].items() if counts["present"]} - {"order"}
+    if held != saved or status["digest"] != refilled.digest(rig.space):
+        faults.append(f"a new device holds {len(held)} types, or has another digest than a refilled owner")
+    return bool(faults), f"{len(saved)} types were saved; {faults or 'all works, and no more are taken'}"
 
 
 @case(70)
 def too_many_types_lock_every_device_out(rig: Rig) -> Seen:
-    types, is_synced = _add_types_together(rig)
+    writers, tablet = _add_types_together(rig)
+    for writer in writers:
+        writer.kill()
+    types = len(tablet.status()["by_type"])
+    for node in rig.nodes:
+        node.restart()
+        rig.ready()
+    tablet.restart()
+    is_synced = tablet.syncs(40)
     return not is_synced, f"the space has {types} types; a returning tablet syncs: {is_synced}"
 
 
@@ -206,9 +231,8 @@ def pull_that_names_many_heads_is_never_answered(rig: Rig) -> Seen:
     return not tablet.syncs(70), f"{tablet.status()['pending']} of 150 objects are pending"
 
 
-@case(240, is_by_name=True)
-def heads_past_the_limit_keep_new_devices_out(rig: Rig) -> Seen:
-    """Nothing refuses the edits that give an object 540,000 heads. The control has the stated 500,000."""
+def _save_more_heads_than_a_frame_takes(rig: Rig) -> None:
+    """Gives an object 540,000 heads. The control has 500,000."""
     nodes, writer = rig.start(), rig.device("writer", ["log"])
     made = writer.save("log", {"a": 0})
     for node in nodes:
@@ -219,8 +243,23 @@ def heads_past_the_limit_keep_new_devices_out(rig: Rig) -> Seen:
     for node in nodes:
         node.resume()
     writer.sync(300)
+
+
+@case(240, is_by_name=True)
+def heads_past_the_limit_keep_new_devices_out(rig: Rig) -> Seen:
+    _save_more_heads_than_a_frame_takes(rig)
     tablet = rig.device("tablet", ["order"], waits=False)
     return not tablet.syncs(40), f"a new tablet says: {tablet.status()['problem']}"
+
+
+@case(300, is_by_name=True)
+def heads_past_the_limit_keep_a_wiped_owner_from_refilling(rig: Rig) -> Seen:
+    _save_more_heads_than_a_frame_takes(rig)
+    wiped, other, _ = rig.nodes
+    wiped.wipe()
+    wiped.start()
+    took = waited(lambda: wiped.is_ready() and wiped.digest(rig.space) == other.digest(rig.space), 120, 0.5)
+    return took == NEVER, f"it was ready {after(took)}"
 
 
 class Peaks:

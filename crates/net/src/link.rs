@@ -143,9 +143,9 @@ impl Connection {
         self.peer
     }
 
-    /// Lowers the length of the longest frame that this end accepts.
+    /// Sets the length of the longest frame that this end accepts.
     pub fn limit_frames(&mut self, bytes: usize) {
-        self.frame_bytes_max = self.frame_bytes_max.min(bytes);
+        self.frame_bytes_max = bytes;
     }
 
     /// Makes the long writes of [`Connection::run`] take turns with those of other links.

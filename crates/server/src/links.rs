@@ -13,7 +13,10 @@ use foldhash::HashMap;
 use instep_model::{ClusterMap, DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
 use instep_node::{DialId, Sides};
-use instep_wire::{ConnId, limits::DEVICE_FRAME_BYTES};
+use instep_wire::{
+    ConnId,
+    limits::{DEVICE_FRAME_BYTES, MESSAGE_BYTES},
+};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -186,7 +189,6 @@ impl Links {
             mover.release();
             runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
-            connection.limit_frames(DEVICE_FRAME_BYTES);
             self.run(connection, Lane::Devices, None).await;
         }
     }
@@ -201,6 +203,7 @@ impl Links {
     }
 
     async fn run(&self, mut connection: Connection, lane: Lane, dial: Option<DialId>) {
+        connection.limit_frames(if lane == Lane::Peers { MESSAGE_BYTES } else { DEVICE_FRAME_BYTES });
         let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
         let (mut link, outgoing) = Link::new();
         // The socket has to join this runtime before any other thread writes to it.

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-/// The longest frame from a node.
+/// The longest frame from a node to a device.
 pub const FRAME_BYTES: usize = 16 << 20;
+/// The longest message from a node, which a device gets in fragments. Nothing bounds a tree's heads, and they are the one thing
+/// that is never spread over several messages. So this is as much as a store can hold in one record.
+pub const MESSAGE_BYTES: usize = 1 << 30;
 /// The longest frame from a device. The hash list of the largest payload fits.
 pub const DEVICE_FRAME_BYTES: usize = 4 << 20;
 /// The most changes in one offer.

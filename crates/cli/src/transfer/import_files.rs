@@ -69,7 +69,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
     let types: BTreeSet<_> = files.iter().map(|file| file.ty.clone()).collect();
     let _turn = space.client.link.take_turn(Turn::Import)?;
     ensure_selected(&space.status()?, &types)?;
-    if types.len() >= TYPES_PER_SPACE {
+    if types.len() > TYPES_PER_SPACE {
         let message = format!("{} extensions are more types than a space can have; give --type", types.len());
         return Err(failure(Code::Invalid, message));
     }

@@ -1,0 +1,18 @@
+# A pull that names many heads is never answered
+
+**Found by** a model testing how nodes serve devices.
+
+**Symptom.** A tablet with 150 pinned objects of 900 heads each missed one edit to each. They stayed pending for good, and the connection was reset again and again.
+
+**Cause.** A pull was sized by its answer alone, and named every held head. At 131,072 heads it passed the limit on a device's frame.
+
+**Options.** Cutting pulls by bytes does nothing for one object with that many heads. Naming only some of them is safe, but the node then sends all that those do not cover,
+which is most of the history, and again after each cut. The node's search from many heads was also quadratic: each round trip took it 1,024 changes back, and carried all the heads both ways.
+
+**Fix.** Pulls are cut by bytes, and one never names more than 128 heads of a tree. Past that the device says how many changes it holds, since all replicas have nearly one order, and
+goes further back if the answer lacks parents (`replica/src/stream/fill/guesses.rs`). It also names 16 heads that it lacks. The answer ends at the last of those,
+which keeps it within the device's known heads: a bare range of changes would not be. Another 16 of its own show whether a restored cluster has lost content.
+
+**Cost.** Where two orders differ far back, changes that are held come again.
+
+**Tests.** Four in `crates/sim/tests/scenarios/large_data.rs`, from `a_pull_does_not_name…` on, and `large_data/pull_that_names_many_heads_is_never_answered` in `checks/bugs`.
