@@ -179,7 +179,7 @@ impl Links {
             return debug!(%from, %error, "a caller left at once");
         }
         let (stream, mover) = Movable::new(stream);
-        let mut connection = match self.endpoint.accept(Box::new(stream)).await {
+        let connection = match self.endpoint.accept(Box::new(stream)).await {
             Ok(connection) => connection,
             Err(LinkError::Version(mismatch)) => return self.note_other_version(from, mismatch),
             Err(error) => return debug!(%from, %error, "turned a caller away"),
