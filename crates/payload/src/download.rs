@@ -1,7 +1,7 @@
 //! One payload on its way in: which parts it still needs, and its `.part` file.
 //!
 //! The file is the only lasting record of progress. After a restart it is read again, and the fetch goes on from the first
-//! chunk that fails its hash. The pieces of a chunk wait in memory until it can be checked.
+//! chunk that fails its hash. The pieces of a part wait in memory until it can be checked.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use instep_wire::{PayloadKey, PayloadPart};
 
 use crate::{
     Files,
-    files::{HASH_BYTES, chunk_span, is_damage, is_hash_list, listed_hash, partial_path, read_chunk, read_hashes},
+    files::{chunk_span, is_damage, is_hash_list, listed_hash, partial_path, read_chunk, read_hashes},
 };
 
 /// The most parts of one payload that are kept in pieces. A source sends one at a time on each connection.
@@ -83,9 +83,9 @@ impl Parts {
         u64::from(self.stored) * CHUNK_BYTES as u64 + self.begun.values().map(|bytes| bytes.len() as u64).sum::<u64>()
     }
 
-    /// The first chunk of which only the first bytes have come, and those.
-    pub(crate) fn begun_chunk(&self) -> Option<(u32, Bytes)> {
-        self.begun.iter().find_map(|(part, bytes)| Some((part.in_chunk()?.0, Bytes::copy_from_slice(bytes))))
+    /// The first part of which only the first bytes have come, and those.
+    pub(crate) fn begun_part(&self) -> Option<(PayloadPart, Bytes)> {
+        self.begun.first_key_value().map(|(part, bytes)| (*part, Bytes::copy_from_slice(bytes)))
     }
 
     /// Whether what is known here still holds for the disk.
@@ -94,28 +94,24 @@ impl Parts {
     }
 
     /// The next part to ask for. The first chunk is asked for right behind the hashes, which saves a round trip.
-    pub(crate) fn take_next(&mut self) -> Option<PayloadPart> {
+    pub(crate) fn next(&self) -> Option<PayloadPart> {
         let is_checkable = self.listed || self.chunks == 1;
-        let again = if is_checkable { self.again.pop_first() } else { self.again.take(&PayloadPart::Hashes) };
-        let part = again.or_else(|| {
-            ((self.listed || self.next == 0) && self.next < self.chunks).then(|| {
-                self.next += 1;
-                PayloadPart::Chunk(self.next - 1)
-            })
-        })?;
+        let again = if is_checkable { self.again.first() } else { self.again.get(&PayloadPart::Hashes) };
+        let is_new_due = (self.listed || self.next == 0) && self.next < self.chunks;
+        again.copied().or(is_new_due.then_some(PayloadPart::Chunk(self.next)))
+    }
+
+    /// Notes that this part is being asked for, and gives what has yet to come of it.
+    pub(crate) fn take_next(&mut self) -> Option<PayloadPart> {
+        let part = self.next()?;
+        self.next += u32::from(!self.again.remove(&part));
         self.asked.insert(part);
-        Some(match (part, self.begun.get(&part)) {
-            (PayloadPart::Chunk(chunk), Some(begun)) => PayloadPart::Rest { chunk, from: begun.len() as u32 },
-            _ => part,
-        })
+        Some(self.begun.get(&part).map_or(part, |begun| part.rest(begun.len() as u32)))
     }
 
     pub(crate) fn put_back(&mut self, part: PayloadPart) {
-        if part == PayloadPart::Hashes {
-            self.begun.remove(&part);
-        }
-        self.asked.remove(&whole(part));
-        self.again.insert(whole(part));
+        self.asked.remove(&part.whole());
+        self.again.insert(part.whole());
     }
 
     pub(crate) fn put_all_back(&mut self) {
@@ -124,10 +120,10 @@ impl Parts {
 
     /// Keeps the next bytes of a part that was asked for, unless they cannot be right.
     pub(crate) fn add_piece(&mut self, key: &PayloadKey, part: PayloadPart, bytes: &[u8]) -> Result<(), Rejected> {
-        let (part, others) = (whole(part), self.begun.len());
+        let (part, others) = (part.whole(), self.begun.len());
         let begun = self.begun.entry(part).or_default();
         let is_too_many = begun.is_empty() && others >= BEGUN_PARTS;
-        if is_too_many || bytes.is_empty() || (begun.len() + bytes.len()) as u64 >= part_bytes(key, part) {
+        if is_too_many || bytes.is_empty() || (begun.len() + bytes.len()) as u64 >= part.bytes(key) {
             self.begun.remove(&part);
             return Err(Rejected::Wrong);
         }
@@ -143,13 +139,13 @@ impl Parts {
         part: PayloadPart,
         bytes: &[u8],
     ) -> Result<(), Rejected> {
-        self.asked.remove(&whole(part));
-        let stored = match self.begun.remove(&whole(part)) {
-            Some(begun) => self.store_whole(files, key, whole(part), &[&begun, bytes].concat()),
-            None => self.store_whole(files, key, whole(part), bytes),
+        self.asked.remove(&part.whole());
+        let stored = match self.begun.remove(&part.whole()) {
+            Some(begun) => self.store_whole(files, key, part.whole(), &[&begun, bytes].concat()),
+            None => self.store_whole(files, key, part.whole(), bytes),
         };
         match stored {
-            Err(Rejected::Wrong) if part != whole(part) => Err(Rejected::Again),
+            Err(Rejected::Wrong) if part != part.whole() => Err(Rejected::Again),
             stored => stored,
         }
     }
@@ -163,7 +159,7 @@ impl Parts {
     ) -> Result<(), Rejected> {
         let PayloadPart::Chunk(chunk) = part else { return self.start_file(files, key, bytes) };
         let hash = chunk_hash(bytes);
-        if bytes.len() as u64 != part_bytes(key, part) {
+        if bytes.len() as u64 != part.bytes(key) {
             return Err(Rejected::Wrong);
         }
         if !self.listed && self.chunks > 1 {
@@ -192,19 +188,6 @@ impl Parts {
         self.listed = true;
         Ok(())
     }
-}
-
-/// How long a part is.
-pub(crate) fn part_bytes(key: &PayloadKey, part: PayloadPart) -> u64 {
-    match part.in_chunk() {
-        None => chunk_count(key.len) * HASH_BYTES,
-        Some((chunk, from)) => chunk_span(key, chunk).1.saturating_sub(from) as u64,
-    }
-}
-
-/// The part that can be checked, of which `part` is all or the end.
-fn whole(part: PayloadPart) -> PayloadPart {
-    part.in_chunk().map_or(PayloadPart::Hashes, |(chunk, _)| PayloadPart::Chunk(chunk))
 }
 
 /// How many chunks at the start of a `.part` file are sound, or `None` if its list of hashes is not. Slow.

@@ -40,8 +40,8 @@ struct State {
     unsynced_names: Vec<String>,
     damaged: BTreeSet<PayloadKey>,
     unreadable: BTreeSet<PayloadKey>,
-    /// Payloads that are slowly arriving and may be passed on, each with the first bytes of a chunk that is not whole.
-    arriving: BTreeMap<PayloadKey, Option<(u32, Bytes)>>,
+    /// Payloads that are slowly arriving and may be passed on, each with the first bytes of a part that is not whole.
+    arriving: BTreeMap<PayloadKey, Option<(PayloadPart, Bytes)>>,
 }
 
 pub(crate) fn type_folder(space: SpaceId, ty: &TypeName) -> String {
@@ -127,13 +127,13 @@ pub(crate) fn read_chunk(file: &dyn File, key: &PayloadKey, chunk: u32, buffer: 
 
 /// Reads and checks a part of a payload's file.
 pub(crate) fn read_part(file: &dyn File, key: &PayloadKey, part: PayloadPart) -> io::Result<Bytes> {
-    let Some((chunk, from)) = part.in_chunk() else { return read_hashes(file, key).map(Bytes::from) };
-    if from >= chunk_span(key, chunk).1 {
-        return Err(ErrorKind::InvalidInput.into());
-    }
     let mut bytes = Vec::new();
-    read_chunk(file, key, chunk, &mut bytes)?;
-    Ok(Bytes::from(bytes).slice(from..))
+    match part.chunk() {
+        _ if part.bytes(key) == 0 => return Err(ErrorKind::InvalidInput.into()),
+        Some(chunk) => read_chunk(file, key, chunk, &mut bytes)?,
+        None => bytes = read_hashes(file, key)?,
+    }
+    Ok(Bytes::from(bytes).slice(part.start()..))
 }
 
 impl Files {
@@ -261,15 +261,15 @@ impl Files {
         if let Ok(bytes) = self.disk.open(&partial_path(key)).and_then(|file| read_part(&*file, key, part)) {
             return vec![PayloadMessage::Part { request, bytes }];
         }
-        match (begun, part.in_chunk()) {
-            (Some((begun, bytes)), Some((chunk, from))) if begun == chunk && from < bytes.len() => {
-                vec![PayloadMessage::Piece { request, bytes: bytes.slice(from..) }, answer]
+        match begun {
+            Some((begun, bytes)) if begun == part.whole() && part.start() < bytes.len() => {
+                vec![PayloadMessage::Piece { request, bytes: bytes.slice(part.start()..) }, answer]
             }
             _ => vec![answer],
         }
     }
 
-    pub(crate) fn note_arriving(&self, key: &PayloadKey, begun: Option<(u32, Bytes)>) {
+    pub(crate) fn note_arriving(&self, key: &PayloadKey, begun: Option<(PayloadPart, Bytes)>) {
         self.state().arriving.insert(key.clone(), begun);
     }
 

@@ -8,11 +8,13 @@ mod download;
 mod fetcher;
 mod files;
 mod leases;
+mod shares;
 mod stream;
 mod window;
 
 pub use fetcher::{Fetcher, Output, Setback, is_fsync};
 pub use files::{DamagedPayload, Files};
 pub use leases::{Lease, Sweep};
+pub use shares::Share;
 pub use stream::{Draft, Reader, Writer};
 pub use window::{Flight, Window};

@@ -222,6 +222,7 @@ impl Replica {
         }
         let (others_wake, outputs) = (core.clock.wake_at.take(), core.outputs.len());
         space.take_turn(core);
+        space.review_opening(core);
         space.watch_for_stall(core);
         if let Some(session) = space.session.as_ref().filter(|session| session.started && !session.covers(0)) {
             space.route.stand_by(core, session.node);
@@ -260,6 +261,7 @@ impl Replica {
             takes_bulk: core.room.bulk_bytes() > 0,
         };
         core.fetcher.hold(!setting.disk_works || setting.level < Level::Content);
+        core.links.give_turns(core.clock.now).into_iter().for_each(|id| self.agenda.stir(id));
         let due = self.agenda.take_due(setting, core.clock.now);
         let mut due = due.map_or_else(|| Vec::from_iter(self.spaces.keys().copied()), Vec::from_iter);
         // Whichever goes first takes the room on the link, so that must not always be the same space.
@@ -343,7 +345,7 @@ impl Replica {
             PayloadMessage::Want { request, key, part } => {
                 let before = std::mem::replace(&mut link.uploaded, now);
                 self.spaces.entry(key.space).and_modify(|space| space.offers.note_asked(conn, before, now));
-                link.uploads.push_back(Upload { request, key, part, rest: None });
+                link.add_upload(Upload { request, key, part, rest: None });
             }
             PayloadMessage::Piece { request, .. }
             | PayloadMessage::Packed { request, .. }
@@ -392,11 +394,15 @@ impl Replica {
                     continue;
                 };
                 let answer = PayloadMessage::next_of(request, &mut rest, frame_bytes);
+                let is_whole = rest.is_empty() && part.ends(&key);
                 if !rest.is_empty() {
-                    link.uploads.push_front(Upload { request, key, part, rest: Some(rest) });
+                    link.uploads.push_front(Upload { request, key: key.clone(), part, rest: Some(rest) });
                 }
                 space.meter.sent += core.send(conn, &ToNode::Payload(answer));
                 core.links.note_uploaded(conn, now);
+                if is_whole {
+                    space.note_whole(core, &key, conn);
+                }
             }
         }
     }

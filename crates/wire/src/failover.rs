@@ -55,6 +55,8 @@ pub struct Signs {
     pub other_heard_at: Option<Now>,
     /// The link's round trip.
     pub round_trip: Duration,
+    /// How much longer than that a question may take, since the device is sending to other nodes.
+    pub queue: Duration,
     /// All that the device has received so far.
     pub received_bytes: u64,
     /// The best rate that the link is known for, while a round has begun and the device has room for it.
@@ -101,7 +103,7 @@ impl StallWatch {
 
     /// Call it as soon as the node owes something, and then again until it says to wait.
     pub fn remedy(&mut self, signs: Signs, now: Now) -> Remedy {
-        let patience = self.doubled(LEAST_PATIENCE.max(PATIENCE_ROUND_TRIPS * signs.round_trip));
+        let patience = self.doubled(LEAST_PATIENCE.max(PATIENCE_ROUND_TRIPS * signs.round_trip)) + signs.queue;
         let heard_at = signs.heard_at.max(*self.owed_since.get_or_insert(now));
         self.asked.take_if(|(at, doubt)| *doubt != Doubt::Slow && (heard_at >= *at || signs.is_thin));
         if self.asked.is_none() && self.is_too_slow(signs, TRICKLE_PATIENCES * patience, now) {
@@ -156,6 +158,7 @@ mod tests {
         heard_at: Now::ZERO,
         other_heard_at: None,
         round_trip: Duration::from_millis(60),
+        queue: Duration::ZERO,
         received_bytes: 0,
         expected_bytes_per_s: None,
         is_thin: false,

@@ -4,11 +4,9 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::{
-    Malformed, Now, ToDevice, ToNode,
-    limits::{FRAME_BYTES, FRAMING_BYTES, LEAST_BYTES_PER_S, PACKET_BYTES},
+    Now, ToNode,
+    limits::{FRAMING_BYTES, LEAST_BYTES_PER_S, PACKET_BYTES},
 };
 
 /// A frame should take this long. It is what a cut loses, and what a verdict waits for at the least.
@@ -205,26 +203,6 @@ impl Downlink {
             let slow = bytes as f64 / took.as_secs_f64();
             self.bytes_per_s = Some(least.max(slow).max(overall.min(self.bytes_per_s.unwrap_or(slow))));
         }
-    }
-}
-
-/// Puts a frame together from its [`ToDevice::Fragment`]s.
-#[derive(Debug, Default)]
-pub struct Fragments(Vec<u8>);
-
-impl Fragments {
-    /// The message in a frame that is not empty, and that message's length, unless more of it is to come.
-    pub fn read(&mut self, frame: &Bytes) -> Result<Option<(ToDevice, usize)>, Malformed> {
-        let (bytes, is_last) = match crate::frame::read(frame)? {
-            ToDevice::Fragment { bytes, is_last } => (bytes, is_last),
-            message => return Ok(Some((message, frame.len()))),
-        };
-        if self.0.len() + bytes.len() > FRAME_BYTES {
-            return Err(Malformed("the fragments of a frame are too long"));
-        }
-        self.0.extend_from_slice(&bytes);
-        let whole = is_last.then(|| std::mem::take(&mut self.0));
-        whole.map(|whole| Ok((crate::decode(&whole)?, whole.len()))).transpose()
     }
 }
 

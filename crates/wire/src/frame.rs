@@ -11,6 +11,8 @@ use crate::{Malformed, PayloadMessage, ToDevice};
 
 /// A shorter batch is cheaper to copy than to keep apart.
 const LEAST_SHARED_BYTES: usize = 1 << 10;
+/// A message's kind and its channel or request take no more than this.
+const START_BYTES: usize = 16;
 
 /// A message's one long field, borrowed as the message is.
 macro_rules! bulk {
@@ -58,6 +60,14 @@ impl Frame {
     pub fn parts(&self) -> [&[u8]; 3] {
         let (before, after) = self.own.split_at(self.shared.0);
         [before, &self.shared.1, after]
+    }
+
+    /// Where its one long field lies. If it has none, all counts as that but the start, which has the channel.
+    pub(crate) fn bulk(&self) -> Range<usize> {
+        match &self.shared {
+            (_, bulk) if bulk.is_empty() => START_BYTES.min(self.len())..self.len(),
+            (at, bulk) => *at..at + bulk.len(),
+        }
     }
 
     /// Its bytes in one piece.

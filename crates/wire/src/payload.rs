@@ -1,7 +1,7 @@
 //! Messages that move large payloads. Whoever lacks one asks for it, so they are the same in every direction.
 
 use bytes::Bytes;
-use instep_model::{PayloadHash, SpaceId, TreeId, TypeName, limits::CHUNK_BYTES};
+use instep_model::{ChunkHash, PayloadHash, SpaceId, TreeId, TypeName, chunk_count, limits::CHUNK_BYTES};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
@@ -43,16 +43,65 @@ pub enum PayloadPart {
         /// How many of its bytes to leave out.
         from: u32,
     },
+    /// The same for the hashes.
+    RestOfHashes {
+        /// How many of their bytes to leave out.
+        from: u32,
+    },
 }
 
 impl PayloadPart {
-    /// The chunk that it lies in and where it begins there, or `None` for the hashes.
-    pub fn in_chunk(self) -> Option<(u32, usize)> {
+    /// The chunk that it lies in, or `None` for the hashes.
+    pub fn chunk(self) -> Option<u32> {
         match self {
-            Self::Hashes => None,
-            Self::Chunk(chunk) => Some((chunk, 0)),
-            Self::Rest { chunk, from } => Some((chunk, from as usize)),
+            Self::Hashes | Self::RestOfHashes { .. } => None,
+            Self::Chunk(chunk) | Self::Rest { chunk, .. } => Some(chunk),
         }
+    }
+
+    /// The part that can be checked, of which this is all or the end.
+    pub fn whole(self) -> Self {
+        self.chunk().map_or(Self::Hashes, Self::Chunk)
+    }
+
+    /// Where in that it begins.
+    pub fn start(self) -> usize {
+        match self {
+            Self::Hashes | Self::Chunk(_) => 0,
+            Self::Rest { from, .. } | Self::RestOfHashes { from } => from as usize,
+        }
+    }
+
+    /// The chunk that it lies in, and where it begins there.
+    pub fn in_chunk(self) -> Option<(u32, usize)> {
+        Some((self.chunk()?, self.start()))
+    }
+
+    /// All of the whole part but the bytes before `from`.
+    pub fn rest(self, from: u32) -> Self {
+        self.chunk().map_or(Self::RestOfHashes { from }, |chunk| Self::Rest { chunk, from })
+    }
+
+    /// Whether it has this payload's last byte.
+    pub fn ends(self, key: &PayloadKey) -> bool {
+        self.chunk().is_some_and(|chunk| u64::from(chunk) + 1 == chunk_count(key.len))
+    }
+
+    /// Its length in this payload, which is 0 if that has no such part.
+    pub fn bytes(self, key: &PayloadKey) -> u64 {
+        let whole = match self.chunk() {
+            None => chunk_count(key.len) * size_of::<ChunkHash>() as u64,
+            Some(chunk) => key.len.saturating_sub(u64::from(chunk) * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64),
+        };
+        whole.saturating_sub(self.start() as u64)
+    }
+}
+
+impl PayloadKey {
+    /// Whether all of this payload goes ahead of an answer that has so many `bytes` left. A chunk takes nearly a minute on
+    /// the thinnest link.
+    pub fn overtakes(&self, bytes: u64) -> bool {
+        self.len <= bytes.min(CHUNK_BYTES as u64) / 2
     }
 }
 

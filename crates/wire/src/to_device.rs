@@ -147,6 +147,8 @@ pub enum ToDevice {
         bytes: Bytes,
         /// Whether they complete it.
         is_last: bool,
+        /// Given with the first.
+        bulk: Option<crate::Bulk>,
     },
     /// Answers `OfferPart` and `OfferPiece`.
     Gathered {

@@ -158,6 +158,8 @@ pub enum ToNode {
         /// For each of the payloads, whether the device has it. It then answers this connection's requests for those.
         held: Vec<bool>,
     },
+    /// Names what the device has of frames whose fragments were cut off. The node need not send that again.
+    Begun(Vec<crate::Beginning>),
 }
 
 /// How a subscription's first round begins.

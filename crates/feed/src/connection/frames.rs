@@ -7,13 +7,15 @@ use crate::{
     config::Config,
     failure::{Failure, Stop},
     origin::Visit,
-    port::WHOLE_FRAMES,
     requests::{Desk, Rank, Request, Want, soon},
     runs::Runs,
     session::Session,
     space::Spaces,
     stream::Turn,
 };
+
+/// A pull is cut short once its answer has the length of this many frames.
+const ANSWER_FRAMES: usize = 8;
 
 /// What a connection makes its frames from.
 pub(crate) struct Means<'a> {
@@ -187,7 +189,7 @@ impl Connection {
             (self.id, self.device),
             origin,
             (desk, settings),
-            (space, 2 * WHOLE_FRAMES * self.gauge.frame_bytes),
+            (space, ANSWER_FRAMES * self.gauge.frame_bytes),
         )
     }
 }

@@ -124,7 +124,8 @@ impl Connection {
     pub fn add_request(&mut self, desk: &mut Desk, request: Request) {
         desk.request_bytes += request.bytes();
         let at = self.requests.partition_point(|other| other.rank() <= request.rank());
-        self.requests.insert(at, request);
+        let overtaken = self.requests.range(..at).position(|other| request.overtakes(other));
+        self.requests.insert(overtaken.unwrap_or(at), request);
     }
 
     /// Puts a request ahead of the others of its rank.

@@ -21,10 +21,9 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use hush::Hush;
 use instep_wire::{
-    Channel, Frame, Now, PayloadMessage, ToDevice, ToNode,
+    Channel, Fragmenter, Frame, Now, PayloadMessage, ToDevice, ToNode,
     limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT, SOUNDING_BYTES},
 };
 pub use known::KnownKeys;
@@ -40,8 +39,9 @@ const LEAST_FRAME_BYTES: usize = 1 << 10;
 const THIN_FRAME_BYTES: usize = 16 << 10;
 /// A verdict waits for the write before it, so no further frame joins one of this length.
 const WRITE_BYTES: usize = 48 << 10;
-/// A frame goes in fragments if it is longer than this many of those that the device has asked for.
-pub(crate) const WHOLE_FRAMES: usize = 4;
+/// A frame goes in fragments if it is longer than this many of those that the device has asked for. A cut loses all of one
+/// that does not.
+const WHOLE_FRAMES: usize = 2;
 /// A ring's beat may come this much after a heartbeat would, and then stands in for it.
 const BEAT_SLACK: Duration = Duration::from_millis(100);
 /// The feed shows this often that the node is at work. Without that there are no heartbeats, so devices leave a node that hangs.
@@ -136,7 +136,7 @@ struct State {
     queued: VecDeque<Frame>,
     begun: u64,
     /// What is left of a frame that is going out in fragments.
-    unfinished: Bytes,
+    unfinished: Fragmenter,
     /// The size of those three, and how much of that the feed has not been told of.
     queued_bytes: usize,
     new_bytes: usize,
@@ -202,6 +202,7 @@ impl Port {
                 self.push_frame(Frame::of(&ToDevice::Sounding(vec![0; SOUNDING_BYTES].into())), true);
             }
             ToNode::Hush(is_hushed) => self.lock().hush = is_hushed.then(Hush::default),
+            ToNode::Begun(ref beginnings) => self.lock().unfinished.note_begun(beginnings),
             _ => return Some(message),
         }
         None
@@ -230,7 +231,7 @@ impl Port {
         let mut seat = 0;
         while load.bytes() < thin_bytes.min(WRITE_BYTES) && state.urgent.is_empty() && state.flow.may_send(window_bytes)
         {
-            if let Some(next) = state.seats.get_mut(seat).filter(|_| state.unfinished.is_empty()) {
+            if let Some(next) = state.seats.get_mut(seat).filter(|_| state.unfinished.bytes_left() == 0) {
                 match next.take(state.begun, state.flow.frame_bytes, &mut load, now) {
                     Some(bytes) => state.flow.count(bytes),
                     None => seat += 1,
@@ -372,18 +373,20 @@ impl State {
 
     /// The next of the queued frames, or of the fragments of one.
     fn next_frame(&mut self) -> Option<Frame> {
-        if self.unfinished.is_empty() {
+        let mut bytes = self.unfinished.bytes_left();
+        if bytes == 0 {
             let frame = self.queued.pop_front()?;
             self.begun += 1;
             if frame.len() <= WHOLE_FRAMES * self.flow.frame_bytes {
                 self.queued_bytes -= frame.len();
                 return Some(frame);
             }
-            self.unfinished = frame.joined();
+            bytes = frame.len();
+            self.unfinished.begin(frame);
         }
-        let bytes = self.unfinished.split_to(self.unfinished.len().min(self.flow.frame_bytes));
-        self.queued_bytes -= bytes.len();
-        Some(Frame::of(&ToDevice::Fragment { bytes, is_last: self.unfinished.is_empty() }))
+        let fragment = self.unfinished.next(self.flow.frame_bytes);
+        self.queued_bytes -= bytes - self.unfinished.bytes_left();
+        Some(Frame::of(&fragment))
     }
 
     fn has_room(&self, window_bytes: usize) -> bool {

@@ -59,6 +59,16 @@ impl Request {
         }
     }
 
+    /// Whether it is for a short payload, and the `other` for a part that would hold that up for long.
+    pub fn overtakes(&self, other: &Self) -> bool {
+        let Want::Payload(key, _) = &self.want else { return false };
+        match &other.want {
+            Want::Payload(other, part) => key.overtakes(part.bytes(other)),
+            Want::Answered(answer) => other.is_payload() && key.overtakes(answer_bytes(answer) as u64),
+            Want::Fetch(..) => false,
+        }
+    }
+
     pub fn is_comparison(&self) -> bool {
         matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
     }

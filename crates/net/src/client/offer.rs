@@ -115,7 +115,9 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
         }
         let (_, bytes) = self.recent_payloads.iter().find(|(hash, _)| *hash == key.hash)?;
         let mut chunks = bytes.chunks(CHUNK_BYTES);
-        let Some((chunk, from)) = part.in_chunk() else { return Some(chunks.flat_map(chunk_hash).collect()) };
+        let Some((chunk, from)) = part.in_chunk() else {
+            return Some(chunks.flat_map(chunk_hash).skip(part.start()).collect());
+        };
         Some(bytes.slice_ref(chunks.nth(chunk as usize)?.get(from..)?))
     }
 }

@@ -1,7 +1,7 @@
 //! Asking each connection for parts, and taking its answers.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -10,15 +10,14 @@ use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage, PayloadPart, RequestI
 use super::{Attempt, Fetch, Fetcher, Output, Setback};
 use crate::{
     Flight, Window,
-    download::{self, Parts, Rejected},
+    download::{Parts, Rejected},
+    shares::{Queue, TURN_CHUNKS},
 };
 
 /// The most that is outstanding on one connection.
 const WINDOW_BYTES: u64 = 6 << 20;
 /// A source that answers on several connections is asked for enough to keep each busy.
 const LANE_REQUESTS: usize = 16;
-/// A payload goes to the back of the queue after this many chunks, so that a huge one holds up no others.
-const TURN_CHUNKS: u32 = 16;
 /// A source that has sent nothing for this long is no reason to keep a payload from another.
 const LULL: Duration = Duration::from_secs(1);
 /// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
@@ -28,8 +27,10 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 #[derive(Debug)]
 pub(super) struct Link {
     pub window: Window,
-    pub queue: VecDeque<Attempt>,
+    pub queue: Queue<Attempt>,
     pub requests: BTreeMap<RequestId, (Attempt, PayloadPart, Flight)>,
+    /// The last request that went beyond the window.
+    overtaker: RequestId,
     /// The last answer, or the request that ended a time with none outstanding.
     pub moved_at: Now,
     has_been_asked: bool,
@@ -40,16 +41,23 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new() -> Self {
-        let (queue, requests, moved_at, has_been_asked) = Default::default();
+        let (requests, overtaker, moved_at, has_been_asked) = Default::default();
         Self {
             window: Window::new(WINDOW_BYTES),
-            queue,
+            queue: Queue::new(),
             requests,
+            overtaker,
             moved_at,
             has_been_asked,
             patience: FIRST_PATIENCE,
             losable: 0,
         }
+    }
+
+    /// Whether the source would answer for this payload ahead of what fills the window. One at a time may do that.
+    fn lets_overtake(&self, key: &PayloadKey) -> bool {
+        !self.requests.contains_key(&self.overtaker)
+            && self.requests.values().any(|(.., flight)| key.overtakes(flight.expected_bytes()))
     }
 }
 
@@ -108,13 +116,13 @@ impl Fetcher {
         let setback = match bytes.map(|bytes| parts.store(&self.files, &fetch.key, part, &bytes)) {
             Some(Ok(())) => {
                 self.budget.note_left(attempt, fetch.key.len.saturating_sub(parts.stored_bytes()));
-                self.unsynced.note_stored(attempt, download::part_bytes(&fetch.key, part));
-                if part != PayloadPart::Hashes && self.trouble.note_stored() {
+                self.unsynced.note_stored(attempt, part.bytes(&fetch.key));
+                if part.chunk().is_some() && self.trouble.note_stored() {
                     self.ready.extend(self.links.keys());
                 }
                 self.checkpoint_if_due();
                 self.note_progress(attempt, now);
-                return self.advance(attempt, part == PayloadPart::Hashes);
+                return self.advance(attempt, part.chunk().is_none());
             }
             Some(Err(Rejected::Again)) => {
                 parts.put_back(part);
@@ -185,38 +193,43 @@ impl Fetcher {
     /// Fills a link's window from its queue.
     pub(super) fn ask(&mut self, conn: ConnId, now: Now) {
         while let Some(link) = self.links.get_mut(&conn)
-            && link.window.has_room()
             && !self.is_held
             && self.unsynced.has_room()
             && self.trouble.may_ask(link.requests.len())
-            && let Some(attempt) = link.queue.pop_front()
+            && let Some(attempt) = link.queue.first()
         {
             let Some(fetch) = self.fetches.get_mut(&attempt).filter(|fetch| fetch.queued_on == Some(conn)) else {
+                link.queue.end_turn();
                 continue;
             };
-            let may_ask = !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
+            let (has_room, has_next) = (link.window.has_room(), fetch.parts.as_ref().and_then(Parts::next).is_some());
+            let may_ask = has_next && !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
+            if may_ask && !has_room && !link.lets_overtake(&fetch.key) {
+                return;
+            }
             if may_ask && let Err(short_by) = self.budget.admit(&self.files, attempt, fetch) {
                 fetch.queued_on = None;
+                link.queue.end_turn();
                 self.remains.want_room(short_by);
                 self.set_back(attempt, Setback::NoRoom, now);
                 continue;
             }
             let Some(part) = fetch.parts.as_mut().filter(|_| may_ask).and_then(Parts::take_next) else {
                 fetch.queued_on = None;
+                link.queue.end_turn();
                 continue;
             };
             fetch.asked += 1;
             if fetch.asked % TURN_CHUNKS == 0 && !fetch.urgent {
-                link.queue.push_back(attempt);
-            } else {
-                link.queue.push_front(attempt);
+                link.queue.pass_turn(true);
             }
             if link.requests.is_empty() {
                 link.moved_at = now;
                 self.watch_at.get_or_insert(now + FIRST_PATIENCE);
             }
             (self.serial, link.has_been_asked) = (self.serial + 1, true);
-            let flight = link.window.sent(download::part_bytes(&fetch.key, part), now);
+            link.overtaker = if has_room { link.overtaker } else { self.serial };
+            let flight = link.window.sent(part.bytes(&fetch.key), now);
             link.requests.insert(self.serial, (attempt, part, flight));
             let message = PayloadMessage::Want { request: self.serial, key: fetch.key.clone(), part };
             self.outputs.push_back(Output::Send { conn, message });

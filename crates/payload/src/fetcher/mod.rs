@@ -27,7 +27,7 @@ use self::{
     unsynced::Unsynced,
 };
 use crate::{
-    Files,
+    Files, Share,
     download::{self, Parts},
     files::{partial_path, path},
 };
@@ -220,7 +220,7 @@ impl Fetcher {
     pub fn take_progress(&mut self, chosen: impl Fn(&PayloadKey) -> bool) -> Vec<PayloadKey> {
         let fetches = std::mem::take(&mut self.progressed).into_iter().filter_map(|attempt| self.fetches.get(&attempt));
         let shared = fetches.filter(|fetch| !fetch.is_following && chosen(&fetch.key)).map(|fetch| {
-            self.files.note_arriving(&fetch.key, fetch.parts.as_ref().and_then(Parts::begun_chunk));
+            self.files.note_arriving(&fetch.key, fetch.parts.as_ref().and_then(Parts::begun_part));
             fetch.key.clone()
         });
         shared.collect()
@@ -452,7 +452,7 @@ impl Fetcher {
         Some(fetch)
     }
 
-    /// Moves a fetch on to whatever it can do next. One that is `under_way` is queued ahead of those not yet begun.
+    /// Moves a fetch on to whatever it can do next. One that is `under_way` is queued ahead of the others of its share.
     fn advance(&mut self, attempt: Attempt, under_way: bool) {
         let Some(fetch) = self.fetches.get_mut(&attempt).filter(|fetch| !fetch.paused) else { return };
         if fetch.parts.is_none()
@@ -488,7 +488,10 @@ impl Fetcher {
                 let Some(&conn) = fetch.sources.front().filter(|conn| fetch.queued_on != Some(**conn)) else { return };
                 fetch.queued_on = Some(conn);
                 let link = self.links.entry(conn).or_insert_with(Link::new);
-                link.queue.insert(if fetch.urgent || under_way { 0 } else { link.queue.len() }, attempt);
+                match fetch.urgent {
+                    true => link.queue.add_urgent(attempt),
+                    false => link.queue.add(Share::of(&fetch.key), attempt, under_way),
+                }
                 self.ready.insert(conn);
             }
         }

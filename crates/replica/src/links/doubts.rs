@@ -70,10 +70,15 @@ impl Links {
         if is_wary { Approach::Wary } else { Approach::Usual }
     }
 
-    /// Since when the node on `conn` could have been heard. While the way up is full, it cannot even be asked.
+    /// Since when the node on `conn` could have been heard. Until it has what was sent to it, it cannot even be asked.
     pub(super) fn silent_since(&self, conn: ConnId) -> Option<Now> {
-        let heard = self.open.get(&conn).filter(|link| link.up)?.heard;
-        Some(self.open.values().map(Connection::sent_by).fold(heard, Now::max))
+        self.open.get(&conn).filter(|link| link.up).map(|link| link.heard.max(link.sent_by()))
+    }
+
+    /// For how long a question to it may wait behind what goes up to other nodes.
+    pub(super) fn queue_beside(&self, conn: ConnId, now: Now) -> Duration {
+        let others = self.open.iter().filter(|(other, _)| **other != conn);
+        others.map(|(_, link)| link.sent_by().saturating_sub(now)).max().unwrap_or_default()
     }
 
     /// The round trip to judge such a silence by.

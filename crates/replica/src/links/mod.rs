@@ -5,6 +5,8 @@
 mod doubts;
 mod hush;
 mod lanes;
+mod openings;
+mod pace;
 mod positions;
 mod stall;
 mod uplink;
@@ -17,16 +19,17 @@ use std::{
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{
-    Approach, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, ToNode,
+    Approach, Beginnings, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, ToNode,
     limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
 };
 
-pub(crate) use self::positions::Positions;
 use self::{
     doubts::Doubts,
     lanes::Lane,
+    openings::Openings,
     uplink::{Path, Uplink},
 };
+pub(crate) use self::{pace::Pace, positions::Positions};
 use crate::{Output, core::Core};
 
 /// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
@@ -35,6 +38,8 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 const UNUSED: Duration = Duration::from_secs(30);
 /// A dial is raced by one to the next owner once it has taken this long, and three round trips.
 const SLOW_DIAL: Duration = Duration::from_millis(300);
+/// A connection that lasts this long has had time to go on with the frames that earlier ones have begun.
+const LASTING: Duration = Duration::from_secs(300);
 /// How late a heartbeat may be on a good link.
 const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
 /// A link is thin below 2 Mbit/s, or above this round trip.
@@ -51,6 +56,12 @@ pub(crate) struct Upload {
     pub rest: Option<Bytes>,
 }
 
+impl Upload {
+    fn bytes_left(&self) -> u64 {
+        self.rest.as_ref().map_or(self.part.bytes(&self.key), |rest| rest.len() as u64)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub node: NodeIndex,
@@ -59,6 +70,7 @@ pub(crate) struct Connection {
     pub heard: Now,
     /// For how long after that it is above doubt.
     trust: Duration,
+    dialled_at: Now,
     spoke: Now,
     used: Now,
     /// When the app said that the network has changed, unless the node has answered since.
@@ -97,6 +109,7 @@ impl Connection {
             up: false,
             heard: now,
             trust: SLOW_DIAL.max(3 * round_trip),
+            dialled_at: now,
             spoke: now,
             used: now,
             woken_at: None,
@@ -126,6 +139,12 @@ impl Connection {
     /// When another node is worth trying as well, unless this one is heard first.
     pub fn doubtful_at(&self) -> Now {
         self.heard + self.trust
+    }
+
+    /// Queues a request behind the others, unless it is for a payload that overtakes one of them.
+    pub fn add_upload(&mut self, upload: Upload) {
+        let overtaken = self.uploads.iter().position(|other| upload.key.overtakes(other.bytes_left()));
+        self.uploads.insert(overtaken.unwrap_or(self.uploads.len()), upload);
     }
 
     /// Names the end of all that has been sent so far.
@@ -162,8 +181,12 @@ pub(crate) struct Links {
     /// How long a message from a node waits behind feed and content, as of the last input.
     queue: Duration,
     uplink: Uplink,
+    /// See [`Pace`].
+    next_upload_at: Now,
     downlink: Downlink,
     pub doubts: Doubts,
+    pub openings: Openings,
+    beginnings: Beginnings,
 }
 
 impl Links {
@@ -254,6 +277,12 @@ impl Links {
         })
     }
 
+    /// Whether part of a payload is waiting for `conn` or its lanes, or is on its way over them.
+    pub fn is_uploading(&self, conn: ConnId, now: Now) -> bool {
+        let mut links = self.open.iter().filter(|(other, _)| self.main_of(**other) == conn);
+        links.any(|(_, link)| !link.uploads.is_empty() || link.is_crossing(link.upload_place, now))
+    }
+
     /// Whether feed, content or an upload would be interrupted by a change of node.
     pub fn is_busy(&self) -> bool {
         self.is_receiving() || self.open.values().any(|link| !link.uploads.is_empty())
@@ -334,6 +363,8 @@ impl Core {
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let round_trip = now.saturating_sub(link.heard) / 2;
         (link.up, link.heard, link.used, link.path) = (true, now + 2 * round_trip, now, Path::new(round_trip));
+        let (fragments, begun) = self.links.beginnings.resume();
+        link.fragments = fragments;
         self.links.doubts.clear(link.node);
         (self.links.changes, self.links.failure) = (self.links.changes + 1, None);
         self.links.downlink.dialled(round_trip);
@@ -341,6 +372,7 @@ impl Core {
         self.links.review(now);
         self.probe(conn, true);
         self.renew_credit(conn, isize::MAX / 2);
+        begun.inspect(|begun| _ = self.send(conn, begun));
     }
 
     /// Keeps a connection open, and says whether it is up. `None` if it is gone.
@@ -392,6 +424,10 @@ impl Core {
                 self.links.doubts.note_stall(self.clock.now);
             }
             link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
+            if link.up && link.lane.is_none() {
+                self.links.openings.note_cut(conn, self.clock.now);
+                self.links.beginnings.keep(link.fragments, link.heard >= link.dialled_at + LASTING);
+            }
             link.lane.into_iter().for_each(|lane| self.lane_ended(lane));
         }
         self.links.overdue.remove(&conn);

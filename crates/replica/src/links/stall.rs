@@ -34,6 +34,7 @@ impl Space {
                 heard_at,
                 other_heard_at: heard.iter().map(|(_, at)| *at).max(),
                 round_trip: core.links.doubtful_round_trip(),
+                queue: core.links.queue_beside(conn, now),
                 received_bytes: downlink.received_bytes(),
                 expected_bytes_per_s: downlink.best_bytes_per_s().filter(|_| is_hungry),
                 is_thin: core.links.is_thin(),

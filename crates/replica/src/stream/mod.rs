@@ -223,7 +223,9 @@ impl Space {
             return;
         }
         if !session.subscribed {
-            self.subscribe(core);
+            if core.links.openings.admits(self.id, core.clock.now) {
+                self.subscribe(core);
+            }
         } else if !session.started && session.inbox.is_empty() && core.clock.due(session.start_by(core)) {
             self.fail_session(core, "the stream did not start");
         } else if session.covers(session.token)
@@ -251,6 +253,7 @@ impl Space {
         let Some(conn) = core.dial(node) else { return self.route.remap(core, self.id, None) };
         core.last_channel = core.last_channel.wrapping_add(1);
         core.channels.insert(core.last_channel, self.id);
+        core.links.openings.wait(self.id, conn);
         let mut inbox = Inbox::default();
         inbox.is_held = self.is_ending_sync(core);
         self.session = Some(Session {
@@ -304,8 +307,10 @@ impl Space {
             cursors: fitting(cursors),
             opening,
         };
-        self.meter.sent += core.send(session.conn, &subscribe);
-        let conn = session.conn;
+        // The cursors of most types are the same.
+        let (conn, frame) = (session.conn, subscribe.pack());
+        self.meter.sent += frame.len() as u64;
+        core.send_frame(conn, frame);
         if !unplaced.is_empty() {
             self.send_samples(core, unplaced);
         }
@@ -364,6 +369,7 @@ impl Space {
     pub fn end_session(&mut self, core: &mut Core) -> Option<NodeIndex> {
         let session = self.session.take()?;
         core.channels.remove(&session.channel);
+        core.links.openings.leave(self.id, core.clock.now);
         if session.subscribed {
             core.send(session.conn, &ToNode::Unsubscribe { channel: session.channel });
         }

@@ -5,6 +5,7 @@ mod backlogs;
 mod changed;
 mod conflicts;
 mod cut_off;
+mod cuts;
 mod damage;
 mod damaged_batches;
 mod fetching;
@@ -19,6 +20,7 @@ mod retrying;
 mod saving;
 mod sharing;
 mod thin;
+mod uploads;
 mod values;
 mod within_heads;
 

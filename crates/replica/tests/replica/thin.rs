@@ -10,15 +10,15 @@ use crate::Depot;
 /// Rates in kbit/s, and round trips in ms.
 const LINKS: [(u64, u64); 6] = [(20, 40), (20, 5000), (64, 600), (64, 2800), (1000, 1500), (1000, 5000)];
 
-struct Edge {
-    depot: Depot,
+pub struct Edge {
+    pub depot: Depot,
     bytes_per_s: f64,
     round_trip: Duration,
 }
 
 impl Edge {
     /// A depot whose crew is off, and will start on this link without knowing anything about it.
-    fn new((kbit_s, round_trip_ms): (u64, u64)) -> Self {
+    pub fn new((kbit_s, round_trip_ms): (u64, u64)) -> Self {
         let mut depot = Depot::new(kbit_s + round_trip_ms);
         depot.world.crash(depot.crew, Crash::Kill);
         let link = Link { delay: ms(round_trip_ms / 2), jitter: ms(0), bits_per_second: kbit_s * 1000 };
@@ -31,7 +31,7 @@ impl Edge {
         (self.bytes_per_s * seconds) as usize
     }
 
-    fn start(&mut self) -> &mut World {
+    pub fn start(&mut self) -> &mut World {
         self.depot.world.start(self.depot.crew);
         &mut self.depot.world
     }
@@ -44,12 +44,12 @@ impl Edge {
         assert!(took <= limit, "{} B/s, {:?}: {took:?} of {limit:?}", self.bytes_per_s, self.round_trip);
     }
 
-    /// Resets the crew's connections every 10 s, until `is_done`.
-    fn cut_until(&mut self, is_done: impl Fn(&mut World) -> bool) {
+    /// Resets the crew's connections every 10 s, until `is_done`, and says how often it did.
+    pub fn cut_until(&mut self, is_done: impl Fn(&mut World) -> bool) -> usize {
         let Depot { world, crew, .. } = &mut self.depot;
-        for _ in 0..100 {
+        for cuts in 0..100 {
             if world.run_until(secs(10), &is_done).is_some() {
-                return;
+                return cuts;
             }
             world.drop_connections(*crew, None);
         }

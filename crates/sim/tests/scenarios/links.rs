@@ -82,6 +82,22 @@ fn a_node_that_falls_silent_costs_a_catch_up_under_a_second() {
 }
 
 #[test]
+fn a_device_that_writes_during_its_catch_up_leaves_a_silent_node_all_the_same() {
+    for (round_trip_ms, bytes) in [(60, 100), (100, 100), (100, 2000), (150, 10_000)] {
+        let (mut world, reader, node) = returning(20.0, round_trip_ms);
+        world.set_paused(node, true);
+        let link = world.status(reader).link;
+        let has_left = |world: &mut World| {
+            world.try_create(reader, "order", Some(bytes)).unwrap();
+            world.run_for(ms(50));
+            world.status(reader).link != link
+        };
+        let took = (1..100).find(|_| has_left(&mut world)).map(|steps| ms(50 * steps));
+        assert!(took.is_some_and(|took| took < ms(300 + 11 * round_trip_ms)), "{took:?} at {round_trip_ms} ms");
+    }
+}
+
+#[test]
 fn a_node_that_only_trickles_is_left() {
     let cost = cost_of(|world, _, node| world.set_link(node, link(0.8, 1)));
     assert!(cost < secs(4), "{cost:?}");

@@ -240,6 +240,7 @@ impl Lines {
     fn tend_stall(&mut self, owed: Owed, now: Instant) -> Option<Instant> {
         let (line, epoch) = (self.serving.as_ref()?, self.epoch);
         let signs = Signs {
+            queue: Duration::ZERO,
             heard_at: line.session.heard_at()? - epoch,
             other_heard_at: self.spare.as_ref().and_then(|line| line.session.heard_at()).map(|at| at - epoch),
             round_trip: self.round_trip,

@@ -86,7 +86,7 @@ impl Sent {
     }
 
     /// Whether the node cannot have all of it yet.
-    fn is_on_its_way(&self, core: &Core) -> bool {
+    pub(super) fn is_on_its_way(&self, core: &Core) -> bool {
         let (link, now) = (core.links.open.get(&self.conn), core.clock.now);
         self.is_paused() || link.is_some_and(|link| link.is_crossing(self.place, now) && !link.is_quiet(now))
     }
@@ -166,6 +166,14 @@ impl Hedging {
         }
     }
 
+    /// The same for one that is slow over an upload. If offers have left it already, they stay away for a while longer.
+    pub fn keep_away_from(&mut self, conn: ConnId, now: Now) {
+        if self.saver == Some(conn) || self.hedged_at < now {
+            self.pass_over(conn, now);
+        }
+        self.hedged_at = now;
+    }
+
     fn hedge(&mut self, core: &mut Core) {
         (self.hedges, self.saver, self.hedged_at) = (self.hedges + 1, None, core.clock.now);
         if self.hedges.is_multiple_of(OWNERS) {
@@ -229,6 +237,7 @@ impl Offers {
             self.take_back_from_mute(core, route.owner(self.hedging.hedges));
         }
         self.take_back_from_silent(core);
+        self.take_back_lingering(core);
         if self.sent.is_empty() {
             self.hedging.conns.clear();
             self.orphaned.retain(|_, (_, latest)| core.clock.now <= *latest + super::verdicts::ORPHANED_AFTER);
@@ -275,10 +284,10 @@ impl Offers {
             self.hedging.answered.is_some_and(|(of, place)| of == conn && oldest.place < place + SHORT_BYTES);
         let since = oldest.at.max(link.heard).max(if is_short { Now::ZERO } else { link.due_at(oldest.place) });
         if core.clock.due(since + self.hedging.patience(core, slack, oldest)) {
-            let uploads = self.uploads;
+            let uploads = self.uploads.load.batches;
             self.hedging.stalls += 1;
             self.take_back(core, |sent| sent.conn == conn && (is_owed(sent) || sent.is_paused()));
-            self.hedging.has_moved_uploads |= self.uploads < uploads;
+            self.hedging.has_moved_uploads |= self.uploads.load.batches < uploads;
             if node == current {
                 self.hedging.hedge(core);
             }

@@ -6,10 +6,12 @@
 mod aside;
 mod confirming;
 mod hedging;
+mod lingering;
 mod parts;
 mod probing;
 mod stored_verdicts;
 mod turns;
+mod uploads;
 mod verdicts;
 mod vouching;
 mod window;
@@ -23,28 +25,31 @@ use aside::Aside;
 use bytes::Bytes;
 use confirming::Confirmed;
 use hedging::Hedging;
-use instep_model::{NodeIndex, TypeName};
+use instep_model::{NodeIndex, SpaceId, TypeName};
+use instep_payload::Share;
 use instep_wire::{
     ConnId, Now, Offered, PayloadKey, RequestId, ShortName, Standing, ToNode, encode,
-    limits::{BATCH_PAYLOADS, OFFER_CHANGES, OFFERED_PAYLOADS},
+    limits::{BATCH_PAYLOADS, OFFER_CHANGES},
 };
+use lingering::{Lingering, Progress};
 use parts::{Parts, goes_in_parts};
 use probing::Probing;
 pub(crate) use stored_verdicts::LatelySaved;
 use stored_verdicts::Unstored;
 use turns::Turns;
+use uploads::Uploads;
 use window::Window;
 
 use super::{Outbox, Seq, Size, read_encoded};
 use crate::{
     Result,
     core::{Clock, Core},
+    links::Pace,
     route::Backoff,
     space::Space,
 };
 
 const WINDOW_BATCHES: usize = 4096;
-const WINDOW_UPLOADS: usize = 64;
 /// How many changes one turn looks at for a frame.
 const LOOKS: usize = 4096;
 /// With this many batches waiting for verdicts, later ones are gathered into fewer offers. A node checks one signature in
@@ -70,6 +75,7 @@ struct Sent {
     place: u64,
     size: Size,
     stage: Stage,
+    progress: Progress,
     /// Whether the cluster was known to have all the membership held here. If not, a refusal may come of a lost grant.
     membership_agreed: bool,
 }
@@ -113,22 +119,19 @@ pub(crate) struct Offers {
     /// Batches that a disk which hangs or fails has yet to make durable. A long write is numbered ahead of later ones
     /// that are, so they must not wait behind it.
     stranded: BTreeSet<Seq>,
-    /// Batches that wait for room among the uploads.
-    large: BTreeSet<Seq>,
     /// For a batch, those that follow it and wait until it is saved or ahead of them on the link.
     blocked: BTreeMap<Seq, Vec<Seq>>,
 
     sent: BTreeMap<Seq, Sent>,
-    /// The size of those that are no uploads, and the number of those that are.
+    /// The size of those that are no uploads.
     sent_bytes: usize,
-    uploads: usize,
+    uploads: Uploads,
+    lingering: Lingering,
     window: Window,
     /// When its last frame left. Spaces share the link, so the one that has waited longest goes first.
     pub offered_at: Now,
     /// No offer goes before this.
     gathered_at: Now,
-    /// How many payloads the node may be asking for at a time.
-    payloads: usize,
     /// Those that have parts left to send.
     unfinished: BTreeSet<Seq>,
     /// Batches that were sent and have had no verdict, so that they may be saved.
@@ -170,7 +173,7 @@ impl Offers {
         self.turns = Turns::default();
         self.unsynced.clear();
         self.resting.clear();
-        self.large.clear();
+        self.uploads.clear_waiting();
         self.blocked.clear();
     }
 
@@ -194,14 +197,14 @@ impl Offers {
     }
 
     fn note_sent(&mut self, last: Seq, sent: Sent) {
-        self.hedging.note_sent(&sent, self.sent.len() == self.uploads);
+        self.hedging.note_sent(&sent, self.small_batches() == 0);
         if sent.is_upload() {
-            self.uploads += 1
+            self.uploads.load.batches += 1
         } else {
             self.probing.note_sent(&sent);
             self.sent_bytes += sent.size.bytes
         }
-        self.payloads += sent.payloads();
+        self.uploads.load.payloads += sent.payloads();
         if sent.is_ahead_on(sent.conn) {
             self.unblock(last);
         }
@@ -212,11 +215,12 @@ impl Offers {
     pub(super) fn forget(&mut self, last: Seq) {
         if let Some(sent) = self.sent.remove(&last) {
             if sent.is_upload() {
-                self.uploads -= 1
+                self.uploads.load.batches -= 1
             } else {
                 self.sent_bytes -= sent.size.bytes
             }
-            self.payloads -= sent.payloads();
+            self.uploads.load.payloads -= sent.payloads();
+            self.uploads.free(last);
             self.unfinished.remove(&last);
         }
     }
@@ -224,12 +228,19 @@ impl Offers {
     /// Takes back the chosen batches that are on their way.
     fn take_back(&mut self, core: &Core, mut chosen: impl FnMut(&Sent) -> bool) {
         let lasts: Vec<_> = self.sent.iter().filter(|(_, sent)| chosen(sent)).map(|(last, _)| *last).collect();
-        for last in lasts {
-            Some(&self.sent[&last]).filter(|sent| sent.is_ignored(core)).inspect(|sent| self.probing.note_failed(sent));
-            self.forget(last);
-            self.again.insert(last);
-            self.unanswered.insert(last);
-        }
+        lasts.into_iter().for_each(|last| self.take_back_one(core, last));
+    }
+
+    fn take_back_one(&mut self, core: &Core, last: Seq) {
+        self.sent.get(&last).filter(|sent| sent.is_ignored(core)).inspect(|sent| self.probing.note_failed(sent));
+        self.forget(last);
+        self.again.insert(last);
+        self.unanswered.insert(last);
+    }
+
+    /// How many of the batches on their way are no uploads.
+    fn small_batches(&self) -> usize {
+        self.sent.len() - self.uploads.load.batches
     }
 
     pub(super) fn note_saved(&mut self, seq: Seq) {
@@ -253,6 +264,7 @@ impl Offers {
         self.turns.remove(seq);
         self.again.extend(self.aside.note_decided(seq));
         self.orphaned.remove(&seq);
+        self.lingering.note_decided(seq);
         self.unanswered.remove(&seq);
         if self.begun.remove(&seq).is_some() && self.begun.is_empty() {
             self.hedging.release();
@@ -265,7 +277,8 @@ impl Offers {
     }
 
     fn has_any_to_send(&self, outbox: &Outbox, may_doubt: bool) -> bool {
-        [&self.again, &self.large, &self.unfinished].iter().any(|lasts| !lasts.is_empty())
+        [&self.again, &self.unfinished].iter().any(|lasts| !lasts.is_empty())
+            || self.uploads.is_any_waiting()
             || !self.turns.is_empty()
             || !self.unsynced.is_empty()
             || outbox.unsaved.range(self.fresh..).next().is_some()
@@ -275,12 +288,8 @@ impl Offers {
     /// How long to gather batches after an offer that has taken all there were.
     fn gathering(&self, now: Now) -> Duration {
         let oldest = self.sent.values().find(|sent| !sent.is_upload());
-        let oldest = oldest.filter(|_| self.sent.len() - self.uploads >= BUSY_BATCHES);
+        let oldest = oldest.filter(|_| self.small_batches() >= BUSY_BATCHES);
         oldest.map_or(Duration::ZERO, |oldest| LONGEST_GATHERING.min(now.saturating_sub(oldest.at) / GATHERING_SHARE))
-    }
-
-    fn may_upload(&self, round: &Round) -> bool {
-        round.takes_uploads && self.uploads < WINDOW_UPLOADS && self.payloads + BATCH_PAYLOADS <= OFFERED_PAYLOADS
     }
 
     /// Has up to `most` more batches wait for their turns, and says whether others are left.
@@ -302,11 +311,11 @@ impl Offers {
     }
 
     /// A change of the batch whose turn it is, with the type whose turn that is.
-    fn next_in_turn(&mut self, outbox: &Outbox, round: &Round) -> Option<(Seq, Option<TypeName>)> {
-        let has_room = self.may_upload(round);
+    fn next_in_turn(&mut self, outbox: &Outbox, round: &Round, clock: &mut Clock) -> Option<(Seq, Option<TypeName>)> {
+        let may_upload = self.uploads.is_any_waiting() && round.may_upload(clock);
         let ahead = (self.probing.take_newest(outbox))
             .or_else(|| outbox.pass(&self.doubted, self.has_seen_loss.then_some(&mut self.next_doubted)?))
-            .or_else(|| has_room.then(|| self.large.pop_first()).flatten());
+            .or_else(|| may_upload.then(|| self.uploads.next()).flatten());
         if let Some(seq) = ahead {
             return Some((seq, None));
         }
@@ -328,10 +337,10 @@ impl Offers {
         while round.looks < LOOKS
             && self.sent.len() < WINDOW_BATCHES
             && self.sent_bytes < self.window.bytes + unfinished_bytes
-            && self.probing.admits(self.sent.len() - self.uploads - unfinished, clock)
+            && self.probing.admits(self.small_batches() - unfinished, clock)
         {
             round.looks += 1;
-            let (seq, turn) = self.next_in_turn(outbox, round)?;
+            let (seq, turn) = self.next_in_turn(outbox, round, clock)?;
             let last = outbox.batches.last_of(seq);
             if self.unfinished.contains(&last) {
                 turn.inspect(|ty| self.turns.add(ty, last));
@@ -354,19 +363,30 @@ impl Offers {
                 self.blocked.entry(parent).or_default().push(last);
                 // What it follows may be far back among another type's.
                 turn.filter(|_| self.turns.has(parent)).inspect(|ty| self.turns.add(ty, parent));
-            } else if size.payload.is_some() && !self.may_upload(round) {
-                self.large.insert(last);
-            } else {
+            } else if size.payload.is_none() || self.place_upload(outbox, last, round, clock) {
                 turn.filter(|_| goes_in_parts(size, round.frame_bytes)).inspect(|ty| self.turns.add(ty, last));
                 return Some(last);
             }
         }
         None
     }
+
+    /// Says whether a batch with large payloads may go now. If not, it waits.
+    fn place_upload(&mut self, outbox: &Outbox, last: Seq, round: &mut Round, clock: &mut Clock) -> bool {
+        let (size, ty) = (outbox.size(last), &outbox.trees[&outbox.changes[&last].tree].ty);
+        let share = Share::new(round.space, ty, size.payload.unwrap_or(0));
+        let is_placed = self.uploads.place(last, share, round.may_upload(clock));
+        if is_placed {
+            // A longer one goes in parts, which the node keeps.
+            round.pace.note_offer(size.bytes.min(round.frame_bytes), round.now);
+        }
+        is_placed
+    }
 }
 
 /// What holds while one frame is made.
 struct Round {
+    space: SpaceId,
     conn: ConnId,
     node: NodeIndex,
     now: Now,
@@ -374,6 +394,7 @@ struct Round {
     durable: u64,
     is_disk_stuck: bool,
     takes_uploads: bool,
+    pace: Pace,
     /// Whether the feed has had its chance to show what was saved over earlier connections.
     may_doubt: bool,
     membership_agreed: bool,
@@ -383,7 +404,12 @@ struct Round {
 
 impl Round {
     fn sent(&self, size: Size, stage: Stage) -> Sent {
-        Sent { conn: self.conn, at: self.now, place: 0, size, stage, membership_agreed: self.membership_agreed }
+        let Self { conn, now: at, membership_agreed, .. } = *self;
+        Sent { conn, at, place: 0, size, stage, progress: Progress::default(), membership_agreed }
+    }
+
+    fn may_upload(&self, clock: &mut Clock) -> bool {
+        self.takes_uploads && clock.due(self.pace.next_at)
     }
 }
 
@@ -444,12 +470,14 @@ impl Space {
         let (durable, membership_agreed) = (core.store.synced(), self.membership_agreed(core));
         let frame_bytes = core.links.frame_bytes();
         let mut round = Round {
+            space: self.id,
             conn,
             node,
             now,
             durable,
             is_disk_stuck,
             takes_uploads,
+            pace: core.links.pace(),
             may_doubt,
             membership_agreed,
             frame_bytes,
@@ -464,6 +492,7 @@ impl Space {
         {
             core.clock.again();
         }
+        core.links.keep_pace(round.pace);
         Ok(())
     }
 

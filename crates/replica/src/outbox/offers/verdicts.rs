@@ -103,6 +103,9 @@ impl Space {
 
     fn take_saved(&mut self, core: &mut Core, last: Seq) {
         self.offers.hedging.note_saved();
+        if let Some(sent) = self.offers.sent.get(&last).filter(|sent| sent.is_upload()) {
+            self.offers.lingering.note_saved(last, sent, core.clock.now);
+        }
         if self.offers.resting.is_empty() {
             self.offers.rest = Backoff::default();
         }

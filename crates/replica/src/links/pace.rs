@@ -1,0 +1,42 @@
+//! Spacing out the offers of large payloads.
+//!
+//! A node forgets such an offer with its connection, and offers go ahead of the payloads themselves. On a thin link that is
+//! cut often, a queue of them would take all of each connection's time.
+
+use std::time::Duration;
+
+use instep_wire::Now;
+
+use super::Links;
+
+/// They take no more than this part of the link. A payload is many times longer than its offer, so none waits for that.
+const SHARE: f64 = 8.0;
+/// So much of that allowance can be saved up.
+const BURST: Duration = Duration::from_millis(250);
+
+/// All spaces share one.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Pace {
+    /// When the next may go.
+    pub next_at: Now,
+    bytes_per_s: f64,
+}
+
+impl Pace {
+    pub fn note_offer(&mut self, bytes: usize, now: Now) {
+        let allowance = Duration::from_secs_f64(SHARE * bytes as f64 / self.bytes_per_s);
+        self.next_at = self.next_at.max(now.saturating_sub(BURST)) + allowance;
+    }
+}
+
+impl Links {
+    /// Give it back to [`Links::keep_pace`].
+    pub fn pace(&self) -> Pace {
+        let bytes_per_s = self.uplink.bytes_per_s().unwrap_or(self.uplink.first_bytes.max(1) as f64);
+        Pace { next_at: self.next_upload_at, bytes_per_s }
+    }
+
+    pub fn keep_pace(&mut self, pace: Pace) {
+        self.next_upload_at = pace.next_at;
+    }
+}

@@ -1,0 +1,106 @@
+//! Large payloads hold up only those that are like them, and stay with no owner that cannot save them.
+
+use instep_model::Role;
+use instep_sim::{Crash, Link, Tablet, World, ms, secs};
+
+use crate::Depot;
+
+fn link(kbit_s: u64) -> Link {
+    Link { delay: ms(30), jitter: ms(0), bits_per_second: kbit_s * 1000 }
+}
+
+/// The same two devices in another space.
+fn in_another_space(world: &mut World, tablets: [Tablet; 2]) -> [Tablet; 2] {
+    let space = world.create_space();
+    let tablets = tablets.map(|tablet| Tablet { space, ..tablet });
+    let grant = world.grant(&tablets, Some(Role::Writer));
+    world.wait_saved(grant);
+    tablets
+}
+
+/// The longest that an object of 18 KB and a tiny edit of it take to reach the other end of a link that is full of photos.
+fn wait_behind_photos(kbit_s: u64, is_upward: bool, (is_elsewhere, ty, photo_bytes): (bool, &str, usize)) -> f64 {
+    let Depot { mut world, office, crew, .. } = Depot::new(kbit_s);
+    let pair @ [writer, reader] = if is_upward { [crew, office] } else { [office, crew] };
+    let archive = if is_elsewhere { in_another_space(&mut world, pair) } else { pair };
+    archive.into_iter().for_each(|tablet| world.select(tablet, &["order", "photo"]));
+    world.set_link(crew, link(kbit_s));
+    world.run_for(secs(1));
+    world.crash(crew, Crash::Kill);
+    world.start(crew);
+    let count = (kbit_s as usize * 125 * 200 / photo_bytes).max(80);
+    (0..count).for_each(|_| _ = world.try_create(archive[0], ty, Some(photo_bytes)).unwrap());
+    let waits = [10, 3, 4].map(|pause| {
+        world.run_for(secs(pause));
+        let object = world.try_create(writer, "order", Some(18_000)).unwrap().object;
+        let edit = world.edit(writer, object);
+        let has_it = |world: &mut World| {
+            let entry = world.replica(reader).entry(reader.space, object);
+            entry.is_ok_and(|entry| entry.state == instep_replica::State::Present && entry.heads.has(&edit))
+        };
+        world.run_until(secs(40), has_it).unwrap_or(secs(40)).as_secs_f64()
+    });
+    assert!(waits[2] == 40.0 || world.status(archive[1]).counts.present < count as u64, "the backlog lasts");
+    waits.into_iter().fold(0.0, f64::max)
+}
+
+fn assert_no_wait_behind_photos(is_upward: bool) {
+    for (kbit_s, limit) in [(2000, 2.5), (64, 16.0)] {
+        for backlog in [(true, "photo", 500_000), (false, "photo", 20_000), (false, "order", 500_000)] {
+            let wait = wait_behind_photos(kbit_s, is_upward, backlog);
+            assert!(wait < limit, "{wait} s at {kbit_s} kbit/s behind {backlog:?}");
+        }
+    }
+}
+
+#[test]
+fn a_long_edit_does_not_wait_behind_photos_that_go_up() {
+    assert_no_wait_behind_photos(true);
+}
+
+#[test]
+fn a_long_edit_does_not_wait_behind_photos_that_come_down() {
+    assert_no_wait_behind_photos(false);
+}
+
+#[test]
+fn a_video_does_not_wait_behind_a_backlog_of_thumbnails() {
+    let Depot { mut world, crew, .. } = Depot::new(1);
+    world.set_link(crew, link(2000));
+    (0..1000).for_each(|_| _ = world.try_create(crew, "order", Some(20_000)).unwrap());
+    let video = world.try_create(crew, "order", Some(3_000_000)).unwrap().change;
+    world.wait_until("the video is saved", secs(50), |world| world.is_saved(video));
+}
+
+const PUBLISHING: &str = "sync payloads";
+
+#[test]
+fn a_photo_leaves_an_owner_whose_disk_is_slow_while_further_ones_go_up() {
+    let mut depot = Depot::new(3);
+    let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
+    world.hold_jobs(home, Some(PUBLISHING));
+    let mut changes = Vec::new();
+    for _ in 0..24 {
+        changes.push(world.try_create(crew, "order", Some(300_000)).unwrap().change);
+        world.run_for(ms(500));
+        let late = changes.iter().rev().skip(4).position(|change| !world.is_saved(*change));
+        assert_eq!(late, None, "a photo has waited for over 2.5 s");
+    }
+}
+
+#[test]
+fn photos_do_not_keep_going_up_twice_to_owners_that_are_all_slow() {
+    let Depot { mut world, crew, space, .. } = Depot::new(4);
+    let mut sent = Vec::new();
+    for _ in 0..6 {
+        let before = world.traffic(crew).bytes_up;
+        world.owners(space).into_iter().for_each(|owner| world.hold_jobs(owner, Some(PUBLISHING)));
+        let change = world.try_create(crew, "order", Some(300_000)).unwrap().change;
+        world.run_for(secs(3));
+        world.owners(space).into_iter().for_each(|owner| world.hold_jobs(owner, None));
+        world.wait_saved(change);
+        world.run_for(secs(3));
+        sent.push((world.traffic(crew).bytes_up - before) / 300_000);
+    }
+    assert_eq!(sent, [2, 1, 1, 1, 1, 1]);
+}
