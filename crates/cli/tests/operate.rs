@@ -414,7 +414,7 @@ fn no_secret_is_taken_for_an_id_or_shown() {
 
     shell.run("select --all --space north --device member");
     shell.fails(2, "put c/admin.key --type file --device member", "is a secret");
-    assert_eq!(shell.json("import new --device member")["left_out"], 2);
+    assert_eq!(shell.json("import new --device member")["left_out"], 3);
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl Device {
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         let waiting = Arc::default();
         let options = Options { offline: options.offline || options.read_only, ..options };
-        let (endpoint, replica) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
+        let ((endpoint, replica), key) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
             let endpoint = Endpoint::new(&key);
             let mut config = Config::new(key, cluster);
             config.beat = options.beat.unwrap_or(config.beat);
@@ -78,6 +78,7 @@ impl Device {
             config.waiting = Some(Arc::clone(&waiting));
             Ok((endpoint, Replica::open(disk, config, instep_net::fresh_random(), Now::ZERO)?))
         })?;
+        (!options.read_only).then(|| key.mend());
         let (id, admin) = (replica.id(), replica.map().admin);
         Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, waiting, options)?), id, admin })
     }
@@ -143,10 +144,19 @@ impl fmt::Debug for Device {
 
 /// Checks a stopped device's folder against its hashes, signatures and digests. It writes nothing.
 pub fn verify(dir: impl AsRef<Path>) -> Result<Verified> {
-    folder::open(dir.as_ref(), true, |disk, _, _| instep_replica::verify(disk)).map(Verified::from)
+    check(dir.as_ref(), true)
 }
 
 /// [`verify`], which also drops what cannot be trusted, so that the next sync fetches it again.
 pub fn repair(dir: impl AsRef<Path>) -> Result<Verified> {
-    folder::open(dir.as_ref(), false, |disk, _, _| instep_replica::verify(disk)).map(Verified::from)
+    check(dir.as_ref(), false)
+}
+
+fn check(dir: &Path, read_only: bool) -> Result<Verified> {
+    let (mut report, key) = folder::open(dir, read_only, |disk, _, _| instep_replica::verify(disk))?;
+    if let Some(problem) = key.problem() {
+        report.add(problem);
+        (!read_only).then(|| key.mend());
+    }
+    Ok(report.into())
 }

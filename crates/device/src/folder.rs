@@ -4,11 +4,13 @@ use std::{fs, io, path::Path, sync::Arc};
 
 use instep_disk::{Disk, RealDisk, ShadowDisk, durable};
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{FileError, read_cluster, read_key, write_cluster, write_key, write_token};
+use instep_net::{FileError, read_cluster, write_cluster, write_key, write_token};
 
-use crate::{Error, Result};
+use crate::{
+    Error, Result,
+    key::{self, KEY_FILE, SPARE_KEY_FILE, StoredKey},
+};
 
-const KEY_FILE: &str = "device.key";
 const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_FILE: &str = "token";
 
@@ -39,10 +41,11 @@ fn fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey, begun: &mut Vec<&str>
             return Err(Error::Exists(dir.into()));
         }
         written => {
-            begun.extend([KEY_FILE, TOKEN_FILE, CLUSTER_FILE]);
+            begun.extend([KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE, CLUSTER_FILE]);
             written?;
         }
     }
+    key::write(dir, SPARE_KEY_FILE, key).map_err(named)?;
     write_token(&dir.join(TOKEN_FILE))?;
     Ok(write_cluster(&dir.join(CLUSTER_FILE), cluster)?)
 }
@@ -52,18 +55,12 @@ pub(crate) fn open<T>(
     dir: &Path,
     read_only: bool,
     open: impl FnOnce(Arc<dyn Disk>, SecretKey, ClusterMap) -> instep_replica::Result<T>,
-) -> Result<T> {
-    if !dir.join(KEY_FILE).try_exists().or_else(not_a_folder)? {
-        return Err(Error::NotADevice(dir.into()));
-    }
-    let (key, cluster) = (read_key(&dir.join(KEY_FILE))?, read_cluster(&dir.join(CLUSTER_FILE))?);
+) -> Result<(T, StoredKey)> {
+    let (stored, cluster) = (StoredKey::read(dir)?, read_cluster(&dir.join(CLUSTER_FILE))?);
     let disk: Arc<dyn Disk> = if read_only { Arc::new(ShadowDisk::over(dir)?) } else { Arc::new(RealDisk::open(dir)?) };
-    open(disk, key, cluster).map_err(|error| match error {
+    let opened = open(disk, stored.key.clone(), cluster);
+    opened.map(|opened| (opened, stored)).map_err(|error| match error {
         instep_replica::Error::Locked => Error::Locked(dir.into()),
         error => error.into(),
     })
-}
-
-fn not_a_folder(error: io::Error) -> io::Result<bool> {
-    if error.kind() == io::ErrorKind::NotADirectory { Ok(false) } else { Err(error) }
 }

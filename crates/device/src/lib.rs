@@ -33,6 +33,7 @@ mod driver;
 mod error;
 mod events;
 mod folder;
+mod key;
 mod space;
 mod views;
 mod write;

@@ -14,7 +14,7 @@ fn only_the_owner_can_read_the_key_and_the_token() {
     use std::os::unix::fs::PermissionsExt;
 
     let (folder, ..) = alone();
-    for name in ["device.key", "token"] {
+    for name in ["device.key", "spare-device.key", "token"] {
         assert_eq!(fs::metadata(folder.path().join(name)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     assert_eq!(fs::read_to_string(folder.path().join("token")).unwrap().len(), 64);

@@ -66,3 +66,41 @@ fn a_repeated_keyed_write_fails_while_the_first_is_refused() {
     assert!(matches!(space.wait_saved(&first, WAIT), Err(Error::Refused(_))));
     assert!(matches!(space.create_keyed("note", "form", numbered(1)), Err(Error::Refused(_))));
 }
+
+#[test]
+fn no_fault_in_one_key_file_strands_the_unsaved_writes() {
+    type Fault = fn(&Path);
+    let flip: Fault = |path| {
+        let mut text = fs::read(path).unwrap();
+        // Another digit, so that it is still a key.
+        text[25] = if text[25] == b'1' { b'0' } else { b'1' };
+        fs::write(path, text).unwrap();
+    };
+    let faults: [Fault; 4] = [
+        flip,
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::write(path, [0xff; 80]).unwrap(),
+    ];
+    let (folder, device, space) = alone();
+    create_many(&space, "note", 3);
+    device.close().unwrap();
+    let [key, spare] = ["device.key", "spare-device.key"].map(|name| folder.path().join(name));
+    let check = || {
+        let (opened, space) = reopen(&folder);
+        assert_eq!((opened.id(), space.status().unwrap().unsaved), (device.id(), 3));
+    };
+    let problems = || instep_device::verify(&folder).unwrap().problems.len();
+    for fault in faults {
+        fault(&spare);
+        check();
+        fault(&key);
+        assert_eq!(problems(), 1);
+        check();
+        assert_eq!(problems(), 0);
+        fault(&key);
+        assert_eq!((instep_device::repair(&folder).unwrap().problems.len(), problems()), (1, 0));
+    }
+    flip(&spare);
+    assert_eq!(problems(), 1);
+}
