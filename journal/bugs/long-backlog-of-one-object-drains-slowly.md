@@ -1,8 +1,11 @@
 # A long backlog of one object is saved slowly
 
-**Open.** Found by the script for too many heads, whose set-up no longer ends in its 300 s. The whole script took 129 s on 0.7.0.
+**Found by** the script for too many heads, whose set-up no longer ended in its 300 s.
 
-**Symptom.** With 540,000 unsaved edits of one deselected object, in batches of 1,000, the device spends a whole core in `refresh_overlays`, reading the outbox's records again and again.
+**Symptom.** With 540,000 unsaved edits of one object, in batches of 1,000, the device spent a whole core in `refresh_overlays`.
 
-**Likely cause,** from four stack samples and the code. A batch now stays in the outbox until its verdict, although the index shows it. That sets `is_shown_early`, which has every later commit place all of the tree's
-queued changes anew. The work is then the backlog times the number of frames.
+**Cause.** A batch stays in the outbox until its verdict, although the index shows it. Only the tree knew that it had such changes, so each frame and each slice of verdicts placed all of them anew.
+
+**Fix.** Each queued change knows whether the index covers it, and a verdict frees that change and those that waited for it. All are placed anew only if a covered head goes with nothing to show that it is still covered, as after a restore.
+
+**Test.** `backlogs::batches_that_the_feed_shows_before_their_verdicts…` in `crates/replica`.

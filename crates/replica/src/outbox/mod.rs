@@ -80,6 +80,8 @@ pub(crate) struct Queued {
     commit: u64,
     /// Whether it extends the held content: its parents are readable here, and it is not stored itself.
     pub overlaid: bool,
+    /// Whether the index covers it. It then stays only for a verdict, on itself or on a change that it follows.
+    is_covered: bool,
 }
 
 impl Queued {
@@ -95,6 +97,7 @@ impl Queued {
             bytes: bytes as u32,
             commit,
             overlaid: false,
+            is_covered: false,
         }
     }
 
@@ -153,8 +156,6 @@ pub(crate) struct Edited {
     pub overlay: Overlay,
     /// How many of its changes are not overlaid.
     detached: usize,
-    /// Whether the index covers any that have to stay until a verdict.
-    is_shown_early: bool,
 }
 
 /// What has happened to a tree since its overlay was made.
@@ -165,11 +166,13 @@ pub(crate) struct News {
     /// Whether the held content has gained a parent of one of its changes.
     has_parent: bool,
     /// Its changes that the held content has gained.
-    shown: Vec<Seq>,
+    stored: Vec<Seq>,
+    /// Those that the index covered already, and that may now need no verdict.
+    proven: Vec<Seq>,
     /// Those that were saved before a barrier which the index has since passed.
     due: Vec<Seq>,
-    /// Those that have left the outbox for the index, and their parents.
-    retired: Vec<ChangeId>,
+    /// Those that the index has come to cover, or that have left for it, and their parents.
+    moved: Vec<ChangeId>,
 }
 
 /// What the outbox adds to one type's summary.
@@ -361,7 +364,7 @@ impl Outbox {
         let edited = self.trees.entry(queued.tree).or_insert_with(|| {
             self.types.entry(ty.clone()).or_default().trees.insert(queued.tree);
             let seqs = VecDeque::with_capacity(1);
-            Edited { ty: ty.clone(), seqs, overlay: Overlay::default(), detached: 0, is_shown_early: false }
+            Edited { ty: ty.clone(), seqs, overlay: Overlay::default(), detached: 0 }
         });
         edited.seqs.insert(edited.seqs.partition_point(|earlier| *earlier < seq), seq);
         edited.detached += usize::from(!queued.overlaid);
@@ -374,7 +377,12 @@ impl Outbox {
 
     /// Takes out a change and its record. Its tree's overlay is left to the caller.
     fn remove(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
-        self.batches.dissolve(store, space, self.batches.last_of(seq))?;
+        let last = self.batches.last_of(seq);
+        if let Some((_, queued)) = self.batches.get(last).zip(self.changes.get(&seq)) {
+            let is_of_tree = |mate: &Seq| self.changes.get(mate).is_some_and(|mate| mate.tree == queued.tree);
+            Vec::from_iter(self.members(last).filter(is_of_tree)).into_iter().for_each(|mate| self.note_proof(mate));
+        }
+        self.batches.dissolve(store, space, last)?;
         let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
         Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
         if !self.unsaved.remove(&seq) {
@@ -439,11 +447,11 @@ impl Outbox {
     /// Notes that the held content has a change, and so all that it follows.
     pub fn note_stored(&mut self, tree: TreeId, id: &ChangeId) {
         let Some(edited) = self.trees.get(&tree) else { return };
-        let has_parent = edited.detached > 0 && self.children_of(id).next().is_some();
-        let shown = self.find(id).filter(|(_, queued)| queued.tree == tree).map(|(seq, _)| seq);
+        let has_parent = edited.detached > 0 && self.children_of(id).any(|(_, child)| !child.overlaid);
+        let stored = self.find(id).filter(|(_, queued)| queued.tree == tree).map(|(seq, _)| seq);
         let news = self.stale.entry(tree).or_default();
         news.has_parent |= has_parent;
-        news.shown.extend(shown);
+        news.stored.extend(stored);
     }
 
     /// The queued changes that directly follow a change.

@@ -35,32 +35,59 @@ impl Outbox {
         new.filter_map(|id| self.find(&id)).filter(|(_, it)| it.tree == tree).map(|(seq, _)| seq).collect()
     }
 
-    /// These queued changes, and those that they follow.
-    fn with_ancestors(&self, mut seqs: Vec<Seq>) -> BTreeSet<Seq> {
-        let mut all = BTreeSet::new();
+    /// Notes that the index covers these queued changes, and so those that they follow. Returns those for which that is news.
+    fn note_covered(&mut self, mut seqs: Vec<Seq>) -> Vec<Seq> {
+        let mut news = Vec::new();
         while let Some(seq) = seqs.pop() {
-            if self.changes.contains_key(&seq) && all.insert(seq) {
+            if self.changes.get_mut(&seq).is_some_and(|queued| !std::mem::replace(&mut queued.is_covered, true)) {
+                news.push(seq);
                 seqs.extend(self.parents_of(seq));
             }
         }
-        all
+        news
     }
 
-    /// Takes out of a tree's `covered` changes those that only a verdict can show to be saved, and all that follow them.
-    fn split_off_unproven(&self, covered: &mut BTreeSet<Seq>) -> BTreeSet<Seq> {
-        let mut unproven = BTreeSet::new();
-        for &seq in covered.iter() {
-            let last = self.batches.last_of(seq);
-            // What damage has left of a batch is never offered, and so gets no verdict.
-            let is_in_batch = self.batches.get(last).is_some() && !self.broken.contains(&last);
-            if self.unsaved.contains(&seq) && (is_in_batch || self.size(last).payload.is_some())
-                || !unproven.is_empty() && self.parents_of(seq).any(|parent| unproven.contains(&parent))
+    /// Whether only a verdict can show a change to be saved.
+    fn needs_verdict(&self, seq: Seq) -> bool {
+        let last = self.batches.last_of(seq);
+        // What damage has left of a batch is never offered, and so gets no verdict.
+        let is_in_batch = self.batches.get(last).is_some() && !self.broken.contains(&last);
+        self.unsaved.contains(&seq) && (is_in_batch || self.size(last).payload.is_some())
+    }
+
+    /// The covered changes that can leave, among `next` and those that have stayed only because they follow them.
+    fn free_to_leave(&self, mut next: BTreeSet<Seq>) -> BTreeSet<Seq> {
+        let mut free = BTreeSet::new();
+        while let Some(seq) = next.pop_first() {
+            if let Some(queued) = self.changes.get(&seq).filter(|queued| queued.is_covered)
+                && !self.needs_verdict(seq)
+                && self.parents_of(seq).all(|parent| free.contains(&parent))
+                && free.insert(seq)
             {
-                unproven.insert(seq);
+                next.extend(self.children_of(&queued.id).filter(|(_, child)| child.is_covered).map(|(seq, _)| seq));
             }
         }
-        covered.retain(|seq| !unproven.contains(seq));
-        unproven
+        free
+    }
+
+    /// Whether a covered change has stopped being a head, with nothing to show that the index still covers it. A restore
+    /// can set heads back.
+    fn has_lost_cover(&self, tree: TreeId, stub: Option<&Stub>) -> bool {
+        let (none, indexed) = (Heads::default(), &self.trees[&tree].overlay.indexed);
+        let is_lost = |id: ChangeId| {
+            self.find(&id).is_some_and(|(_, queued)| queued.is_covered)
+                && !self.children_of(&id).any(|(_, child)| child.is_covered)
+        };
+        !stub.is_some_and(Stub::is_present) && indexed.difference(stub.map_or(&none, |stub| &stub.known)).any(is_lost)
+    }
+
+    /// Notes that the held content has these changes of a tree, so that they no longer extend it.
+    fn note_held(&mut self, tree: TreeId, seqs: &[Seq]) {
+        for seq in seqs {
+            if self.changes.get_mut(seq).is_some_and(|queued| std::mem::take(&mut queued.overlaid)) {
+                self.trees.entry(tree).and_modify(|edited| edited.detached += 1);
+            }
+        }
     }
 
     /// Whether the outbox adds a tombstone to the tree's held history.
@@ -69,15 +96,29 @@ impl Outbox {
         has_any && self.of_tree(tree).rev().any(|(_, queued)| queued.is_tombstone && queued.overlaid)
     }
 
-    /// Notes a verdict on a change of this tree, which may have been all that kept some in the outbox.
-    pub(super) fn note_proof(&mut self, tree: TreeId) {
-        if self.trees.get(&tree).is_some_and(|edited| edited.is_shown_early) {
-            self.upset(tree);
+    /// Notes that a change needs no verdict any more, which may have been all that kept it in the outbox.
+    pub(super) fn note_proof(&mut self, seq: Seq) {
+        if let Some(queued) = self.changes.get(&seq).filter(|queued| queued.is_covered) {
+            self.stale.entry(queued.tree).or_default().proven.push(seq);
         }
     }
 
-    /// A tree's overlay on an entry that has moved forward, where `retired` has the changes that have left, and their parents.
-    fn moved_overlay(&self, tree: TreeId, stub: Option<&Stub>, retired: Vec<ChangeId>) -> Overlay {
+    /// A tree's overlay, from all of its changes but those that are `leaving`.
+    fn whole_overlay(&self, tree: TreeId, stub: Option<&Stub>, leaving: &BTreeSet<Seq>) -> Overlay {
+        let mut overlay = Overlay::of(stub);
+        for (_, queued) in self.of_tree(tree).filter(|(seq, _)| !leaving.contains(seq)) {
+            if !queued.is_covered {
+                overlay.add(queued);
+            } else if queued.overlaid {
+                overlay.deleted |= queued.is_tombstone;
+                overlay.held.replace(&queued.parents, queued.id);
+            }
+        }
+        overlay
+    }
+
+    /// A tree's overlay on an entry that has moved forward. See [`News::moved`].
+    fn moved_overlay(&self, tree: TreeId, stub: Option<&Stub>, moved: Vec<ChangeId>) -> Overlay {
         let (Edited { seqs, overlay: old, detached, .. }, new) = (&self.trees[&tree], Overlay::of(stub));
         if seqs.is_empty() {
             return new;
@@ -87,8 +128,12 @@ impl Outbox {
                 || old.has(id) && self.find(id).is_some_and(|(_, it)| counts(it))
         };
         let mut heads = old.heads.clone();
-        for id in new.heads.difference(&old.indexed).chain(old.indexed.difference(&new.heads)).chain(retired) {
-            if is_head(&id, (&new.heads, &old.heads), |_| true) { heads.insert(id) } else { heads.remove(&id) }
+        for id in new.heads.difference(&old.indexed).chain(old.indexed.difference(&new.heads)).chain(moved) {
+            if is_head(&id, (&new.heads, &old.heads), |it| !it.is_covered) {
+                heads.insert(id)
+            } else {
+                heads.remove(&id)
+            }
         }
         let held = match *detached == 0 && new.held == new.heads && old.held == old.heads {
             true => heads.clone(),
@@ -106,55 +151,45 @@ impl Space {
     /// While a tree's entry only moves forward, that costs nothing for the changes that stay queued.
     pub fn refresh_overlays(&mut self, core: &mut Core, retiring: bool) -> Result<()> {
         let mut not_retired = Vec::new();
-        while let Some((tree, News { mut is_upset, has_parent, mut shown, due, mut retired })) =
+        while let Some((tree, News { mut is_upset, has_parent, stored, proven, due, mut moved })) =
             self.outbox.stale.pop_first()
         {
             let Some(edited) = self.outbox.trees.get(&tree) else { continue };
             let (ty, old_end) = (edited.ty.clone(), edited.overlay.stored_to);
             let stub = undamaged(core.store.stub(self.id, &ty, tree))?.flatten();
             let end = stub.as_ref().and_then(|stub| stub.held.last);
-            is_upset |= end < old_end || has_parent && end > old_end || edited.is_shown_early;
-            if is_upset {
-                shown = self.place_anew(core, &ty, tree, stub.as_ref())?;
-            }
+            is_upset |= end < old_end || has_parent && end > old_end;
+            let mut shown = if is_upset { self.place_anew(core, &ty, tree, stub.as_ref())? } else { stored };
+            self.outbox.note_held(tree, &shown);
             shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known, is_upset)));
             // A tree that is present shows exactly what its heads cover, whatever a beat implied.
             shown.extend(due.iter().filter(|_| stub.as_ref().is_some_and(|stub| !stub.is_present())));
-            let mut covered = self.outbox.with_ancestors(if stub.is_some() { shown } else { Vec::new() });
-            due.iter().filter(|seq| !covered.contains(seq)).for_each(|seq| self.offers.offer_again(*seq));
-            let unproven = self.outbox.split_off_unproven(&mut covered);
-            self.outbox.trees.entry(tree).and_modify(|edited| edited.is_shown_early = !unproven.is_empty());
-            if !unproven.is_empty() && !is_upset {
-                self.outbox.stale.insert(tree, News { is_upset: true, due, ..News::default() });
+            let covered = self.outbox.note_covered(if stub.is_some() { shown } else { Vec::new() });
+            if !is_upset && self.outbox.has_lost_cover(tree, stub.as_ref()) {
+                self.outbox.stale.insert(tree, News { is_upset: true, due, moved, ..News::default() });
                 continue;
             }
-            if let Some(stub) = stub.clone().filter(|_| !covered.is_empty()) {
+            let is_covered = |seq: &Seq| self.outbox.changes.get(seq).is_some_and(|queued| queued.is_covered);
+            due.iter().filter(|seq| !is_covered(seq)).for_each(|seq| self.offers.offer_again(*seq));
+            let leaving = self.outbox.free_to_leave(covered.iter().copied().chain(proven).collect());
+            for seq in covered.iter().filter(|seq| !leaving.contains(seq)).chain(&leaving) {
+                // A parent that the index still has as a head becomes one again.
+                let queued = &self.outbox.changes[seq];
+                moved.extend(queued.parents.iter().chain([&queued.id]));
+            }
+            if let Some(stub) = stub.clone().filter(|_| !leaving.is_empty()) {
                 if retiring {
-                    for queued in covered.iter().map(|seq| &self.outbox.changes[seq]) {
-                        // A parent that the index still has as a head becomes one again.
-                        retired.extend(queued.parents.iter().chain([&queued.id]));
-                    }
-                    is_upset |= self.retire(core, &ty, stub, &covered)?;
+                    is_upset |= self.retire(core, &ty, stub, &leaving)?;
                     let news = self.outbox.stale.entry(tree).or_default();
-                    (news.is_upset, news.retired) = (news.is_upset || is_upset, retired);
+                    (news.is_upset, news.moved) = (news.is_upset || is_upset, moved);
                     continue;
                 }
                 not_retired.push(tree);
             }
-            let is_settling = retiring && !(retired.is_empty() && unproven.is_empty());
-            let overlay = if is_upset {
-                let mut overlay = Overlay::of(stub.as_ref());
-                for (seq, queued) in self.outbox.of_tree(tree).filter(|(seq, _)| !covered.contains(seq)) {
-                    if !unproven.contains(&seq) {
-                        overlay.add(queued);
-                    } else if queued.overlaid {
-                        overlay.deleted |= queued.is_tombstone;
-                        overlay.held.replace(&queued.parents, queued.id);
-                    }
-                }
-                overlay
-            } else {
-                self.outbox.moved_overlay(tree, stub.as_ref(), retired)
+            let is_settling = retiring && !moved.is_empty();
+            let overlay = match is_upset {
+                true => self.outbox.whole_overlay(tree, stub.as_ref(), &leaving),
+                false => self.outbox.moved_overlay(tree, stub.as_ref(), moved),
             };
             // Without the content, a change that the index covers stays a head until a barrier shows that it does.
             let old = self.outbox.trees.get(&tree).map(|edited| &edited.overlay);
@@ -167,12 +202,12 @@ impl Space {
         Ok(())
     }
 
-    /// Works out which of a tree's changes are overlaid, and returns those that are stored.
+    /// Works out which of a tree's changes are overlaid, forgets which are covered, and returns those that are stored.
     fn place_anew(&mut self, core: &Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Vec<Seq>> {
         let (mut shown, mut detached) = (Vec::new(), 0);
         for (seq, place) in self.places(core, ty, tree, stub)? {
             let Some(queued) = self.outbox.changes.get_mut(&seq) else { continue };
-            queued.overlaid = place == Place::Overlaid;
+            (queued.overlaid, queued.is_covered) = (place == Place::Overlaid, false);
             self.outbox.work.placings += 1;
             detached += usize::from(!queued.overlaid);
             shown.extend((place == Place::Stored).then_some(seq));

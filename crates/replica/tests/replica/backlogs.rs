@@ -117,6 +117,31 @@ fn draining_one_objects_long_queue_does_not_walk_it_at_every_commit() {
 }
 
 #[test]
+fn batches_that_the_feed_shows_before_their_verdicts_are_not_walked_at_every_commit() {
+    for (selection, are_concurrent) in [(&["order"][..], false), (&[], false), (&["order"], true), (&[], true)] {
+        let mut depot = Depot::new(0);
+        let (crew, object, edits) = (depot.crew, depot.publish("order", 1, 10)[0], 20_000);
+        depot.world.sync(crew);
+        depot.world.isolate(crew);
+        let parents = are_concurrent.then(|| depot.world.heads(crew, object));
+        for _ in 0..edits / 1000 {
+            let batch = vec![(Target::Append { object, parents: parents.clone() }, Some(20)); 1000];
+            depot.world.write_batch(crew, batch).unwrap();
+        }
+        let heads = depot.world.heads(crew, object);
+        depot.world.select(crew, selection);
+        depot.come_back();
+        depot.world.wait_until("all is saved", secs(60), |world| {
+            assert!(world.heads(crew, object) == heads || selection.is_empty() && !are_concurrent);
+            world.status(crew).in_step
+        });
+        assert!(depot.world.heads(crew, object) == heads);
+        let placings = depot.world.replica(crew).outbox_work(depot.space).unwrap().placings;
+        assert!(placings <= 4 * edits, "{selection:?}, {are_concurrent}: {placings}");
+    }
+}
+
+#[test]
 fn a_new_connection_offers_unsaved_changes_first_and_saved_ones_only_if_the_feed_lacks_them() {
     let mut depot = Depot::new(1);
     let Depot { world, crew, .. } = &mut depot;

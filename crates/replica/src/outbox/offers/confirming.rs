@@ -82,7 +82,7 @@ impl Space {
             core.lately_saved.add(id);
             self.offers.unstored.seqs.push(seq);
             self.offers.note_saved(seq);
-            self.outbox.note_proof(tree);
+            self.outbox.note_proof(seq);
             self.await_cover(seq, core.clock.now);
             self.meter.moved = true;
         }
