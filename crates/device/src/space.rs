@@ -87,7 +87,7 @@ impl Space {
     /// after a time-out.
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
         let started = Instant::now();
-        let mut state = self.entry(object)?.state;
+        let mut state = self.entry_now(object)?.state;
         if state == State::Skipped {
             self.pin(object)?;
         }
@@ -206,7 +206,7 @@ impl Space {
             // Better to refuse now than after gigabytes have been copied.
             let streamed = match write.streams_to() {
                 Some(Target::Create(ty)) => Some(ty.clone()),
-                Some(Target::Append { object, .. }) => Some(self.entry(*object)?.ty),
+                Some(Target::Append { object, .. }) => Some(self.entry_now(*object)?.ty),
                 Some(Target::After(_)) | None => None,
             };
             if let Some(ty) = streamed {
@@ -273,17 +273,26 @@ impl Space {
 }
 
 /// # Reading
+///
+/// A power cut can take back a write that is not yet fsynced, and [`Space::changed`] would never name its object. So once
+/// that is in use, a read of objects waits for the fsync of any write to them that it shows.
 impl Space {
-    /// An object, its value and its conflicts. Once [`Space::changed`] is in use, it waits for the fsync of any write to
-    /// this object that it shows.
+    /// An object, its value and its conflicts.
     pub fn get(&self, object: TreeId) -> Result<Object> {
-        let read = || self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object));
-        self.driver.read_lasting(self.id, object, read)
+        self.read_lasting(object, || self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object)))
     }
 
     /// An object's type, state and heads, without reading its content.
     pub fn entry(&self, object: TreeId) -> Result<Entry> {
+        self.read_lasting(object, || self.entry_now(object))
+    }
+
+    fn entry_now(&self, object: TreeId) -> Result<Entry> {
         self.driver.read(|replica| replica.entry(self.id, object))
+    }
+
+    fn read_lasting<T>(&self, object: TreeId, read: impl Fn() -> Result<T>) -> Result<T> {
+        self.driver.read_lasting(self.id, read, |_| vec![object])
     }
 
     /// The entries of some objects of one type, such as those of an [`Event::Changed`](crate::Event::Changed): `None`
@@ -291,7 +300,8 @@ impl Space {
     pub fn entries(&self, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
         let mut entries = Vec::with_capacity(objects.len());
         for some in objects.chunks(LOOK_UP_STEP) {
-            entries.extend(self.driver.read(|replica| replica.entries(self.id, ty, some))?);
+            let read = || self.driver.read(|replica| replica.entries(self.id, ty, some));
+            entries.extend(self.driver.read_lasting(self.id, read, |_| some.to_vec())?);
         }
         Ok(entries)
     }
@@ -313,7 +323,7 @@ impl Space {
         let status = self.status()?;
         let mut found = Vec::new();
         for (ty, _) in status.by_type {
-            let page = self.list(&Query { ty: Some(ty), state: None, after: Some(lowest), limit: 2 })?;
+            let page = self.list_now(&Query { ty: Some(ty), state: None, after: Some(lowest), limit: 2 })?;
             found.extend(page.items.iter().map(|entry| entry.id).filter(|id| id.to_string().starts_with(&prefix)));
         }
         match found[..] {
@@ -341,7 +351,9 @@ impl Space {
         limit: usize,
     ) -> Result<Page<ChangeInfo, ChangeId>> {
         self.prepare_history(object)?;
-        self.fill(after, limit, |replica, after, limit| replica.changes_since(self.id, object, since, after, limit))
+        self.read_lasting(object, || {
+            self.fill(after, limit, |replica, after, limit| replica.changes_since(self.id, object, since, after, limit))
+        })
     }
 
     /// The payload of a held or refused change.
@@ -352,12 +364,17 @@ impl Space {
     /// The payload of the object's last opaque change in replay order, if it has one and is not deleted: the bytes of a
     /// photo or a file.
     pub fn bytes(&self, object: TreeId) -> Result<Option<PayloadReader>> {
-        let last = self.driver.lend(|lend| Replica::last_opaque(lend, self.id, object))?;
+        let last =
+            self.read_lasting(object, || self.driver.lend(|lend| Replica::last_opaque(lend, self.id, object)))?;
         last.map(|change| self.payload(object, change)).transpose()
     }
 
     /// Lists objects. Only the last page is short.
     pub fn list(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
+        self.driver.read_lasting(self.id, || self.list_now(query), |page| page.items.iter().map(|it| it.id).collect())
+    }
+
+    fn list_now(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
         let filter = Filter { ty: query.ty.clone(), state: query.state };
         self.fill(query.after, query.limit, |replica, after, limit| {
             replica.list(self.id, &filter, after, limit.min(LIST_STEP))
@@ -374,7 +391,7 @@ impl Space {
         check_limit(limit)?;
         let (mut query, mut items) = (Query { ty, state: Some(State::Present), after, limit: LIST_STEP }, Vec::new());
         loop {
-            let page = self.list(&query)?;
+            let page = self.list_now(&query)?;
             for entry in page.items {
                 match self.get(entry.id) {
                     Ok(object) if object.entry.state == State::Present && !object.conflicts.is_empty() => {

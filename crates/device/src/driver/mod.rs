@@ -215,10 +215,16 @@ impl Driver {
         loan.into_inner().and_then(|()| Ok(result?))
     }
 
-    /// Gives what `read` has found of an object, once no power cut can take that back unnoticed.
-    pub(crate) fn read_lasting<T>(&self, space: SpaceId, object: TreeId, read: impl Fn() -> Result<T>) -> Result<T> {
+    /// Gives what `read` has found of some `objects`, once no power cut can take that back unnoticed.
+    pub(crate) fn read_lasting<T>(
+        &self,
+        space: SpaceId,
+        read: impl Fn() -> Result<T>,
+        objects: impl FnOnce(&T) -> Vec<TreeId>,
+    ) -> Result<T> {
         let found = read()?;
-        if self.read(|replica| replica.unconfirmed_write(space, object))?.is_none() {
+        let objects = objects(&found);
+        if self.read(|replica| replica.unconfirmed_write(space, &objects))?.is_none() {
             return Ok(found);
         }
         // If the fsync fails, the write has been withdrawn.

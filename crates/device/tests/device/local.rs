@@ -186,3 +186,29 @@ fn a_local_write_is_an_event_of_its_own_space_alone() {
     assert_eq!(events.last(), Some(&Event::Changed { ty: "note".parse().unwrap(), objects: vec![note.id] }));
     assert_eq!(device.spaces().unwrap().len(), 2);
 }
+
+#[test]
+fn beside_changed_no_read_shows_a_write_before_its_fsync() {
+    use std::sync::{Arc, atomic::AtomicBool, atomic::Ordering::SeqCst};
+
+    let (_folder, _, space) = alone();
+    let (id, ty) = (space.create("note", numbered(0)).unwrap().id, "note".parse().unwrap());
+    space.changed(None, 1).unwrap();
+    let reads: [(&str, &dyn Fn() -> bool); 6] = [
+        ("get", &|| space.get(id).is_ok()),
+        ("entry", &|| space.entry(id).is_ok()),
+        ("entries", &|| space.entries(&ty, &[id]).is_ok()),
+        ("list", &|| space.list(&Query::default()).is_ok()),
+        ("history", &|| space.history(id, None, 1).is_ok()),
+        ("bytes", &|| space.bytes(id).is_ok()),
+    ];
+    for (name, read) in reads.iter().cycle().take(120) {
+        let is_durable = Arc::new(AtomicBool::new(false));
+        let told = is_durable.clone();
+        space.submit(Write::change(id, numbered(1)), move |outcome| told.store(outcome.is_ok(), SeqCst)).unwrap();
+        assert!(read());
+        // An fsync that has ended is told of by the next call that changes anything.
+        space.start_sync().unwrap();
+        assert!(is_durable.load(SeqCst), "{name} has shown a write that a power cut would take back");
+    }
+}

@@ -27,15 +27,19 @@ impl Replica {
         durable
     }
 
-    /// The commit to wait for before handing out what has been read of an object, if any.
+    /// The commit to wait for before handing out what has been read of these objects, if any.
     ///
     /// A power cut takes back a write together with its note in the log of changed objects, and nothing brings it again. An
     /// application that keeps a table by that log would keep the value for good.
-    pub fn unconfirmed_write(&self, space: SpaceId, object: TreeId) -> Result<Option<Commit>> {
-        let space = self.space(space)?;
-        let queued = space.outbox.of_tree(object).next_back().filter(|_| space.changed_log.may_exist());
-        let write = queued.and_then(|(seq, _)| space.unconfirmed.iter().rfind(|write| write.seqs.contains(&seq)));
-        let commit = write.map(|write| write.commit).filter(|commit| *commit > self.durable());
+    pub fn unconfirmed_write(&self, space: SpaceId, objects: &[TreeId]) -> Result<Option<Commit>> {
+        let (space, durable) = (self.space(space)?, self.durable());
+        let writes = || space.unconfirmed.iter().rev().take_while(|write| write.commit > durable);
+        if !space.changed_log.may_exist() || writes().next().is_none() {
+            return Ok(None);
+        }
+        let newest = objects.iter().filter_map(|object| space.outbox.of_tree(*object).next_back());
+        let shown = newest.filter_map(|(seq, _)| writes().find(|write| write.seqs.contains(&seq)));
+        let commit = shown.map(|write| write.commit).max();
         commit.map(|commit| self.core.check_disk().map(|()| commit)).transpose()
     }
 

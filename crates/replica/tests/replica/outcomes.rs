@@ -180,7 +180,7 @@ fn the_longest_beat_overflows_nothing() {
 fn beside_a_log_of_changed_objects_a_read_is_to_wait_for_its_own_objects_fsync_alone() {
     let mut alone = Alone::new(7);
     let [edited, other] = [(); 2].map(|()| alone.write_patch(note(), json!({})).unwrap().object);
-    let awaited = |alone: &Alone| [edited, other].map(|it| alone.replica.unconfirmed_write(SPACE, it).unwrap());
+    let awaited = |alone: &Alone| [edited, other].map(|it| alone.replica.unconfirmed_write(SPACE, &[it]).unwrap());
     assert_eq!(awaited(&alone), [None, None]);
     alone.replica.first_changed_cursor(SPACE, alone.now).unwrap();
     alone.run();
