@@ -41,4 +41,4 @@ Unsaved writes take twice the room, and so do the commits between two flushes. O
 
 ## Not covered
 
-A large payload has one copy: if it is hit, its write is listed as refused. `device.key` has one too, and a folder does not open without it.
+A large payload has one copy: if it is hit, its write is listed as refused.

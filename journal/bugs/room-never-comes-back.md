@@ -8,6 +8,6 @@
 
 **Fix.** Leases are noted in a file, which the next opening checks. Clearing a long write asks for a flush. Opening tells merges the types. The clean-up keeps by payload.
 
-**Left.** A batch that fails because it has filled the disk gives its room back only at the next opening. The likely cause, not confirmed, is that the flush which still holds its records does not fit, and the removals wait behind that. The notes are not fsynced, so a power cut can still strand a payload, as can a kill just after a discard. Narrowing its type frees it.
+**Left.** The notes are not fsynced, so a power cut can still strand a payload, as can a kill just after a discard. Narrowing its type frees it.
 
-**Test.** `leases::the_payloads_of_a_write_that_a_kill…`, `a_long_write_that_is_given_up…` and `narrowing_frees_an_objects_other…`. `a_long_write_that_fills_the_disk…` is expected to fail.
+**Test.** `leases::the_payloads_of_a_write_that_a_kill…`, `a_long_write_that_is_given_up…` and `narrowing_frees_an_objects_other…`.

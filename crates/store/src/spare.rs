@@ -17,6 +17,17 @@ use crate::{
 /// What a spare's name has before that of its original.
 pub const PREFIX: &str = "spare-";
 
+/// A copy of up to this length is made whenever the disk takes it.
+const SMALL_BYTES: u64 = 64 << 10;
+/// A longer one has to leave this much free.
+const LEFT_FREE_BYTES: u64 = 2 << 20;
+
+/// Whether a second copy of so many bytes may be written. The last of a disk's room is for new writes, and for the steps
+/// that free more.
+pub fn has_room(disk: &dyn Disk, bytes: u64) -> bool {
+    bytes <= SMALL_BYTES || disk.room().free_bytes >= bytes + LEFT_FREE_BYTES
+}
+
 /// The path of the spare of a file, or of a folder.
 pub fn spare_path(path: &str) -> String {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();

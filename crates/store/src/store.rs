@@ -58,6 +58,11 @@ impl<S: Side> StoreOf<S> {
         Self { index, side, backlog, suspects, scrub, opened_damaged: false, is_new: false }
     }
 
+    /// How much is written between two flushes.
+    pub fn overlay_bytes(&self) -> usize {
+        self.index.folder.overlay_bytes
+    }
+
     /// Whether `open` made the store.
     pub fn is_new(&self) -> bool {
         self.is_new

@@ -24,6 +24,8 @@ pub(super) struct Content {
     pub(super) weak_spots: Vec<WeakSpot>,
     /// The bytes that the medium cannot read.
     pub(super) unreadable: Vec<Range<usize>>,
+    /// Whether a write fails too, if it covers only a part of those.
+    pub(super) needs_whole_writes: bool,
 }
 
 fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {

@@ -206,6 +206,13 @@ impl SimDisk {
         }
     }
 
+    /// Makes the page at `offset` a bad sector. The system reads a page before it changes a part of it, so that fails too.
+    pub fn ruin_page(&self, path: &str, offset: u64) {
+        let start = offset - offset % crate::PAGE_BYTES;
+        self.fail_reads(path, start..start + crate::PAGE_BYTES);
+        locked(&self.0).names.get(path).inspect(|inode| locked(inode).needs_whole_writes = true);
+    }
+
     /// Ends every [`SimDisk::misread`], and every [`SimDisk::fail_reads`] too.
     pub fn end_read_faults(&self) {
         self.end_misreads();
@@ -414,6 +421,12 @@ impl File for SimFile {
         state.count_write()?;
         let free = state.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
         let mut content = locked(&self.inode);
+        let mut ends = [offset as usize, offset as usize + bytes.len()].into_iter().filter(|_| !bytes.is_empty());
+        if content.needs_whole_writes
+            && ends.any(|end| content.unreadable.iter().any(|bad| bad.start < end && end < bad.end))
+        {
+            return Err(io::Error::from_raw_os_error(crate::forgiving::EIO));
+        }
         let room = (content.visible.len() as u64).saturating_add(free).saturating_sub(offset);
         let fits = room.min(bytes.len() as u64) as usize;
         content.write(offset as usize, &bytes[..fits]);

@@ -13,6 +13,7 @@ const RESERVE_PATH: &str = "reserve";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// After the disk has refused a write, the reserve is made whole after a pause that doubles up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+const LOAN: Duration = Duration::from_secs(8);
 /// With less free than this, a commit that stays in memory might never fit, and would hold up all later ones.
 const TIGHT_BYTES: u64 = 256 << 20;
 /// What is received can take this many times its length on the disk: it is compressed, and is in a commit too.
@@ -70,6 +71,11 @@ impl DiskRoom {
         if self.level == Level::Content { self.room.spare_bytes() / GROWTH } else { 0 }
     }
 
+    /// Whether a step that takes so many bytes would fit, with the reserve.
+    pub fn could_take(&self, bytes: u64) -> bool {
+        self.room.free_bytes.saturating_add(self.kept_bytes) >= bytes
+    }
+
     /// When to look again, if more room would change anything.
     pub fn next_look(&self) -> Option<Now> {
         (self.bulk_bytes() == 0).then_some(self.look_at.0)
@@ -112,6 +118,14 @@ impl DiskRoom {
     /// Gives up all of the reserve, for a step that frees more.
     pub fn give_up_reserve(&mut self) {
         self.give_up_to(0);
+    }
+
+    /// [`DiskRoom::give_up_reserve`] if a write has been refused lately, for long enough that a flush can use the room.
+    pub fn lend_reserve(&mut self, now: Now) {
+        if !self.pause.is_zero() && now < self.refill_at + 2 * LONGEST_PAUSE {
+            self.give_up_reserve();
+            self.refill_at = self.refill_at.max(now + LOAN);
+        }
     }
 
     fn give_up_to(&mut self, bytes: u64) {

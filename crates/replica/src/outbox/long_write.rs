@@ -22,6 +22,8 @@ use crate::{Commit, Edit, Error, Result, Stager, Written, core::Core, space::Spa
 
 /// One slice stops storing at this size.
 const SLICE_BYTES: usize = 32 << 10;
+/// The most that removing one record takes on the disk, in all copies.
+const REMOVAL_BYTES: u64 = 64;
 
 /// A write from [`crate::Replica::begin_write`]. Nothing of it can be seen until it is finished; dropping it undoes it.
 #[derive(Debug)]
@@ -37,6 +39,7 @@ pub struct LongWrite {
     created: BTreeMap<TypeName, Vec<TreeId>>,
     leases: Vec<Lease>,
     unstored: VecDeque<(Seq, Vec<u8>)>,
+    stored_bytes: usize,
 }
 
 /// What [`crate::Replica::store_slice`] has come to.
@@ -67,6 +70,12 @@ impl LongWrite {
             content.signed.into_iter().for_each(|signed| self.queue(signed));
         }
         Ok(written)
+    }
+
+    /// The room that it takes to give this write's room back: for the flushes that it has begun, and for its removals.
+    fn undoing_bytes(&self, core: &Core) -> u64 {
+        let unflushed = self.stored_bytes.min(3 * core.store.overlay_bytes());
+        unflushed as u64 + REMOVAL_BYTES * (self.apart.changes.len() - self.unstored.len()) as u64
     }
 
     fn queue(&mut self, Signed { record, .. }: Signed) {
@@ -106,6 +115,7 @@ impl Space {
             created,
             leases,
             unstored,
+            stored_bytes: 0,
         })
     }
 
@@ -114,7 +124,11 @@ impl Space {
         if core.is_backlogged() {
             return Ok(Stored::Nothing);
         }
-        let count = core.commit(|core| {
+        core.room.look(core.clock.now);
+        if !core.room.could_take(write.undoing_bytes(core)) {
+            return Err(Error::StorageFull);
+        }
+        let (count, bytes) = core.commit(|core| {
             let (mut count, mut bytes) = (0, 0);
             for (seq, record) in write.unstored.iter().take(SLICE_RECORDS) {
                 put_record(&mut core.store, self.id, *seq, record)?;
@@ -125,8 +139,9 @@ impl Space {
             }
             // Otherwise each job that has to fsync it would take a copy.
             core.store.commit_written()?;
-            Ok(count)
+            Ok((count, bytes))
         })?;
+        write.stored_bytes += bytes;
         write.unstored.drain(..count);
         Ok(if write.unstored.is_empty() { Stored::All } else { Stored::Some })
     }

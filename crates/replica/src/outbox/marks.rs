@@ -24,6 +24,8 @@ use crate::{
 
 /// One slice stores or clears away at most this many records.
 pub(super) const SLICE_RECORDS: usize = 64;
+/// The commit log is freed in files of this size, so clearing away less may free nothing.
+const WORTH_THE_RESERVE_BYTES: usize = 4 << 20;
 
 /// Names a long write: the end of the commits when it began. Unlike an outbox number, it is never used again.
 pub(super) type Tag = u64;
@@ -47,6 +49,7 @@ struct Mark {
     origin: Origin,
     /// The name of the next record to clear away, so that no scan wades through the removals before it.
     next: Option<Vec<u8>>,
+    cleared_bytes: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -61,7 +64,7 @@ enum Origin {
 
 impl Mark {
     fn new(is_tagged: bool, origin: Origin) -> Self {
-        Self { is_tagged, origin, next: None }
+        Self { is_tagged, origin, next: None, cleared_bytes: 0 }
     }
 
     fn decode(value: &[u8]) -> Self {
@@ -226,6 +229,7 @@ impl Space {
         let records = Table::Outbox.scan_from(&core.store, self.id, &from);
         let records = records.take_while(|entry| entry.as_ref().map_or(true, |(name, _)| name[..] < end[..]));
         let records: Vec<_> = records.take(SLICE_RECORDS + 1).collect::<Result<_>>()?;
+        let mut cleared_bytes = mark.cleared_bytes;
         for (name, value) in records.iter().take(SLICE_RECORDS) {
             let seq = name[..].try_into().map_or(first, Seq::from_be_bytes);
             if self.marks.counts(seq, value) {
@@ -237,9 +241,17 @@ impl Space {
                 Err(_) => {}
             }
             Table::Outbox.remove(&mut core.store, self.id, name)?;
+            cleared_bytes += if is_in_doubt { 0 } else { value.len() };
+        }
+        // A quota gives no warning, so there the write has taken all the room that its removals need.
+        if cleared_bytes >= WORTH_THE_RESERVE_BYTES {
+            core.room.lend_reserve(core.clock.now);
         }
         if let Some((next, _)) = records.into_iter().nth(SLICE_RECORDS) {
-            self.marks.marks.entry(first).and_modify(|mark| mark.next = Some(next));
+            self.marks
+                .marks
+                .entry(first)
+                .and_modify(|mark| (mark.next, mark.cleared_bytes) = (Some(next), cleared_bytes));
         } else {
             remove_mark(&mut core.store, self.id, first)?;
             self.marks.marks.remove(&first);

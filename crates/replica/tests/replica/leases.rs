@@ -190,15 +190,24 @@ fn a_long_write_that_is_given_up_gives_its_room_back() {
     assert!(tables(&alone) < taken / 10, "{} of {taken} bytes", tables(&alone));
 }
 
-/// A known issue: the room comes back only by a flush and a merge, which do not fit.
 #[test]
-#[should_panic(expected = "the failed write keeps its room")]
 fn a_long_write_that_fills_the_disk_gives_its_room_back() {
+    for (mib, is_quota) in [44, 26, 50].into_iter().flat_map(|mib| [(mib, false), (mib, true)]) {
+        fill_and_get_room_back(mib << 20, is_quota, (8000, 8000));
+    }
+    fill_and_get_room_back(12 << 20, false, (40_000, 10));
+}
+
+fn fill_and_get_room_back(capacity: u64, is_quota: bool, (edits, bytes): (usize, usize)) {
     let mut alone = Alone::new(9);
-    alone.disk.set_capacity(Some(44 << 20));
+    if is_quota {
+        alone.disk.set_quota(capacity)
+    } else {
+        alone.disk.set_capacity(Some(capacity))
+    }
     for _ in 0..3 {
         let mut write = alone.replica.begin_write(SPACE, alone.now).unwrap();
-        write.add((0..8000).map(|_| alone.patch(note(), json!("x".repeat(8000)))).collect(), 1).unwrap();
+        write.add((0..edits).map(|_| alone.patch(note(), json!("x".repeat(bytes)))).collect(), 1).unwrap();
         let error = loop {
             match alone.replica.store_slice(&mut write, alone.now) {
                 Ok(stored) => assert_ne!(stored, instep_replica::Stored::All),
@@ -208,8 +217,9 @@ fn a_long_write_that_fills_the_disk_gives_its_room_back() {
         };
         assert!(matches!(error, instep_replica::Error::StorageFull), "{error:?}");
         drop(write);
-        (0..300).for_each(|_| drop(alone.run()));
+        (0..300.max(edits / 100)).for_each(|_| drop(alone.run()));
+        // The reserve, and the last file of each copy of the commit log.
         let used = alone.disk.used_bytes();
-        assert!(used < 19 << 20, "the failed write keeps its room: {used} bytes");
+        assert!(used < 10 << 20, "the failed write keeps its room: {used} of {capacity} bytes, quota: {is_quota}");
     }
 }

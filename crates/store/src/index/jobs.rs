@@ -167,6 +167,8 @@ pub struct Jobs {
     unsynced_content_bytes: usize,
     syncing_content: SyncJob,
     flush_wanted: bool,
+    /// Whether the caller wants it.
+    is_flush_owed: bool,
     /// The flush that has not yet succeeded.
     flush: Option<Flush>,
     flushing: Option<Ticket<Result<Vec<Run>>>>,
@@ -259,9 +261,15 @@ impl Index {
         due && self.jobs.flush.is_none() && !self.doubts_places
     }
 
+    /// Whether a device's flush was asked for during another, which has ended. It frees room, so it waits for no write.
+    pub(super) fn is_flush_owed(&self) -> bool {
+        self.jobs.is_flush_owed && !self.folder.is_node() && self.is_flush_due(false)
+    }
+
     /// Follows a commit. With `flush`, which needs it to have been settled, sets the overlays aside.
     pub(super) fn committed(&mut self, flush: bool, flush_wanted: bool, cleanup: Vec<Cleanup>) {
         self.jobs.cleanup.extend(cleanup);
+        self.jobs.is_flush_owed = !flush && (flush_wanted || self.jobs.is_flush_owed);
         self.jobs.flush_wanted = !flush && (flush_wanted || self.jobs.flush_wanted);
         if flush {
             self.write_crowded();
@@ -396,7 +404,12 @@ impl Index {
         if jobs.flushing.is_some() || jobs.syncing_content.is_some() || !jobs.flush_backoff.is_over() {
             return None;
         }
-        let (flush, save) = (jobs.flush.clone()?, self.commits.saver());
+        let (mut flush, save) = (jobs.flush.clone()?, self.commits.saver());
+        // A write that has filled the disk is removed again, and its records must not keep this from freeing their commits.
+        if jobs.flush_error == Some(io::ErrorKind::StorageFull) && self.draft.bytes.is_empty() {
+            let meta = TableId::Meta as usize;
+            self.tables[meta].leave_out_removed(&mut flush.rewrites[meta]).ok()?;
+        }
         Some(start("flush", &self.folder, &mut jobs.flushing, move || {
             save().map_err(Error::from).and_then(|()| flush.run())
         }))

@@ -386,6 +386,7 @@ impl Index {
     }
 
     fn try_commit(&mut self, reach: Reach) -> Result<()> {
+        self.uncommitted.must_settle |= self.is_flush_owed();
         if self.has_writes() && !self.uncommitted.may_overflow {
             self.check_overflow()?;
         }

@@ -18,6 +18,8 @@ use std::{
     },
 };
 
+use instep_disk::is_bad_sector;
+
 pub use frame::{BODY_BYTES, HEADER_BYTES, View, put_record};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
@@ -49,12 +51,25 @@ impl Shared {
                 return Err(io::Error::other("the fsync before this one failed"));
             }
             let from = synced.max(start);
-            let written = self.segments.write(from, &bytes[(from - start) as usize..]);
+            let bytes = &bytes[(from - start) as usize..];
+            let written =
+                if from == synced { self.write_unsynced(from, bytes) } else { self.segments.write(from, bytes) };
             self.note(written.and_then(|()| self.segments.sync(synced..end)))?;
             self.spare.iter().for_each(|spare| spare.follow(&self.segments, end));
             self.synced.store(end, Ordering::Release);
         }
         Ok(())
+    }
+
+    /// Writes the `bytes` that follow the durable end, even if their first page has gone bad. Hold `writing` for it.
+    fn write_unsynced(&self, synced: Offset, bytes: &[u8]) -> io::Result<()> {
+        let outcome = self.segments.write(synced, bytes);
+        if !is_bad_sector(&outcome) || !self.segments.has_bad_sector_at(synced) {
+            return outcome;
+        }
+        // Whatever was written ahead in that page has gone with it.
+        self.has_failed.store(true, Ordering::Release);
+        self.segments.write_over_bad_sector(synced, bytes)
     }
 
     fn note(&self, outcome: io::Result<()>) -> io::Result<()> {
@@ -236,7 +251,13 @@ impl Log {
     /// Hands all of the log to the system, so that it outlasts the process. Does not wait for an fsync that is running.
     pub fn write_ahead(&mut self) -> io::Result<()> {
         let from = self.written.max(self.synced());
-        self.segments().write(from, &self.tail[(from - self.tail_start) as usize..])?;
+        match self.segments().write(from, &self.tail[(from - self.tail_start) as usize..]) {
+            outcome if is_bad_sector(&outcome) && self.segments().has_bad_sector_at(self.synced()) => {
+                let (_writing, synced) = (locked(&self.shared.writing), self.synced());
+                self.shared.write_unsynced(synced, &self.tail[(synced - self.tail_start) as usize..])?;
+            }
+            outcome => outcome?,
+        }
         self.written = self.end();
         Ok(())
     }

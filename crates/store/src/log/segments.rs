@@ -275,6 +275,23 @@ impl Segments {
         Ok(())
     }
 
+    /// [`Segments::write`] at the end of what the stand-in has, where a bad sector would otherwise fail every write.
+    ///
+    /// The system reads a page before it changes a part of it, so that page is written whole, and may end in zeros.
+    pub fn write_over_bad_sector(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let start = offset - offset % PAGE_BYTES;
+        let mut pages = vec![0; (offset - start) as usize];
+        self.read(start, &mut pages)?;
+        pages.extend_from_slice(bytes);
+        pages.resize(pages.len().max(PAGE_BYTES as usize), 0);
+        self.write(start, &pages)
+    }
+
+    /// Whether the page that has `offset` cannot be read here, and there is a copy to stand in for it.
+    pub fn has_bad_sector_at(&self, offset: u64) -> bool {
+        self.stand_in.get().is_some() && is_bad_sector(&self.read_files(offset - offset % PAGE_BYTES, &mut [0]))
+    }
+
     /// Writes `bytes`, or failing that keeps them readable in memory until a sync can write them.
     pub fn write_or_owe(&self, offset: u64, bytes: &[u8]) {
         if self.write(offset, bytes).is_err() {

@@ -20,7 +20,7 @@ use crate::{
     Offset,
     folder::Folder,
     locked,
-    spare::spare_path,
+    spare::{has_room, spare_path},
     table::{seal, unseal},
 };
 
@@ -35,6 +35,8 @@ pub struct Spare {
     disk: Arc<dyn Disk>,
     length_path: String,
     salt: u64,
+    /// Where the copy ended at opening. It may have records up to there that the log lacks.
+    kept_end: Offset,
     written: Mutex<Written>,
     /// The copy is fsynced until it is durable up to here.
     wanted: AtomicU64,
@@ -57,9 +59,8 @@ impl Spare {
         // A disk that fails all reads for a while must give an error here, not zeros that would pass for a loss.
         log.stand_in(log.alike(folder.disk.clone(), spare_path(dir)));
         let written = Written { end: from, synced: from, length_file: None }.into();
-        let spare =
-            Self { files, disk, length_path: format!("{dir}-length"), salt: folder.salt, written, wanted: 0.into() };
-        let (end, mut durable) = (spare.files.stored_end()?.max(from), from);
+        let (end, mut durable, length_path) = (files.stored_end()?.max(from), from, format!("{dir}-length"));
+        let spare = Self { files, disk, length_path, salt: folder.salt, kept_end: end, written, wanted: 0.into() };
         let agreed = spare.agreed_end(log, from, end)?;
         if agreed < end {
             let (pages, sound_end) = spare.mended_pages(log, from, end)?;
@@ -140,10 +141,21 @@ impl Spare {
     fn copy(&self, log: &Segments, written: &mut Written, end: Offset) -> io::Result<()> {
         let Written { end: copied, synced, .. } = written;
         (*copied, *synced) = (log.first_kept().max(*copied), log.first_kept().max(*synced));
+        if !has_room(&*self.disk, end.saturating_sub(*copied)) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let start = *copied;
         while *copied < end {
             let mut bytes = vec![0; (end - *copied).min(PIECE_BYTES) as usize];
             log.read(*copied, &mut bytes)?;
-            self.files.write(*copied, &bytes)?;
+            if let Err(error) = self.files.write(*copied, &bytes) {
+                // A quota shows only now. A part of the copy would keep the last of the room, and protect no new write.
+                if error.kind() == io::ErrorKind::StorageFull {
+                    *copied = start;
+                    self.files.truncate(start.max(self.kept_end))?;
+                }
+                return Err(error);
+            }
             *copied += bytes.len() as u64;
         }
         if *synced < self.wanted.load(Ordering::Acquire) {

@@ -26,6 +26,26 @@ pub fn unseal(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     (cfg!(fuzzing) || xxh3_64_with_seed(body, seed).to_le_bytes() == *check).then_some(body)
 }
 
+/// The length of a block of entries that begins with `bytes`. If they are too few to tell, how many it takes to know more.
+/// `None` if no such block begins so.
+pub fn stored_len(bytes: &[u8]) -> Option<usize> {
+    const MOST_HEADER_BYTES: usize = 16;
+    let mut input = Reader::new(bytes);
+    let mut number = || input.varint().ok().and_then(|number| u32::try_from(number).ok()).map(|number| number as usize);
+    let (Some(shared_len), Some(extra_len), Some(len), Some(width)) = (number(), number(), number(), number()) else {
+        return (bytes.len() < MOST_HEADER_BYTES).then_some(MOST_HEADER_BYTES);
+    };
+    if len == 0 || !matches!(width, 2 | 4) {
+        return None;
+    }
+    let header_len = bytes.len() - input.rest().len();
+    let entries = len.checked_mul(width)?.checked_add(shared_len)?.checked_add(extra_len)?.checked_add(header_len)?;
+    let Some(ends) = bytes.get(entries - len * width..entries) else { return Some(entries) };
+    let mut ends = ends.chunks(width).map(|end| end.iter().rev().fold(0, |sum, byte| sum << 8 | usize::from(*byte)));
+    let last_end = ends.try_fold(0, |before, end| (end > before).then_some(end))?;
+    entries.checked_add(last_end)?.checked_add(CHECK_BYTES)
+}
+
 #[derive(Debug, Default)]
 pub struct BlockBuilder {
     /// Each entry's key, then its value.

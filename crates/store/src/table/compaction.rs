@@ -1,7 +1,7 @@
 //! Turning an overlay into a run, and many runs into one: when, and how.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
 };
 
@@ -11,11 +11,15 @@ use instep_disk::{File, folder_of};
 
 use super::{
     Cursor, GrowingFile, Shape, Table,
+    key::Key,
     run::{Run, RunFile},
     shards::Shards,
     writer::RunWriter,
 };
-use crate::{Error, Result, spare::spare_path};
+use crate::{
+    Error, Result,
+    spare::{has_room, spare_path},
+};
 
 /// How much of a run is copied to its spare at a time.
 const COPIED_BYTES: u64 = 256 << 10;
@@ -51,6 +55,8 @@ pub struct Rewrite {
     live: LiveTypes,
     /// The damaged blocks among the inputs whose loss has been accounted for.
     known_holes: usize,
+    /// Keys that later commits have removed, so that their values need no room.
+    removed: Arc<BTreeSet<Key>>,
 }
 
 impl Rewrite {
@@ -87,7 +93,7 @@ impl Rewrite {
         runs.iter().for_each(|run| entries.add_run(run, &[]));
         let mut last_type = None;
         while entries.advance_to_any()? {
-            let (key, value) = (entries.key(), entries.value());
+            let (key, value) = (entries.key(), entries.value().filter(|_| !self.removed.contains(entries.key())));
             if let Some((live, number)) = self.live.as_ref().zip(key.first_chunk()) {
                 let number = u64::from_be_bytes(*number);
                 if last_type.is_none_or(|(last, _)| last != number) {
@@ -125,8 +131,12 @@ fn write_spare(shape: &Shape, path: &str) -> Result<()> {
     let copy = || {
         // Then a spare without its original always means damage.
         disk.sync_dir(folder_of(path))?;
-        let (from, to) = (disk.open(path)?, disk.create(&draft)?);
+        let from = disk.open(path)?;
         let len = from.len()?;
+        if !has_room(&**disk, len) {
+            return Err(std::io::ErrorKind::StorageFull.into());
+        }
+        let to = disk.create(&draft)?;
         for offset in (0..len).step_by(COPIED_BYTES as usize) {
             let mut bytes = vec![0; (len - offset).min(COPIED_BYTES) as usize];
             from.read_at(offset, &mut bytes)?;
@@ -163,7 +173,29 @@ impl Table {
         let growing = self.growing.as_ref().map(|growing| (growing.file.clone(), grown));
         self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
-        Rewrite { shape, overlay, growing, runs: Vec::new(), generations, live, known_holes: 0 }
+        Rewrite {
+            shape,
+            overlay,
+            growing,
+            runs: Vec::new(),
+            generations,
+            live,
+            known_holes: 0,
+            removed: Arc::default(),
+        }
+    }
+
+    /// Has a `flush` that did not fit leave out the values of the caller's keys that have been removed since it began.
+    /// Nothing may be uncommitted, and the commits have to be durable before it runs.
+    pub fn leave_out_removed(&self, flush: &mut Rewrite) -> Result<()> {
+        let Some(section) = self.shape.lasting_section else { return Ok(()) };
+        let (mut entries, mut removed) = (Cursor::new(&[section], false), BTreeSet::new());
+        self.overlay.within(&[section]).iter().for_each(|overlay| entries.add_overlay(overlay, &[section]));
+        while entries.advance_to_any()? {
+            removed.extend(entries.value().is_none().then(|| Key::from_slice(entries.key())));
+        }
+        flush.removed = Arc::new(removed);
+        Ok(())
     }
 
     /// A writer of a run for [`Table::adopt`].
@@ -224,6 +256,7 @@ impl Table {
         };
         let runs: Vec<_> = runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
         let generations = (runs.last()?.0.0, runs.first()?.0.1);
-        Some(Rewrite { shape: self.shape.clone(), overlay: None, growing: None, runs, generations, live, known_holes })
+        let (shape, removed) = (self.shape.clone(), Arc::default());
+        Some(Rewrite { shape, overlay: None, growing: None, runs, generations, live, known_holes, removed })
     }
 }

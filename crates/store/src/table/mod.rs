@@ -12,6 +12,7 @@ mod key;
 mod overlay;
 mod run;
 mod run_cursor;
+mod salvage;
 mod shards;
 mod sieve;
 mod snapshot;

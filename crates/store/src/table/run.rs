@@ -2,7 +2,7 @@
 //! first needed, names blocks and has a filter.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     ops::{Deref, DerefMut, Range},
     sync::{
@@ -19,6 +19,7 @@ use super::{
     block::{Block, unseal},
     filter,
     key::{Key, rank},
+    salvage::{Found, ReadCopy},
 };
 use crate::{
     locked,
@@ -79,6 +80,8 @@ struct Twin {
     is_worn: AtomicBool,
     /// How far the two have been compared.
     compared: AtomicU64,
+    /// The indexes of the groups whose own are lost in both copies.
+    rebuilt: Mutex<BTreeMap<usize, Block>>,
     path: String,
     mends: Mends,
 }
@@ -95,7 +98,8 @@ impl RunFile {
     pub fn open(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
         let main = Self::open_copy(disk, path, shape);
         let Some(mends) = shape.spares.clone() else { return main };
-        let twin = |other| Twin { other, is_worn: false.into(), compared: 0.into(), path: path.into(), mends };
+        let (is_worn, compared, rebuilt) = Default::default();
+        let twin = |other| Twin { other, is_worn, compared, rebuilt, path: path.into(), mends };
         match (main, Self::open_copy(disk, &spare_path(path), shape)) {
             (Ok(main), spare) if !main.is_lost() => {
                 // A crash can leave the spare of an earlier run that had this name.
@@ -109,8 +113,61 @@ impl RunFile {
                 twin.note_damage();
                 Ok(Self { twin: Some(twin), ..spare })
             }
-            (main, spare) => spare.and(main),
+            (main, spare) => {
+                let (lost, mut files) = (spare.and(main)?, Vec::new());
+                for path in [path, &spare_path(path)] {
+                    match disk.open(path) {
+                        Err(error) if error.kind() == ErrorKind::NotFound => {}
+                        file => files.push(file?),
+                    }
+                }
+                let mut files = files.into_iter();
+                Self { file: files.next(), twin: Some(twin(files.next())), ..lost }.rebuild_top()
+            }
         }
+    }
+
+    /// Indexes what is left of a run whose end is lost in both copies. Nothing tells how much more it had.
+    fn rebuild_top(mut self) -> io::Result<Self> {
+        let Some(twin) = self.twin.as_ref().filter(|_| !self.is_lost()) else { return Ok(Self { twin: None, ..self }) };
+        for file in self.file.iter().chain(&twin.other) {
+            self.bytes = self.bytes.max(file.len()?);
+        }
+        let mut found = self.search(twin, 0..self.bytes, Key::new())?;
+        found.add_gap(self.bytes);
+        found.gaps().for_each(|gap| self.note_hole(gap));
+        let (top, groups) = found.run();
+        locked(&twin.rebuilt).extend(groups.into_iter().enumerate());
+        twin.is_worn.store(true, Ordering::Release);
+        Ok(Self { top, entries: found.entries, ..self })
+    }
+
+    /// Finds the blocks in `range` that are sound in either copy.
+    fn search(&self, twin: &Twin, range: Range<u64>, first: Key) -> io::Result<Found> {
+        let files = [self.file.as_ref(), twin.other.as_ref()];
+        let reads = files.map(|file| move |range, bytes: &mut Vec<u8>| self.read_copy(file, range, bytes));
+        let mut copies = Vec::<(ReadCopy, u64)>::new();
+        for (read, file) in reads.iter().zip(files) {
+            copies.extend(file.map(|file| file.len()).transpose()?.map(|len| (read as ReadCopy, len)));
+        }
+        Found::search(&copies, range, first, self.salt)
+    }
+
+    /// The index of a group, or `None` if it is damaged. In a run that has a spare, it is then made again from the blocks.
+    pub fn group(&self, at: usize) -> io::Result<Option<Block>> {
+        let Some(twin) = &self.twin else { return self.child(&self.top, at, Vec::new()) };
+        if let Some(index) = locked(&twin.rebuilt).get(&at) {
+            return Ok(Some(index.clone()));
+        }
+        let own = place(&self.top, at);
+        if let Some(index) = self.read_either(twin, own.clone())? {
+            return Ok(Some(index));
+        }
+        let start = at.checked_sub(1).map_or(0, |before| place(&self.top, before).end);
+        let found = self.search(twin, start..own.start, fence(&self.top, at).unwrap_or_default())?;
+        found.gaps().for_each(|gap| self.note_hole(gap));
+        twin.note_damage();
+        Ok(Some(locked(&twin.rebuilt).entry(at).or_insert(found.group()).clone()))
     }
 
     fn open_copy(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
@@ -260,11 +317,19 @@ impl RunFile {
         let Some(twin) = self.twin.as_ref().filter(|_| !self.is_hole(range.start)) else {
             return Ok(self.parse(range.start, bytes));
         };
-        let seed = self.salt ^ range.start;
-        if let Some(block) = Block::parse(bytes, seed) {
+        if let Some(block) = Block::parse(bytes, self.salt ^ range.start) {
             return Ok(Some(block));
         }
-        let mut failure = Ok(());
+        let block = self.read_either(twin, range.clone())?;
+        if block.is_none() {
+            self.note_hole(range.start);
+        }
+        Ok(block)
+    }
+
+    /// The block in `range`, from whichever copy has it sound.
+    fn read_either(&self, twin: &Twin, range: Range<u64>) -> io::Result<Option<Block>> {
+        let (seed, mut failure) = (self.salt ^ range.start, Ok(()));
         for (file, is_other) in [(&self.file, false), (&twin.other, true)] {
             let mut bytes = Vec::new();
             failure = failure.and(self.read_copy(file.as_ref(), range.clone(), &mut bytes));
@@ -274,9 +339,7 @@ impl RunFile {
             }
         }
         // A disk that fails reads may recover, and a hole would give up for good what no node can give back.
-        failure?;
-        self.note_hole(range.start);
-        Ok(None)
+        failure.map(|()| None)
     }
 
     /// The block that entry `at` of `index` names, or `None` if it is damaged. It reuses `bytes`.
@@ -373,7 +436,7 @@ impl Run {
             cached.used.store(true, Ordering::Relaxed);
         }
         if cached.index.get().is_none()
-            && let Some(index) = self.file.child(&self.file.top, at, Vec::new())?
+            && let Some(index) = self.file.group(at)?
         {
             cached.index.get_or_init(|| index);
         }

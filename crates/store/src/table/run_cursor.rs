@@ -112,7 +112,7 @@ impl<'a> RunCursor<'a> {
         // A long scan would fill the cache with groups that it needs once.
         self.group = match self.seeking {
             Some(_) => self.run.group(self.next_group)?.map(Cow::Borrowed),
-            None => file.child(top, self.next_group, Vec::new())?.map(Cow::Owned),
+            None => file.group(self.next_group)?.map(Cow::Owned),
         };
         self.next_group += 1;
         let seeking = self.group.as_ref().zip(self.seeking.as_ref());

@@ -14,7 +14,7 @@ use super::{
 
 /// A lookup reads one block, and copying it from the page cache is most of what the lookup costs.
 const BLOCK_BYTES: usize = 1 << 10;
-const BLOCKS_PER_GROUP: usize = 256;
+pub const BLOCKS_PER_GROUP: usize = 256;
 const BUFFER_BYTES: usize = 256 << 10;
 /// A long run is synced as it grows, or one fsync of it would hold up the log's on the same file system.
 const SYNC_BYTES: u64 = 8 << 20;

@@ -255,22 +255,112 @@ fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
     assert!(store.needs_scrub() || !store.take_damage().is_empty(), "the wrong stub waits for the slow pass");
 }
 
-/// A known issue: a run's blocks are found only through its index.
-#[test]
-#[should_panic(expected = "sound blocks are lost with their index")]
-fn one_place_that_is_damaged_in_both_copies_takes_no_more_than_a_block_of_keys() {
-    let sound = SimDisk::new(0);
-    let mut store = device(&sound, 1 << 20);
-    (1..500).for_each(|number| put(&mut store, number));
+/// A store with one run of metadata in two groups, its keys, and that run's path and length.
+fn with_one_long_run() -> (SimDisk, Keys, (String, u64)) {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 4 << 20);
+    (1..2500).for_each(|number| put(&mut store, number));
     store.flush_next();
-    put(&mut store, 500);
+    put(&mut store, 2500);
     store.run_jobs();
-    let all = keys(&store).len();
-    drop(store);
-    let (path, len) = sound.files().into_iter().find(|(path, _)| path.contains("/meta-")).unwrap();
-    for at in (0..len).rev().step_by(50).take(40) {
+    let run = disk.files().into_iter().find(|(path, _)| path.contains("/meta-")).unwrap();
+    (disk, keys(&store), run)
+}
+
+/// Checks that damage has taken no more than `most` of `all` keys, changed none, and is reported if it took any.
+#[track_caller]
+fn check_left(disk: &SimDisk, all: &Keys, most: usize, case: &str) {
+    let (problems, (left, damage)) = (problems(disk), healed(disk));
+    assert!(left.iter().all(|(key, value)| all.get(key) == Some(value)), "{case}");
+    assert!(all.len() - left.len() <= most, "sound blocks are lost with their index: {case}");
+    assert!(left == *all || problems > 0 && damage == [Damage::Metadata], "{case}: {damage:?}");
+    let store = device(disk, OVERLAY_BYTES);
+    assert!(keys(&store) == left && all.keys().all(|key| store.meta(key).unwrap().as_ref() == left.get(key)), "{case}");
+}
+
+#[test]
+fn one_place_that_is_damaged_in_both_copies_takes_no_more_than_a_block_of_keys() {
+    let (sound, all, (path, len)) = with_one_long_run();
+    for at in (0..len).rev().step_by(50).take(40).chain((0..len).step_by(2500)) {
         let disk = sound.snapshot();
         [path.clone(), spare_of(&path)].iter().for_each(|path| disk.flip_byte(path, at));
-        assert!(healed(&disk).0.len() > all / 2, "sound blocks are lost with their index");
+        check_left(&disk, &all, 7, &format!("at {at}"));
+    }
+}
+
+#[test]
+fn a_lost_page_or_end_of_a_run_that_has_no_sound_spare_takes_only_its_own_keys() {
+    let (sound, all, (path, len)) = with_one_long_run();
+    for (start, is_cut, has_spare) in (0..len.div_ceil(PAGE)).flat_map(|page| {
+        [(false, page % 2 == 0), (true, page % 2 == 1)].map(|(is_cut, has_spare)| (page * PAGE, is_cut, has_spare))
+    }) {
+        let disk = sound.snapshot();
+        for file in [path.clone(), spare_of(&path)].map(|path| disk.shared().open(&path).unwrap()) {
+            let zeros = vec![0; PAGE.min(len - start) as usize];
+            if is_cut { file.truncate(start) } else { file.write_at(start, &zeros) }.unwrap();
+        }
+        // Folders of 0.7.0 have none.
+        (!has_spare).then(|| disk.shared().remove(&spare_of(&path)).unwrap());
+        let lost_bytes = if is_cut { len - start } else { PAGE };
+        check_left(&disk, &all, lost_bytes as usize / 160 + 12, &format!("at {start}, cut: {is_cut}"));
+    }
+}
+
+#[test]
+fn blocks_are_found_in_either_copy_once_both_have_lost_their_end() {
+    let (disk, all, (path, len)) = with_one_long_run();
+    for (path, at) in [(path.clone(), len / 3), (spare_of(&path), len / 2)] {
+        disk.flip_byte(&path, at);
+        disk.shared().open(&path).unwrap().truncate(len - 64).unwrap();
+    }
+    check_left(&disk, &all, 0, "without trailers");
+}
+
+#[test]
+fn a_bad_sector_at_the_end_of_the_commit_log_fails_no_write() {
+    for is_written_ahead in [false, true] {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, 1 << 20);
+        for number in 1..60u32 {
+            put(&mut store, number);
+            (!store.synced().is_multiple_of(PAGE))
+                .then(|| disk.ruin_page("store/index-1/commits/00000000", store.synced()));
+            store.put_meta(&[9, number as u8], &vec![7; number as usize * 100]).unwrap();
+            if is_written_ahead { store.commit_written() } else { store.commit() }.unwrap();
+            store.sync().unwrap();
+        }
+        let all = keys(&store);
+        disk.power_loss();
+        drop(store);
+        disk.shared().remove_dir("store/index-1/spare-commits").unwrap();
+        assert!(healed(&disk) == (all, Vec::new()));
+    }
+}
+
+#[test]
+fn a_spare_of_the_commit_log_that_is_far_behind_leaves_the_last_room_to_new_writes() {
+    for is_quota in [false, true] {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, 4 << 20);
+        (1..3000).for_each(|number| put(&mut store, number));
+        drop(store);
+        // As a folder of 0.7.0 is.
+        disk.shared().remove_dir("store/index-1/spare-commits").unwrap();
+        let limit = disk.used_bytes() + (300 << 10);
+        if is_quota {
+            disk.set_quota(limit)
+        } else {
+            disk.set_capacity(Some(limit))
+        }
+        let mut store = device(&disk, 4 << 20);
+        (3000..3500).for_each(|number| put(&mut store, number));
+
+        disk.set_capacity(None);
+        put(&mut store, 3500);
+        let all = keys(&store);
+        disk.power_loss();
+        drop(store);
+        disk.shared().remove_dir("store/index-1/commits").unwrap();
+        assert!(healed(&disk) == (all, Vec::new()), "the spare has not caught up");
     }
 }

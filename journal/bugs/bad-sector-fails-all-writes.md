@@ -1,0 +1,13 @@
+# A bad sector at the end of the commit log fails all writes
+
+**Found by** a model testing the device's second copies.
+
+**Symptom.** Every write failed with `EIO` until the device was opened again.
+
+**Cause.** The system reads a page before it changes a part of it, and each commit begins in the page where the last one ended. Only opening wrote whole pages. The simulated disk let such writes pass.
+
+**Fix.** If a write fails and that page cannot be read, it is written whole, with its start taken from the spare.
+
+**Options.** A node's way, which fills the rest of the page with zeros, would leave confirmed writes with one copy.
+
+**Test.** `spares::a_bad_sector_at_the_end_of_the_commit_log…` in `crates/store`.
