@@ -43,6 +43,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no current copy of {{ $value }} spaces. `instep cluster status` says what each lacks."
 
+      # After `instep cluster status --accept-lost-payloads`, raise the 0 to the number that you have accepted.
+      - alert: InstepPayloadsLost
+        expr: instep_lost_payloads > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} large payloads that no owner has. A device that holds them brings them back when it connects."
+
       - alert: InstepPeerUnreachable
         expr: instep_peer_connected == 0
         for: 5m

@@ -63,8 +63,7 @@ A finding ends with the stage of the map, since it names the owners.
 The excuse also serves for a note. It was planned not to. But a starter that reads the note's holder still waits for each payload until it has it or all holders have answered, so the note can do no harm,
 and without it an owner that lacks nothing could not restart beside a dead one and a full one.
 
-**Left as it is:** a wiped owner in a cluster that is quite full fetches in the order of its log, so third copies can take the room that second ones need. It then waits, and says that it lacks room.
-A draft had it ask first and fetch only what it cannot do without, once its needs exceeded its room. But it learns its needs copy by copy, after the first have filled the disk, so that was dropped.
+A wiped owner fetches in the order of its log, so third copies can take the room that second ones need. It then [gives some up](bugs/wiped-owner-spends-its-room-on-third-copies.md).
 
 ## Finding what is missing at a start
 

@@ -8,6 +8,9 @@
 
 **Fix.** The last such digest stays until a round begun after it has been answered and indexed (`node/src/copying/last_shown.rs`). The space says `"lack": "content"` for as long as its digest is ahead of its records.
 
-**Left.** A restart forgets those heads, and the node then reports what its index has, without that mark.
+A restart forgot it too. So it is now reported only once it is in two small files, which get their room at the start (`shown_files.rs`). The index could not keep it on a full disk, and in the ledger it could have
+used up the room that a pledge needs.
 
-**Test.** `health::a_digest_that_is_ahead…` in `crates/node/tests/cluster`.
+**Cost.** While a digest is ahead, one more fsync for each beat in which it changes. On a full disk the files have room for about 200 spaces.
+
+**Test.** `health::a_digest_that_is_ahead…` in `crates/node/tests/cluster`, and `far_behind::its_digest_does_not_go_back…` in the simulator's scenarios.

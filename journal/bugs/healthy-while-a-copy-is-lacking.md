@@ -12,6 +12,6 @@ A node that had been paused was ready, 116 MiB behind.
 **Fix.** A copy is current if the node has taken in the answers to a `Ping` of the last 3 s, since those come behind the co-owners' logs, and has the payloads of all older records (`node/src/peers/recency.rs`). Each space says what it lacks otherwise.
 "Healthy" needs three such copies, room for payloads, and no tree that lacks a change. `/readyz` needs one such answer in each space, and ignores payloads. Three metrics and two alerts follow from the same.
 
-**Cost.** A saturated node whose rounds take over 3 s is not ready. A cluster that has lost a payload everywhere is not healthy until a device brings it, so `--wait` fails there.
+**Cost.** A saturated node whose rounds take over 3 s is not ready. A cluster that has lost a payload everywhere is not healthy until a device brings it, or [the loss is accepted](lost-payload-keeps-the-cluster-unhealthy.md).
 
 **Test.** `health` in `crates/node/tests/cluster`.

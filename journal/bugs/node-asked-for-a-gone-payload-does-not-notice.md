@@ -1,11 +1,13 @@
-# A running node that is asked for a payload whose file has gone does not notice (open)
+# A running node whose payload files had gone seemed healthy
 
 **Found by** a model testing the nodes.
 
-**Symptom.** After its payload files were removed, a node told devices that it lacked them, and status stayed healthy until the scrub came by. Devices turn to another owner after 5 s.
+**How it showed.** After its payload files were removed, a node told devices that it lacked them, and `cluster status` counted it as a current copy until the scrub came by, which can take days.
 
-**Cause.** `Files::read` takes a missing file for a payload that has not come yet. Only the scrub and a start compare the files with the log.
+**Cause.** Only a start and the scrub compared the files with the log, and the scrub goes at the pace of reading every byte.
 
-**Not fixed.** A request names a payload, not its record, and a node is often asked for one that it has yet to get. Looking for all files at each such request would let any member keep a node searching. A fix needs a lookup from a payload to its record.
+**Fix.** A patrol goes round the roll of payloads and only looks whether each file is there, a thousand a second (`node/src/payloads/patrol.rs`). The first that has gone has all the others looked for at once, and the copy is not current from then on.
 
-**Test.** `payloads::a_node_that_is_asked_for_a_payload_whose_file_has_gone…` in the simulator's scenarios, which is expected to fail.
+**Test.** `payloads::a_running_node_whose_payload_files_go…` in the simulator's scenarios.
+
+**Cost.** Up to a thousand files are opened each second, in a job. One file among a million can be gone for a quarter of an hour.

@@ -56,6 +56,10 @@ pub(crate) enum Message {
     WhetherUsed { question: Now, keys: BTreeSet<PayloadKey> },
     /// Shipper: the answer.
     Used { question: Now, keys: Vec<PayloadKey> },
+    /// Follower: asks which of these payloads the shipper keeps, so that it may give up its own third copies.
+    WhetherKept { question: Now, keys: Vec<PayloadKey> },
+    /// Shipper: the answer.
+    Kept { question: Now, keys: Vec<PayloadKey> },
     /// Follower: asks whether the shipper has a large payload that does not come.
     WhetherHeld(PayloadKey),
     /// Shipper: the answer, or `None` if its disk cannot tell.

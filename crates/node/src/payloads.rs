@@ -1,23 +1,28 @@
 //! Getting the large payloads that this node ought to have: those of its logged changes, and those that a peer wants
 //! a second copy of before it answers a device.
 //!
-//! `roll` finds what is missing, and `lacks` keeps all of that. A few thousand are fetched at a time. If one does not come,
+//! `roll` and `patrol` find what is missing, and `lacks` keeps all of that. A few thousand are fetched at a time. If one does not come,
 //! `searches` asks the other holders where it is, and if none has it, `appeals` asks the devices.
 
 mod appeals;
 mod lacks;
 mod orphans;
+mod patrol;
 mod roll;
+mod room;
 mod searches;
+mod third_copies;
 mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::ErrorKind,
+    sync::Arc,
     time::Duration,
 };
 
 use appeals::Appeals;
+use instep_disk::Disk;
 use instep_model::{DeviceId, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
 use instep_rules::{Finding, Search};
@@ -26,7 +31,10 @@ use instep_wire::{ConnId, Now, PayloadKey};
 pub(crate) use lacks::Lacking;
 use lacks::Lacks;
 use orphans::Orphans;
+use patrol::Patrol;
 use roll::Roll;
+use room::Room;
+use third_copies::ThirdCopies;
 use witness::Witness;
 
 use crate::{log::start_of, message::Message, peers::Peers, second_look::Urgency, shared::Shared};
@@ -56,7 +64,10 @@ pub(crate) struct Payloads {
     pub files: Files,
     pub fetcher: Fetcher,
     pub orphans: Orphans,
+    room: Room,
     roll: Roll,
+    patrol: Patrol,
+    third_copies: ThirdCopies,
     lacks: Lacks,
     appeals: Appeals,
     witness: Witness,
@@ -95,11 +106,14 @@ pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<Pa
 }
 
 impl Payloads {
-    pub fn new(files: Files, shared: &Shared) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, files: Files, shared: &Shared) -> Self {
         Self {
             fetcher: Fetcher::new(files.clone()),
             files,
+            room: Room::new(disk),
             roll: Roll::open(shared),
+            patrol: Patrol::default(),
+            third_copies: ThirdCopies::default(),
             orphans: Orphans::default(),
             lacks: Lacks::default(),
             appeals: Appeals::default(),
@@ -140,7 +154,7 @@ impl Payloads {
             && self.files.holds(key) != Some(true)
     }
 
-    /// Looks for the payload of a record that the scrub has come to. If that has gone, others may have gone with it.
+    /// Looks for the payload of a record that the scrub or the patrol has come to. If that has gone, others may have gone with it.
     pub fn look_for(&mut self, shared: &mut Shared, key: &PayloadKey, start: Offset) {
         if self.roll.unknown_from().is_none_or(|from| start < from) && self.is_newly_missing(shared, key, start) {
             tracing::warn!(tree = %key.tree, "a large payload has gone from the disk; looking for all the others");
@@ -182,6 +196,14 @@ impl Payloads {
         None
     }
 
+    /// Stops fetching a logged change's payload, until its turn comes again.
+    fn put_aside(&mut self, key: &PayloadKey, has_finding: bool) {
+        let starts = self.missing.remove(key).into_iter().flat_map(|missing| missing.starts);
+        let queue = if has_finding { &mut self.excused } else { &mut self.stuck };
+        queue.extend(starts.map(|start| (key.space, start)));
+        self.put_aside.push(key.clone());
+    }
+
     /// Whether a logged change's payload is being fetched from the other holders.
     pub fn is_missing(&self, key: &PayloadKey) -> bool {
         self.missing.contains_key(key)
@@ -190,6 +212,7 @@ impl Payloads {
     /// Takes a peer's `Hold`.
     pub fn hold(&mut self, shared: &mut Shared, conn: ConnId, key: PayloadKey) {
         self.orphans.suspects.remove(&key);
+        self.third_copies.keep(&key);
         // A fetch that waits for room meets no further setback, which would bring this answer.
         if self.fetcher.waits_for_room(&key) {
             shared.send(conn, &Message::NoRoomFor(key));
@@ -235,6 +258,8 @@ impl Payloads {
     pub fn relink(&mut self, shared: &mut Shared, peers: &Peers) {
         self.missing.keys().for_each(|key| _ = ask_holders(&mut self.fetcher, shared, peers, key, false));
         self.untried.append(&mut self.stuck);
+        // What was found without this holder may have been too little for an excuse.
+        self.missing.values_mut().for_each(|missing| missing.search_at = shared.now);
     }
 
     /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
@@ -249,6 +274,7 @@ impl Payloads {
     /// Forgets a connection. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.fetcher.closed(conn);
+        self.third_copies.closed(conn);
         for (key, missing) in &mut self.missing {
             if missing.bringers.remove(&conn) {
                 self.appeals.repeat(key.space);
@@ -329,9 +355,25 @@ impl Payloads {
     /// Tries again what has made no headway, and asks the `devices` for what is lost.
     pub fn on_beat(&mut self, shared: &mut Shared, peers: &Peers, devices: &BTreeMap<ConnId, DeviceId>) {
         let has_room = |missing: &BTreeMap<_, _>| missing.len() < MISSING;
+        for (key, start) in self.patrol.advance(shared, &self.roll, &self.files) {
+            self.look_for(shared, &key, start);
+        }
+        let is_room_needed = self.make_room(shared, peers);
+        if is_room_needed {
+            let is_third = |(key, it): &(&PayloadKey, &Missing)| {
+                it.bringers.is_empty() && it.starts.iter().all(|start| self.is_third_copy(shared, (key.space, *start)))
+            };
+            let thirds = Vec::from_iter(self.missing.iter().filter(is_third).map(|(key, _)| key.clone()));
+            thirds.iter().for_each(|key| self.put_aside(key, true));
+        }
         for _ in 0..TAKEN_UP {
             let next = [&mut self.stuck, &mut self.excused].map(|it| it.pop_front_if(|_| has_room(&self.missing)));
-            next.into_iter().flatten().for_each(|record| _ = self.take_up(shared, peers, record));
+            for record in next.into_iter().flatten() {
+                match is_room_needed && self.is_third_copy(shared, record) {
+                    true => self.excused.push_back(record),
+                    false => _ = self.take_up(shared, peers, record),
+                }
+            }
         }
         if peers.is_short_of_payloads() {
             self.hurry_unsaved(shared, peers);
@@ -369,6 +411,11 @@ impl Payloads {
     /// How many are known to be missing, and one more while not all have been looked for.
     pub fn missing_count(&self) -> u64 {
         (self.lacks.len() + self.roll.unknown_count()) as u64
+    }
+
+    /// How many of a space's no holder has.
+    pub fn lost_count(&self, space: SpaceId) -> u64 {
+        self.lacks.count(space, Finding::Lost) as u64
     }
 
     pub fn lacking(&self) -> Lacking<'_> {

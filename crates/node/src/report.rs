@@ -60,7 +60,8 @@ impl Report<'_> {
         let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
         let (peers, owned) = (&self.saver.peers, || places.iter().filter(|place| place.is_owner(ledger.index)));
         let serves_all = owned().all(|place| peers.has_quorum(shared, place) && peers.keeps_up(shared, place));
-        let lacks: Vec<_> = owned().filter_map(|place| self.lack(place)).collect();
+        let lacks: Vec<_> =
+            owned().filter_map(|place| self.lack(place)).filter(|lack| *lack != Lack::LostPayloads).collect();
         let spaces_behind = lacks.iter().filter(|lack| **lack < Lack::Payloads).count();
         let lacks_room = self.saver.payloads.fetcher.lacks_room();
         let for_room = |wait: Wait| match wait.cause {
@@ -109,6 +110,7 @@ impl Report<'_> {
             disk_bytes: shared.disk_bytes,
             unsaved: shared.log.unsaved_count(),
             missing_payloads: self.saver.payloads.missing_count(),
+            lost_payloads: places.iter().map(|place| self.saver.payloads.lost_count(place.space)).sum(),
             damaged_trees: self.saver.salvage.stranded_trees(),
             lacks_bbr: shared.config.lacks_bbr,
             set_apart_bytes: self.saver.salvage.log_bytes(),
@@ -140,6 +142,7 @@ impl Report<'_> {
     fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
         let (shared, place) = (&self.saver.shared, self.saver.shared.peek_place(space));
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
+        let lost_payloads = self.saver.payloads.lost_count(space);
         if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
             let name = shared.log.has_saved(space).then(|| shared.log.name(space)).flatten();
             return Some(SpaceStatus {
@@ -150,6 +153,7 @@ impl Report<'_> {
                 objects,
                 serving: false,
                 lack: Some(Lack::Content),
+                lost_payloads,
                 closed: shared.is_closed(space),
             });
         }
@@ -163,6 +167,7 @@ impl Report<'_> {
             closed: shared.is_closed(space),
             serving: self.saver.peers.is_clear(shared, &place),
             lack: self.lack(&place),
+            lost_payloads,
         })
     }
 

@@ -74,12 +74,12 @@ impl Saver {
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
-            payloads: Payloads::new(files.clone(), &shared),
+            payloads: Payloads::new(disk.clone(), files.clone(), &shared),
             salvage: Salvage::new(&mut shared)?,
             handover: Handover::default(),
             enforced: Closure::default(),
             giving: Giving::new(files.clone()),
-            taking: Taking::new(files),
+            taking: Taking::new(disk.clone(), files),
             scrub: Scrub::new(&shared),
             audit: Audit::default(),
             timers: Timers::new(&shared),
@@ -278,6 +278,7 @@ impl Saver {
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Holding(key, holding) => self.payloads.hear_holder(shared, peers, lane.0, &key, holding),
             Message::Used { question, keys } => self.payloads.orphans.answered(conn, question, &keys),
+            Message::Kept { question, keys } => self.payloads.hear_of_kept(conn, question, &keys),
             Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {
@@ -308,6 +309,9 @@ impl Saver {
             Message::NoRoomFor(key) => self.intake.not_held(shared, peers, conn, &key),
             Message::WhetherUsed { question, mut keys } => {
                 shared.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });
+            }
+            Message::WhetherKept { question, keys } => {
+                shared.send(conn, &Message::Kept { question, keys: self.payloads.kept(keys) });
             }
             Message::WhetherHeld(key) => {
                 let holding = self.payloads.holding(shared, peers, lane.0, &key);
@@ -409,6 +413,7 @@ impl Saver {
         self.shared.now = now;
         if std::mem::take(&mut self.stirred) && !self.has_stopped() {
             self.turn();
+            self.peers.note_disk(self.timers.is_disk_failing(), now);
         }
         if let Some(error) = self.shared.fatal.take() {
             self.stopped = true;

@@ -46,7 +46,7 @@ pub struct Status {
     pub handing_over: u64,
     /// In how many of those that it owns it has yet to catch up, or may lack a change that was saved over 3 s ago.
     pub spaces_behind: u64,
-    /// In how many others it lacks the large payload of such a change.
+    /// In how many others it lacks the large payload of such a change, which a co-owner may have.
     pub spaces_lacking_payloads: u64,
     /// Whether a large payload waits for room on its disk. Small writes may still fit.
     pub lacks_room: bool,
@@ -66,6 +66,8 @@ pub struct Status {
     pub unsaved: u64,
     /// Large payloads of logged changes that it has yet to fetch from a peer.
     pub missing_payloads: u64,
+    /// Those of them that no owner has.
+    pub lost_payloads: u64,
     /// Trees with saved changes that only a log which it has set apart still has, since no owner has their parents.
     pub damaged_trees: u64,
     /// The length of the damaged logs that it has set apart, and still keeps.
@@ -172,6 +174,8 @@ pub struct SpaceStatus {
     pub serving: bool,
     /// Why its copy is not current. A current one has all that was saved over 3 s ago, payloads included.
     pub lack: Option<Lack>,
+    /// How many of its large payloads no owner has.
+    pub lost_payloads: u64,
     /// Whether two of its owners have lost data together, so that it admits no device until it is opened.
     pub closed: bool,
 }
@@ -180,7 +184,7 @@ pub struct SpaceStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Lack {
-    /// The content of its digest, whose heads have come ahead from a co-owner. A restart forgets those.
+    /// The content of its digest, whose heads have come ahead from a co-owner.
     Content,
     /// Its co-owners' word that it has all, after a start or a change of map.
     Confirmation,
@@ -190,7 +194,7 @@ pub enum Lack {
     Payloads,
     /// Large payloads for which its disk has no room.
     Room,
-    /// Large payloads that no owner has. Only a device that holds them can bring them back.
+    /// Nothing but large payloads that no owner has. Only a device that holds them can bring them back.
     LostPayloads,
 }
 

@@ -109,6 +109,7 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("log_bytes", "The length of the node's log.", status.log_bytes),
         ("unsaved_changes", "Changes logged here and not yet known to be on a second owner.", status.unsaved),
         ("missing_payloads", "Large payloads still to be fetched from a peer.", status.missing_payloads),
+        ("lost_payloads", "Those of them that no owner has.", status.lost_payloads),
         ("set_apart_bytes", "Damaged logs that are set apart and still kept.", status.set_apart_bytes),
         ("damaged_trees", "Trees that follow from a change which no owner has.", status.damaged_trees),
     ]

@@ -58,12 +58,19 @@ pub struct SpaceSummary {
     /// What each of those lacks, if it has answered and has the space.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub lacks: BTreeMap<NodeIndex, Lack>,
+    /// Its large payloads that no owner has.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub lost_payloads: u64,
     /// How many owners serve it, current or not.
     #[serde(skip)]
     pub servers: usize,
     /// Two of its owners have lost data together, and it admits no device until the cluster is opened.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub closed: bool,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl SpaceSummary {
@@ -160,6 +167,7 @@ impl Survey {
                         owners,
                         missing_on: owners.into(),
                         lacks: BTreeMap::new(),
+                        lost_payloads: 0,
                         servers: 0,
                         closed: false,
                     }
@@ -169,6 +177,7 @@ impl Survey {
                 summary.devices += space.devices;
                 summary.closed |= space.closed && !status.removed;
                 if summary.owners.contains(&status.index) {
+                    summary.lost_payloads = summary.lost_payloads.max(space.lost_payloads);
                     summary.servers += usize::from(space.serving);
                     summary.lacks.extend(space.lack.map(|lack| (status.index, lack)));
                     summary.missing_on.retain(|&owner| owner != status.index || space.lack.is_some());

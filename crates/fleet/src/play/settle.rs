@@ -122,8 +122,17 @@ mod tests {
     fn only_a_refilled_owners_digest_counts_before_it_serves() {
         let (space, digest) = (SpaceId([1; 32]), Digest([2; 32]));
         let answer = |serving| {
-            let status =
-                SpaceStatus { space, name: None, devices: 0, digest, objects: 1, serving, lack: None, closed: false };
+            let status = SpaceStatus {
+                space,
+                name: None,
+                devices: 0,
+                digest,
+                objects: 1,
+                serving,
+                lack: None,
+                lost_payloads: 0,
+                closed: false,
+            };
             BTreeMap::from([(space, status)])
         };
         let answers = [answer(true), answer(false), BTreeMap::new()];

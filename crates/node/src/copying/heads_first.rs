@@ -28,22 +28,31 @@ use crate::{
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
-/// Whether a stream has much left to bring. The peer's `Ping`s tell that even if no `Ship` has come yet.
-fn is_far(shared: &Shared, follower: &Follower) -> bool {
-    let Some(boot) = follower.link.as_ref().and_then(|link| link.boot) else { return false };
-    let Some(read) = follower.marks.latest().filter(|read| read.boot == boot) else { return false };
-    let durable = shared.ledger.witnessed.get(&follower.peer).filter(|durable| durable.boot == boot);
+/// A stream whose answers take this long counts as far behind, however few bytes it has left.
+const LONGEST_LAG: Duration = Duration::from_secs(5);
+
+/// Whether a stream has much left to bring, or the link or the own disk keeps that from getting here in good time.
+/// The peer's `Ping`s tell what is left even if no `Ship` has come yet.
+fn is_far(shared: &Shared, peers: &Peers, follower: &Follower) -> bool {
+    let Some(link) = follower.link.as_ref().filter(|_| follower.lane == Lane::Kept) else { return false };
+    let Some(read) = follower.marks.latest().filter(|read| Some(read.boot) == link.boot) else { return false };
+    let durable = shared.ledger.witnessed.get(&follower.peer).filter(|durable| durable.boot == read.boot);
     let left = durable.map_or(0, |durable| durable.offset.saturating_sub(read.offset)).max(follower.behind_bytes());
-    follower.lane == Lane::Kept && left > shared.config.far_behind_bytes
+    let current_at =
+        follower.pong.as_ref().map_or(link.began, |pong| peers.round_starts.of(pong.number).max(link.began));
+    let is_long_ago = |time: Now| shared.now >= time + LONGEST_LAG;
+    left > shared.config.far_behind_bytes
+        || left > 0 && is_long_ago(current_at)
+        || peers.disk_failing_since().is_some_and(is_long_ago)
 }
 
 /// Whether a stream keeps the own log current in a space.
 fn has_near_source(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, it))
+    peers.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, peers, it))
 }
 
 fn is_behind(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.me(), place).any(|it| is_far(shared, it)) && !has_near_source(shared, peers, place)
+    peers.sources(shared.me(), place).any(|it| is_far(shared, peers, it)) && !has_near_source(shared, peers, place)
 }
 
 /// The giver's side: which spaces it has offered, and been asked for.
@@ -176,7 +185,8 @@ impl HeadsFirst {
         if !std::mem::take(&mut self.has_news) && !beat {
             return Vec::new();
         }
-        let far: BTreeSet<_> = peers.followers.values().filter(|it| is_far(shared, it)).map(|it| it.peer).collect();
+        let far: BTreeSet<_> =
+            peers.followers.values().filter(|it| is_far(shared, peers, it)).map(|it| it.peer).collect();
         self.pauses.retain(|peer, _| far.contains(peer));
         self.hand_over(shared, peers);
         let mut steps = self.ask(shared, peers, &far);

@@ -1,13 +1,17 @@
 //! The last digest that has come ahead of a space's records, kept until the index has passed it.
 //!
-//! Without this, a node whose giver goes away would go back to reporting the older digest of its index.
+//! Without this, a node whose giver goes away would go back to reporting the older digest of its index. So would one
+//! that restarts, which is why a digest is reported only once it has been written.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io, sync::Arc};
 
+use instep_disk::{Disk, Ticket};
 use instep_model::SpaceId;
 use instep_store::{Offset, Shown};
 
+use super::shown_files::ShownFiles;
 use crate::{
+    Output,
     peers::{Follower, Peers, Round},
     shared::Shared,
 };
@@ -15,8 +19,21 @@ use crate::{
 /// With more spaces than this, they are gone over only on the beat.
 const FEW: usize = 64;
 
-#[derive(Default)]
-pub(super) struct LastShown(BTreeMap<SpaceId, (Shown, Proof)>);
+pub(super) struct LastShown {
+    spaces: BTreeMap<SpaceId, Ahead>,
+    files: ShownFiles,
+    /// Whether the files differ from `spaces`, beyond the write that is out.
+    has_changed: bool,
+    write: Option<Ticket<io::Result<()>>>,
+}
+
+struct Ahead {
+    latest: Shown,
+    /// What the last write that has begun has, and the last that has ended.
+    writing: Option<Shown>,
+    written: Option<Shown>,
+    proof: Proof,
+}
 
 /// How far the node is in showing that its index has all of those heads.
 #[derive(Clone, Copy)]
@@ -28,28 +45,55 @@ enum Proof {
 }
 
 impl LastShown {
-    pub fn keep(&mut self, shown: Shown) {
-        self.0.insert(shown.space, (shown, Proof::NotBegun));
+    pub fn open(disk: Arc<dyn Disk>) -> Self {
+        let (files, all) = ShownFiles::open(disk);
+        let ahead = |it: Shown| Ahead { latest: it, writing: Some(it), written: Some(it), proof: Proof::NotBegun };
+        let spaces = all.into_iter().map(|shown| (shown.space, ahead(shown))).collect();
+        Self { spaces, files, has_changed: false, write: None }
+    }
+
+    pub fn keep(&mut self, latest: Shown) {
+        let new = Ahead { latest, writing: None, written: None, proof: Proof::NotBegun };
+        let ahead = self.spaces.entry(latest.space).or_insert(new);
+        self.has_changed |= ahead.writing.is_none_or(|writing| writing.digest != latest.digest);
+        (ahead.latest, ahead.proof) = (latest, Proof::NotBegun);
     }
 
     pub fn forget(&mut self, space: &SpaceId) {
-        self.0.remove(space);
+        self.has_changed |= self.spaces.remove(space).is_some();
     }
 
     pub fn get(&self, space: SpaceId) -> Option<Shown> {
-        self.0.get(&space).map(|(shown, _)| *shown)
+        self.spaces.get(&space)?.written
     }
 
     pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.0.keys().copied()
+        self.spaces.keys().copied()
     }
 
-    /// Lets go of those that the index has passed. `coming` gives the heads that a giver is still bringing.
-    pub fn advance(&mut self, shared: &Shared, peers: &mut Peers, beat: bool, coming: impl Fn(SpaceId) -> bool) {
-        if !beat && self.0.len() > FEW {
-            return;
+    /// Lets go of those that the index has passed, and writes the others. `coming` gives the heads that a giver is still bringing.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool, coming: impl Fn(SpaceId) -> bool) {
+        if beat || self.spaces.len() <= FEW {
+            let count = self.spaces.len();
+            self.let_go(shared, peers, coming);
+            self.has_changed |= self.spaces.len() < count;
         }
-        self.0.retain(|&space, (_, proof)| {
+        // A digest that cannot be written is still reported, since being late would be no better than going back.
+        if let Some(outcome) = self.write.as_ref().and_then(Ticket::take) {
+            outcome.unwrap_or_else(|error| tracing::debug!(%error, "cannot write the digests that are ahead"));
+            self.spaces.values_mut().for_each(|ahead| ahead.written = ahead.writing);
+            self.write = None;
+        }
+        if self.write.is_none() && std::mem::take(&mut self.has_changed) {
+            self.spaces.values_mut().for_each(|ahead| ahead.writing = Some(ahead.latest));
+            let (job, ticket) = self.files.write(self.spaces.values().map(|ahead| ahead.latest));
+            shared.outputs.push_back(Output::Job(job));
+            self.write = Some(ticket);
+        }
+    }
+
+    fn let_go(&mut self, shared: &Shared, peers: &mut Peers, coming: impl Fn(SpaceId) -> bool) {
+        self.spaces.retain(|&space, Ahead { proof, .. }| {
             let (me, place) = (shared.me(), shared.peek_place(space));
             let has_brought = |source: &Follower, round| {
                 let is_vote = source.pong.as_ref().is_some_and(|pong| pong.counts(source.peer, &place));

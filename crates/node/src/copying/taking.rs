@@ -2,10 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use instep_disk::Job;
+use instep_disk::{Disk, Job};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_store::{Error, Shown};
@@ -42,7 +43,8 @@ pub(crate) struct Taking {
     /// By their numbers.
     transfers: BTreeMap<u64, Transfer>,
     last_number: u64,
-    shown: BTreeMap<SpaceId, Shown>,
+    /// The spaces whose heads have come, while their copies go on.
+    shown: BTreeSet<SpaceId>,
     last_shown: LastShown,
     /// Its transfers have no `spaces`, and never proceed.
     heads_first: HeadsFirst,
@@ -60,9 +62,9 @@ enum Failure {
 }
 
 impl Taking {
-    pub fn new(files: Files) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, files: Files) -> Self {
         let with_payloads = files.spaces().into_iter().flatten().collect();
-        let (sources, streamed, transfers, shown, last_shown, heads_first) = Default::default();
+        let (sources, streamed, transfers, shown, heads_first) = Default::default();
         Self {
             files,
             with_payloads,
@@ -71,7 +73,7 @@ impl Taking {
             transfers,
             last_number: 0,
             shown,
-            last_shown,
+            last_shown: LastShown::open(disk),
             heads_first,
             has_news: false,
         }
@@ -79,12 +81,12 @@ impl Taking {
 
     /// The spaces whose heads are here, and whose records are on their way.
     pub fn shown_spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.shown.keys().copied().chain(self.heads_first.spaces()).chain(self.last_shown.spaces())
+        self.last_shown.spaces()
     }
 
     /// What to report of such a space, in place of what the index has.
     pub fn shown(&self, space: SpaceId) -> Option<Shown> {
-        self.shown.get(&space).copied().or_else(|| self.heads_first.shown(space)).or_else(|| self.last_shown.get(space))
+        self.last_shown.get(space)
     }
 
     /// How much has come of the copies that a peer is giving.
@@ -194,7 +196,7 @@ impl Taking {
                     self.heads_first.show(number, shown);
                     self.heads_first.shown(shown.space)
                 } else {
-                    self.shown.insert(shown.space, shown);
+                    self.shown.insert(shown.space);
                     Some(shown)
                 };
                 reported.into_iter().for_each(|shown| self.last_shown.keep(shown));
@@ -219,7 +221,7 @@ impl Taking {
             let reported = self.heads_first.spaces().filter_map(|space| self.heads_first.shown(space));
             reported.for_each(|shown| self.last_shown.keep(shown));
         }
-        let is_coming = |space| self.shown.contains_key(&space) || self.heads_first.shown(space).is_some();
+        let is_coming = |space| self.shown.contains(&space) || self.heads_first.shown(space).is_some();
         self.last_shown.advance(shared, peers, beat, is_coming);
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
@@ -251,18 +253,9 @@ impl Taking {
         self.last_number += 1;
         let (number, now) = (self.last_number, shared.now);
         self.heads_first.began(shared, peers, giver, number);
-        match shared.log.store.import_heads(number) {
-            Ok(import) => {
-                tracing::info!(giver, "far behind; taking heads ahead of the records");
-                self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), import, now));
-                peers.dial_for(shared, giver, Dial::Copy(number));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot begin to take heads");
-                shared.log.store.forget_import(number);
-                self.heads_first.ended(number, now);
-            }
-        }
+        tracing::info!(giver, "far behind; taking heads ahead of the records");
+        self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), shared.log.store.import_heads(number), now));
+        peers.dial_for(shared, giver, Dial::Copy(number));
     }
 
     /// Lets the earliest copies of each class bring their records.

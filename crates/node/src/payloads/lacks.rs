@@ -69,6 +69,10 @@ impl Lacks {
         starts.into_iter().flat_map(move |starts| starts.range(from..).copied())
     }
 
+    pub fn count(&self, space: SpaceId, finding: Finding) -> usize {
+        self.spaces.get(&space).and_then(|findings| findings.get(&finding)).map_or(0, BTreeSet::len)
+    }
+
     fn all(&self) -> impl Iterator<Item = &BTreeSet<Offset>> {
         self.spaces.values().flat_map(BTreeMap::values)
     }
@@ -114,11 +118,13 @@ impl<'a> Lacking<'a> {
         self.lacks.spaces.is_empty() && self.unknown_from.is_none()
     }
 
-    /// The gravest thing that is known of the payloads which a space's records before `end` lack, if they lack any.
+    /// What is known of the payloads which a space's records before `end` lack, if they lack any. An operator can accept
+    /// that some are lost, so that never hides the others.
     pub fn worst(&self, space: SpaceId, end: Offset) -> Option<Finding> {
         let findings = self.lacks.spaces.get(&space).into_iter().flatten();
         let known = findings.filter(|(_, starts)| starts.first().is_some_and(|first| *first < end));
-        known.map(|(finding, _)| *finding).max().or(self.unknown_from.filter(|from| *from < end).map(|_| Finding::Owed))
+        let unknown = self.unknown_from.filter(|from| *from < end).map(|_| Finding::Owed);
+        known.map(|(finding, _)| *finding).chain(unknown).max_by_key(|finding| (*finding != Finding::Lost, *finding))
     }
 
     fn places(&self, shared: &Shared) -> impl Iterator<Item = Placement> {

@@ -30,8 +30,37 @@ pub(super) type Named = (PayloadKey, Offset);
 /// Looking for the file of each entry.
 struct Call {
     from: Offset,
-    /// Those that a job has not found, and where to go on.
-    job: Option<(Ticket<Vec<Named>>, Option<Offset>)>,
+    look: Option<Look>,
+}
+
+/// Consecutive entries, without those of spaces that the node has given up, and where to go on.
+#[derive(Default)]
+pub(super) struct Page {
+    pub entries: Vec<Named>,
+    pub next: Option<Offset>,
+}
+
+/// A job that looks for the files of a page.
+pub(super) struct Look {
+    pub absent: Ticket<Vec<Named>>,
+    pub next: Option<Offset>,
+}
+
+impl Page {
+    /// Whether it has nothing, and nothing follows.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.next.is_none()
+    }
+
+    pub fn look_for(self, shared: &mut Shared, files: &Files) -> Look {
+        let (Self { mut entries, next }, files) = (self, files.clone());
+        let (job, absent) = Job::new("look for payloads", move || {
+            entries.retain(|(key, _)| files.holds(key) != Some(true));
+            entries
+        });
+        shared.outputs.push_back(Output::Job(job));
+        Look { absent, next }
+    }
 }
 
 pub(super) struct Roll {
@@ -71,7 +100,7 @@ impl Roll {
     /// Has every payload looked for again.
     pub fn doubt_all(&mut self) {
         self.is_called_again = self.call.is_some();
-        self.call.get_or_insert(Call { from: 0, job: None });
+        self.call.get_or_insert(Call { from: 0, look: None });
         self.scan_from(self.end);
     }
 
@@ -139,38 +168,39 @@ impl Roll {
 
     /// Collects what the last job has not found, and starts the next.
     fn call(&mut self, shared: &mut Shared, files: &Files) -> Vec<Named> {
-        let Some(Call { from, job }) = &mut self.call else { return Vec::new() };
-        if let Some((ticket, next)) = job {
-            let Some(absent) = ticket.take() else { return Vec::new() };
-            let next = next.or(std::mem::take(&mut self.is_called_again).then_some(0));
-            self.call = next.map(|from| Call { from, job: None });
+        let Some(Call { from, look }) = &self.call else { return Vec::new() };
+        if let Some(look) = look {
+            let Some(absent) = look.absent.take() else { return Vec::new() };
+            let next = look.next.or(std::mem::take(&mut self.is_called_again).then_some(0));
+            self.call = next.map(|from| Call { from, look: None });
             shared.busy = true;
             return absent;
         }
-        let named = |(name, value): (Vec<u8>, Vec<u8>)| {
-            Some((decode(&value).ok()?, Offset::from_be_bytes(name.strip_prefix(ENTRY)?.try_into().ok()?)))
-        };
-        let entries = shared.log.store.scan_meta(ENTRY, &entry_key(*from)).take(ENTRIES);
-        let entries: Option<Vec<Named>> = entries.map(|entry| named(entry.ok()?)).collect();
-        match entries.filter(|_| stored_end(&shared.log.store).is_ok_and(|end| end == self.end)) {
+        let from = *from;
+        match self.page(shared, from, ENTRIES) {
             // The log still tells what the roll does not.
             None => {
                 (self.call, self.is_called_again) = (None, false);
                 self.scan_from(0);
             }
-            Some(entries) if entries.is_empty() && *from == 0 => (self.call, self.is_called_again) = (None, false),
-            Some(mut entries) => {
-                let (next, files) = (entries.get(ENTRIES - 1).map(|(_, start)| start + 1), files.clone());
-                entries.retain(|(key, start)| shared.ledger.is_live(&mut shared.places, key.space, start + 1));
-                let (look, ticket) = Job::new("look for payloads", move || {
-                    entries.retain(|(key, _)| files.holds(key) != Some(true));
-                    entries
-                });
-                *job = Some((ticket, next));
-                shared.outputs.push_back(Output::Job(look));
-            }
+            Some(page) if page.is_empty() && from == 0 => (self.call, self.is_called_again) = (None, false),
+            Some(page) => self.call = Some(Call { from, look: Some(page.look_for(shared, files)) }),
         }
         Vec::new()
+    }
+
+    /// Reads up to `count` entries `from` an offset on, unless the roll is damaged or has been made again.
+    pub fn page(&self, shared: &mut Shared, from: Offset, count: usize) -> Option<Page> {
+        let named = |(name, value): (Vec<u8>, Vec<u8>)| {
+            Some((decode(&value).ok()?, Offset::from_be_bytes(name.strip_prefix(ENTRY)?.try_into().ok()?)))
+        };
+        let (count, store) = (count.min(ENTRIES), &shared.log.store);
+        let entries = store.scan_meta(ENTRY, &entry_key(from)).take(count).map(|entry| named(entry.ok()?));
+        let mut entries: Vec<Named> =
+            entries.collect::<Option<_>>().filter(|_| stored_end(store).ok() == Some(self.end))?;
+        let next = entries.last().filter(|_| entries.len() == count).map(|(_, start)| start + 1);
+        entries.retain(|(key, start)| shared.ledger.is_live(&mut shared.places, key.space, start + 1));
+        Some(Page { entries, next })
     }
 
     /// Extends the roll over what is durable of the log, if it is time. All of that must have been [noted](Roll::note).

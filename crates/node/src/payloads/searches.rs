@@ -26,7 +26,8 @@ impl Payloads {
     }
 
     /// The answer to an `asker`'s search, or `None` if the disk cannot tell.
-    pub fn holding(&self, shared: &Shared, peers: &Peers, asker: NodeIndex, key: &PayloadKey) -> Option<Holding> {
+    pub fn holding(&mut self, shared: &Shared, peers: &Peers, asker: NodeIndex, key: &PayloadKey) -> Option<Holding> {
+        self.third_copies.keep(key);
         let (layout, place) = (&shared.ledger.layout, shared.peek_place(key.space));
         let is_noted = |third: NodeIndex| shared.ledger.pledges.notes.contains(&(asker, third));
         // A note from its own disk counts only once the node is whole.
@@ -113,13 +114,10 @@ impl Payloads {
             self.witness.forget(key);
         }
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
-        missing.search_at = shared.now + if finding == Finding::Owed { PAUSE } else { LONG_PAUSE };
+        missing.search_at = shared.now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };
         let can_come = !lacks_room && missing.search.is_held_by_any(holders(&place, |it| peers.link_to(it).is_some()));
         if is_crowded && !can_come && missing.bringers.is_empty() {
-            let starts = self.missing.remove(key).into_iter().flat_map(|missing| missing.starts);
-            let queue = if finding == Finding::Owed { &mut self.stuck } else { &mut self.excused };
-            queue.extend(starts.map(|start| (key.space, start)));
-            self.put_aside.push(key.clone());
+            self.put_aside(key, finding != Finding::Owed);
         }
     }
 }

@@ -65,6 +65,7 @@ pub(crate) struct Follower {
 
 pub(crate) struct Link {
     pub conn: ConnId,
+    pub began: Now,
     pub heard: Now,
     /// Whether the stream has yet to be asked for.
     pub awaits_inventory: bool,
@@ -162,6 +163,7 @@ impl Follower {
     pub fn connected(&mut self, conn: ConnId, now: Now) {
         self.link = Some(Link {
             conn,
+            began: now,
             heard: now,
             awaits_inventory: false,
             boot: None,

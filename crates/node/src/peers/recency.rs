@@ -20,6 +20,8 @@ pub(super) struct Recency {
     beats: VecDeque<(Now, Round, Offset)>,
     /// Where the log ended when a stream last caught up. What it had brought may be of any age.
     caught_up_at: Offset,
+    /// Since when the disk has refused writes. Streams then go on for a while in memory, and the index stands still.
+    failing_since: Option<Now>,
 }
 
 impl Recency {
@@ -49,6 +51,14 @@ impl Follower {
 }
 
 impl Peers {
+    pub fn note_disk(&mut self, is_failing: bool, now: Now) {
+        self.recency.failing_since = is_failing.then(|| self.recency.failing_since.unwrap_or(now));
+    }
+
+    pub fn disk_failing_since(&self) -> Option<Now> {
+        self.recency.failing_since
+    }
+
     pub fn first_recent_round(&self, now: Now) -> Round {
         self.recency.first_round(now)
     }

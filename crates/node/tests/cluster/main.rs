@@ -26,4 +26,5 @@ mod saving;
 mod shuffled;
 mod single_files;
 mod streams;
+mod third_copies;
 mod twins;

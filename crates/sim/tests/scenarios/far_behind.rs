@@ -159,3 +159,57 @@ fn it_takes_no_heads_from_an_owner_that_lacks_its_own() {
     world.owners(other).into_iter().chain([c]).for_each(|node| world.hold_jobs(node, None));
     world.settle();
 }
+
+#[test]
+fn its_digest_does_not_go_back_when_it_restarts() {
+    for how in [Crash::Kill, Crash::PowerLoss] {
+        let (mut world, space, [a, b, c], writer) = space_with_writer(6);
+        world.crash(c, Crash::Kill);
+        write_much(&mut world, writer, [a, b]);
+        let current = reported(&world, a, space);
+        world.start(c);
+        wait_for_digest(&mut world, space, c, a);
+        world.isolate(c);
+        world.crash(c, how);
+        world.start(c);
+        assert_eq!(world.run_until(secs(10), |world| reported(world, c, space) != current), None);
+        world.heal();
+        let_it_catch_up(&mut world, space, [a, b, c]);
+    }
+}
+
+#[test]
+fn on_a_slow_link_it_takes_heads_first_however_few_bytes_it_has_missed() {
+    let (mut world, space, [a, _, c]) = cluster(Options::large(7));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 1, None);
+    world.settle();
+    world.crash(c, Crash::Kill);
+    fill(&mut world, writer, "order", 600, Some(15_000));
+    world.set_link(c, crate::link(1.0, 5));
+    world.start(c);
+    world.wait_until("it has the digest", secs(30), |world| reported(world, c, space) == reported(world, a, space));
+    assert!(!is_serving(&world, c, space));
+    world.set_link(c, instep_sim::Link::LAN);
+    world.settle();
+}
+
+#[test]
+fn on_a_full_disk_its_digest_follows_the_space_and_outlasts_a_restart() {
+    let (mut world, space, [a, _, c]) = cluster(Options::large(8));
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 1, None);
+    world.settle();
+    world.set_free_bytes(c, Some(0));
+    for limit in [10, 1] {
+        fill(&mut world, writer, "order", 200, Some(15_000));
+        let agree = |world: &mut World| reported(world, c, space) == reported(world, a, space);
+        world.wait_until("it has the digest", secs(limit), agree);
+    }
+    assert!(world.node(c).status().storage_full);
+    world.isolate(c);
+    world.crash(c, Crash::Kill);
+    world.start(c);
+    assert_eq!(reported(&world, c, space), reported(&world, a, space));
+    world.settle();
+}

@@ -4,6 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, Role};
+use instep_node::Lack;
 use instep_replica::{Problem, SaveState, Target};
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 use instep_wire::ToDevice;
@@ -464,4 +465,51 @@ fn a_node_that_is_asked_for_a_payload_whose_file_has_gone_fetches_it_again() {
     world.wait_until("it asks", secs(20), |world| world.status(reader).counts.pending == 1);
     let back = world.run_until(secs(30), |world| !payload_files(world.disk(owners[0])).is_empty());
     assert!(back.is_some(), "the node has not noticed that the file is gone");
+}
+
+#[test]
+fn a_running_node_whose_payload_files_go_soon_says_so_and_fetches_them_again() {
+    let harms: [fn(&SimDisk, &str); 2] =
+        [|disk, _| disk.remove_dir("payloads").unwrap(), |disk, path| disk.remove(path).unwrap()];
+    for harm in harms {
+        let (mut world, space, [a, b, c]) = cluster(Options::large(19));
+        let camera = world.join(space, &["photo"]);
+        let photos = Vec::from_iter((0..5).map(|_| saved_photo(&mut world, camera, 20_000)));
+        world.settle();
+        world.run_for(secs(5));
+        [b, c].into_iter().for_each(|node| world.hold_jobs(node, READING));
+        world.hold_jobs(a, Some("scrub payloads"));
+        world.note_corruption(a);
+        harm(world.disk(a), &payload_files(world.disk(a))[2]);
+        let says_so = |world: &mut World| world.node(a).space(space).unwrap().lack == Some(Lack::Payloads);
+        world.wait_until("it says what it lacks", secs(2), says_so);
+        [b, c].into_iter().for_each(|node| world.hold_jobs(node, None));
+        world.wait_until("they are back", secs(30), |world| photos.iter().all(|it| world.is_durable_on(*it, a)));
+    }
+}
+
+#[test]
+fn an_owner_without_room_is_ready_as_soon_as_its_second_co_owner_has_answered() {
+    let (mut world, space, owners @ [a, _, c]) = cluster(Options::large(20));
+    let camera = world.join(space, &["photo"]);
+    fill_disks(&mut world, camera, owners);
+    world.set_link(c, Link { delay: ms(50), ..Link::LAN });
+    restart(&mut world, a);
+    world.wait_until("it is ready", secs(2), |world| world.node(a).status().ready);
+}
+
+#[test]
+fn a_wiped_owner_gives_up_third_copies_to_make_room_for_second_ones() {
+    let (mut world, space, owners @ [a, _, c]) = cluster(Options::large(21));
+    let camera = world.join(space, &["photo"]);
+    let photos = Vec::from_iter((0..12).map(|_| saved_photo(&mut world, camera, MB)));
+    world.settle();
+    world.leave_no_room_for_payloads(c);
+    let videos = [(); 2].map(|()| saved_photo(&mut world, camera, 9 * MB));
+    world.wipe(a);
+    world.set_free_bytes(a, Some(32 * MB as u64));
+    world.start(a);
+    world.wait_until("it is ready", secs(30), |world| world.node(a).status().ready);
+    assert!(photos.iter().chain(&videos).all(|change| copies(&world, *change, &owners) >= 2));
+    world.settle();
 }

@@ -17,7 +17,7 @@ use instep_model::{
 
 use super::{
     CHANGED, DRAFTS, ENTRIES, Item, LONG, Label, RECORDS, SHOWN, SUMMARY,
-    draft::{Draft, Span},
+    draft::{Draft, Expendable, Span},
     histories::{Histories, Moved},
     long::{LongHistories, TypeKey},
     varint_bytes,
@@ -139,21 +139,32 @@ impl Records {
 impl Store {
     /// Makes the files for a copy of `spaces`. No other copy since opening has had this `number`.
     pub fn import(&self, number: u64, spaces: BTreeSet<SpaceId>) -> Result<Import> {
-        self.import_of(number, Some(spaces))
+        let create = |name: &str| self.index.folder.disk.create(&format!("{DRAFTS}/{number}/{name}"));
+        let runs = TableId::ALL.iter().map(|table| create(&format!("run-{}", *table as u8)));
+        let (runs, entries, records) = (runs.collect::<io::Result<_>>()?, create("entries")?, create("records")?);
+        Ok(self.import_into(number, Some(spaces), [entries, records], runs))
     }
 
-    /// [`Store::import`] for what [`Store::export_heads`] gives. It is never built.
-    pub fn import_heads(&self, number: u64) -> Result<Import> {
-        self.import_of(number, None)
+    /// [`Store::import`] for what [`Store::export_heads`] gives. It is never built. A digest must not wait for room, so
+    /// the entries that the disk does not take are left out.
+    pub fn import_heads(&self, number: u64) -> Import {
+        let disk = &self.index.folder.disk;
+        let entries = (disk.room().spare_bytes() > 0).then(|| disk.create(&format!("{DRAFTS}/{number}/entries")));
+        let files = [entries.and_then(io::Result::ok), None].map(|file| Arc::new(Expendable(file)) as _);
+        self.import_into(number, None, files, Vec::new())
     }
 
-    fn import_of(&self, number: u64, spaces: Option<BTreeSet<SpaceId>>) -> Result<Import> {
+    fn import_into(
+        &self,
+        number: u64,
+        spaces: Option<BTreeSet<SpaceId>>,
+        files: [Arc<dyn File>; 2],
+        runs: Vec<Arc<dyn File>>,
+    ) -> Import {
         let (folder, dir) = (self.index.folder.clone(), format!("{DRAFTS}/{number}"));
-        let draft = |name: &str| folder.disk.create(&format!("{dir}/{name}")).map(|file| Draft { file, len: 0 });
-        let runs = TableId::ALL.iter().map(|table| Ok(draft(&format!("run-{}", *table as u8))?.file));
-        let (runs, entries, records) = (runs.collect::<Result<_>>()?, draft("entries")?, draft("records")?);
+        let [entries, records] = files.map(|file| Draft { file, len: 0 });
         let (types, type_count, histories, long, next_from, payloads, landmarks) = Default::default();
-        Ok(Import {
+        Import {
             folder,
             dir,
             spaces,
@@ -167,7 +178,7 @@ impl Store {
             next_from,
             payloads,
             landmarks,
-        })
+        }
     }
 
     /// Deletes what is left of a copy. Its bytes are freed once no job has its files open.

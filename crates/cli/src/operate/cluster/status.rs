@@ -10,7 +10,7 @@ use instep_model::{NodeIndex, OWNERS};
 use instep_node::{Lack, Status, Transition};
 use serde::Serialize;
 
-use super::{Folder, admin_client, open::why_unsettled};
+use super::{Folder, admin_client, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::survey::{Depth, SpaceSummary, Survey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -24,6 +24,10 @@ pub struct Show {
     /// Wait this long for the cluster to be healthy, and fail if it is not (0 checks once)
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
+    /// Stop counting the large payloads that no owner has now against the cluster's health. That is kept in the
+    /// folder, and a device can still bring them back
+    #[arg(long)]
+    accept_lost_payloads: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -38,6 +42,8 @@ struct Report {
     nodes: Vec<NodeRow>,
     spaces: usize,
     spaces_lacking_a_copy: Vec<SpaceSummary>,
+    /// Those with large payloads that no owner has, whether or not that has been accepted.
+    spaces_with_lost_payloads: Vec<SpaceSummary>,
     /// Whether anything is closed to devices, if only spaces that no node has.
     closed: bool,
     /// The closed spaces whose members can be checked now, and those whose owners have yet to recover.
@@ -71,10 +77,18 @@ struct NodeRow {
 
 pub async fn run(show: Show) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(show.wait.unwrap_or(0).into());
+    let look = async || {
+        let files = show.folder.files();
+        let (survey, mut accepted) =
+            (Survey::take(&admin_client(&files)?, Depth::Spaces).await, Accepted::read(&files)?);
+        if show.accept_lost_payloads {
+            accepted.add(&survey.spaces())?;
+        }
+        Report::of(&survey, &accepted)
+    };
     let report = loop {
         // The folder is read afresh, because `cluster up` may still be writing it.
-        let report =
-            async { Report::of(&Survey::take(&admin_client(&show.folder.files())?, Depth::Spaces).await) }.await;
+        let report = look().await;
         if report.as_ref().is_ok_and(|report| report.healthy) || Instant::now() >= deadline {
             break report?;
         }
@@ -90,7 +104,7 @@ pub async fn run(show: Show) -> Result<()> {
 }
 
 impl Report {
-    fn of(survey: &Survey) -> Result<Self> {
+    fn of(survey: &Survey, accepted: &Accepted) -> Result<Self> {
         let newest = survey.require_newest()?;
         let map = survey.in_force().unwrap_or(newest);
         let changing = survey.is_changing();
@@ -105,6 +119,7 @@ impl Report {
         }
         let mut spaces_lacking_a_copy = survey.spaces();
         let spaces = spaces_lacking_a_copy.len();
+        spaces_lacking_a_copy.iter_mut().for_each(|space| accepted.excuse(space));
         spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
         let (closed, closed_spaces) =
             (!survey.closure().is_empty(), survey.spaces().into_iter().filter(|it| it.closed));
@@ -118,6 +133,7 @@ impl Report {
             nodes,
             spaces,
             spaces_lacking_a_copy,
+            spaces_with_lost_payloads: survey.spaces().into_iter().filter(|it| it.lost_payloads > 0).collect(),
             closed,
             closed_spaces,
             closed_spaces_recovering,
@@ -155,6 +171,13 @@ impl Report {
             let why = space.lacks.iter().map(|(node, lack)| format!("; node {node} {}", describe(*lack)));
             format!("has no current copy on nodes {:?}{}", space.missing_on, why.collect::<String>())
         })?;
+        list(out, &self.spaces_with_lost_payloads, |space| format!("has lost {} large payloads", space.lost_payloads))?;
+        if short.iter().flat_map(|space| space.lacks.values()).any(|lack| *lack == Lack::LostPayloads) {
+            writeln!(
+                out,
+                "  If no device has them any more, --accept-lost-payloads stops counting them against health."
+            )?;
+        }
         if self.nodes.iter().filter(|node| !node.up).count() >= OWNERS {
             writeln!(out, "  A space whose owners are all down is not counted.")?;
         }
@@ -227,9 +250,11 @@ impl NodeRow {
         if status.set_apart_bytes > 0 {
             state += &format!(", keeps a damaged log of {}", HumanBytes(status.set_apart_bytes));
         }
-        for (count, what) in
-            [(status.missing_payloads, "payloads to fetch"), (status.damaged_trees, "trees that lack a change")]
-        {
+        for (count, what) in [
+            (status.missing_payloads.saturating_sub(status.lost_payloads), "payloads to fetch"),
+            (status.lost_payloads, "lost payloads"),
+            (status.damaged_trees, "trees that lack a change"),
+        ] {
             if count > 0 {
                 state += &format!(", {count} {what}");
             }

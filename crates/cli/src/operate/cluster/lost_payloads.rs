@@ -1,0 +1,75 @@
+//! The lost payloads that an operator has accepted, so that the cluster can be healthy again.
+//!
+//! That is kept in the operator's folder and not on the nodes, so it outlasts a lost disk and holds for a new node too.
+
+use std::{collections::BTreeMap, fs, io, path::PathBuf};
+
+use anyhow::{Context, Result};
+use instep_disk::durable;
+use instep_net::ClusterFolder;
+use instep_node::Lack;
+
+use crate::operate::survey::SpaceSummary;
+
+pub struct Accepted {
+    path: PathBuf,
+    /// By the ids of their spaces.
+    counts: BTreeMap<String, u64>,
+}
+
+impl Accepted {
+    pub fn read(folder: &ClusterFolder) -> Result<Self> {
+        let path = folder.0.join("lost-payloads.json");
+        let counts = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        Ok(Self { counts: counts.with_context(|| format!("cannot read {}", path.display()))?, path })
+    }
+
+    /// Accepts all that these spaces have lost.
+    pub fn add(&mut self, spaces: &[SpaceSummary]) -> Result<()> {
+        let lost = spaces.iter().filter(|space| space.lost_payloads > 0);
+        self.counts.extend(lost.map(|space| (space.id.to_string(), space.lost_payloads)));
+        let write = || {
+            let mut draft = durable::draft_of(&self.path)?;
+            serde_json::to_writer_pretty(&mut draft, &self.counts)?;
+            durable::keep(draft, &self.path)
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Counts the copies that lack nothing else as current, unless the space has lost more than was accepted.
+    pub fn excuse(&self, space: &mut SpaceSummary) {
+        if self.counts.get(&space.id.to_string()).is_some_and(|count| *count >= space.lost_payloads) {
+            for (node, _) in space.lacks.extract_if(.., |_, lack| *lack == Lack::LostPayloads) {
+                space.missing_on.retain(|owner| *owner != node);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
+    let space = |lost_payloads| SpaceSummary {
+        id: Default::default(),
+        name: None,
+        objects: 9,
+        devices: 0,
+        owners: [0, 1, 2],
+        missing_on: vec![0, 1, 2],
+        lacks: [(0, Lack::LostPayloads), (1, Lack::Payloads)].into(),
+        lost_payloads,
+        servers: 2,
+        closed: false,
+    };
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = ClusterFolder(scratch.path().into());
+    let missing_on = |mut space: SpaceSummary| {
+        Accepted::read(&folder).unwrap().excuse(&mut space);
+        space.missing_on
+    };
+    assert_eq!(missing_on(space(2)), [0, 1, 2]);
+    Accepted::read(&folder).unwrap().add(&[space(2)]).unwrap();
+    assert_eq!([1, 2, 3].map(|lost| missing_on(space(lost))), [vec![1, 2], vec![1, 2], vec![0, 1, 2]]);
+}
