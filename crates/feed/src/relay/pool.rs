@@ -17,6 +17,9 @@ use crate::config::Config;
 /// A node that has not reported for this long gets no devices, and after the second time it is not counted on.
 const DOUBT: Duration = Duration::from_millis(600);
 const ANSWER: Duration = Duration::from_secs(3);
+/// The nodes of a cluster that restarts come up seconds apart. So for this long after its own start, an owner goes on
+/// waiting for the relays that it has invited, and does not start a whole crowd by itself.
+const STARTING: Duration = Duration::from_secs(10);
 /// A node that declined, or fell silent, is left alone for this long.
 const REST: Duration = Duration::from_secs(5);
 /// The load must fit on fewer nodes for this long before relays are let go.
@@ -43,6 +46,8 @@ pub(crate) struct Guest<'a> {
 struct Member {
     load: Load,
     heard_at: Now,
+    /// Until when it is counted on although it has never answered.
+    awaited_until: Now,
     /// Where its copy begins, in this node's count.
     begins: Count,
     /// About how many devices have been sent to it and not yet arrived.
@@ -55,6 +60,10 @@ struct Member {
 impl Member {
     fn is_hot(&self) -> bool {
         self.hot_since.is_some()
+    }
+
+    fn may_be_starting(&self, now: Now) -> bool {
+        now < self.awaited_until && self.load == Load::default()
     }
 }
 
@@ -164,10 +173,10 @@ impl Pool {
     }
 
     /// On an owner, decides which of the `candidates` are wanted. Those come best first, in the same order on each owner.
-    pub fn plan(&mut self, config: &Config, candidates: &[NodeIndex], now: Now) {
+    pub fn plan(&mut self, config: &Config, candidates: &[NodeIndex], started_at: Now, now: Now) {
         self.kept.retain(|_, until| now < *until);
         self.resting.retain(|_, until| now < *until);
-        let silent = self.members.extract_if(.., |_, member| now >= member.heard_at + ANSWER);
+        let silent = self.members.extract_if(.., |_, it| now >= it.heard_at + ANSWER && !it.may_be_starting(now));
         self.resting.extend(silent.map(|(node, _)| (node, now + REST)));
 
         let loads = || self.members.values().map(|member| member.load);
@@ -191,7 +200,11 @@ impl Pool {
         self.wanted.sort_by_key(|node| self.members.get(node).is_none_or(|it| it.load.duty == Duty::Invited));
         self.wanted.truncate(self.size);
         for node in &self.wanted {
-            self.members.entry(*node).or_insert_with(|| Member { heard_at: now, ..Member::default() });
+            self.members.entry(*node).or_insert_with(|| Member {
+                heard_at: now,
+                awaited_until: started_at + STARTING,
+                ..Member::default()
+            });
         }
         self.divide(now);
     }
@@ -216,7 +229,8 @@ impl Pool {
             member.shedding = if has_lasted { 5 + 2 * (u64::from(member.load.busy_percent) - hot_from) } else { 0 };
         }
         let (owner, relay) = self.owners_part();
-        let cool = self.serving().filter(|(_, it)| !it.is_hot() && now < it.heard_at + DOUBT);
+        let cool =
+            self.serving().filter(|(_, it)| !it.is_hot() && (now < it.heard_at + DOUBT || it.may_be_starting(now)));
         let parts: u64 = cool.map(|(_, it)| if it.load.duty == Duty::Owner { owner } else { relay }).sum();
         let devices = self.members.values().filter(|it| !it.is_hot()).map(|it| it.load.devices);
         self.share = devices.fold(0, u64::saturating_add).saturating_mul(relay).div_ceil(parts.max(1));
@@ -301,7 +315,7 @@ mod tests {
                     [0, 1, 2, node as usize].iter().for_each(|to| self.pools[*to].hear(node, load, 0, self.now));
                 }
                 for pool in &mut self.pools[..3] {
-                    pool.plan(&Config::default(), &[3, 4, 5, 6, 7, 8], self.now);
+                    pool.plan(&Config::default(), &[3, 4, 5, 6, 7, 8], Now::ZERO, self.now);
                     pool.wanted.contains(&4).then(|| pool.rest(4, self.now));
                 }
                 let roster = self.pools[0].roster(self.now);
@@ -352,7 +366,7 @@ mod tests {
         pool.hear(0, load(Duty::Owner, 1000), 500, now);
         pool.hear(3, load(RELAY, 0), 500, now);
         pool.hear(4, load(Duty::Relay { reach: 300, is_filled: false }, 0), 500, now);
-        pool.plan(&Config::default(), &[3, 4], now);
+        pool.plan(&Config::default(), &[3, 4], Now::ZERO, now);
         let hands = [(400, false), (399, false), (399, true), (199, true)];
         assert_eq!(
             hands.map(|(count, swamped)| pool.hand(device, count, swamped, now)),

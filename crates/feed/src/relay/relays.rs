@@ -22,6 +22,8 @@ pub(crate) struct Relays {
     pub outbox: Outbox,
     /// How many devices have subscribed to each space since the last measurement.
     pub arrivals: BTreeMap<SpaceId, u32>,
+    /// When the feed first looked at its timers.
+    pub started_at: Option<Now>,
     /// When the loads are next reported.
     pub report_at: Now,
     pub strain: Strain,

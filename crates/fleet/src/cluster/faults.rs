@@ -18,13 +18,10 @@ use crate::plan::Stream;
 use crate::plan::event::{CutFrom, NodePick, NodeRule};
 use crate::plan::schedule::{NodeAction, NodeFault};
 use crate::play::Stage;
-use crate::record::{Entry, Time};
+use crate::record::Entry;
 
 /// The faults during which a node has no process.
 const DEADLY: [NodeFault; 3] = [NodeFault::Kill, NodeFault::Wipe, NodeFault::Rewind];
-
-/// A node that was dead for this long has so much to take in that its return counts as a refill.
-const LONG_ABSENCE: Duration = Duration::from_secs(120);
 
 /// The faults in force, and the map that the cluster has or is moving to.
 pub struct Faults {
@@ -33,10 +30,8 @@ pub struct Faults {
     map: ClusterMap,
     /// Tells the timers of refills of each new `map`.
     latest: watch::Sender<ClusterMap>,
-    /// The nodes that have lost their data and have not been started since.
+    /// The nodes that are dead, and will have to refill.
     emptied: BTreeSet<usize>,
-    /// When each node that is dead was killed.
-    killed_at: BTreeMap<usize, Time>,
     refilled: BTreeSet<usize>,
     /// The nodes that have lost data.
     losers: BTreeSet<usize>,
@@ -71,7 +66,6 @@ impl Faults {
             latest: watch::Sender::new(map.clone()),
             emptied: BTreeSet::new(),
             losers: BTreeSet::new(),
-            killed_at: BTreeMap::new(),
             refilled: BTreeSet::new(),
             refills: Vec::new(),
             map,
@@ -197,15 +191,11 @@ impl Faults {
             }
         }
         self.bring_in_line(index)?;
-        let now = stage.recorder.now();
         if self.suffers(index, &DEADLY) {
-            self.killed_at.entry(index).or_insert(now);
-            self.emptied.extend((begins && fault == NodeFault::Wipe).then_some(index));
-        } else {
-            let was_long_away = self.killed_at.remove(&index).is_some_and(|since| now >= since + LONG_ABSENCE);
-            if self.emptied.remove(&index) || was_long_away {
-                self.time_refill(index);
-            }
+            let refills = begins && fault == NodeFault::Wipe || stage.plan.workload.returns_refill;
+            self.emptied.extend(refills.then_some(index));
+        } else if self.emptied.remove(&index) {
+            self.time_refill(index);
         }
         if begins && matches!(fault, NodeFault::Wipe | NodeFault::Rewind) {
             self.keep_opening_if_losses_overlap(index);

@@ -35,6 +35,9 @@ pub struct Workload {
     /// How long pending content may take to arrive after play.
     #[serde(default = "default_drain_s")]
     pub drain_s: f64,
+    /// Whether killed nodes miss so much that their return counts as a refill, which has until `drain_s` to serve.
+    #[serde(default)]
+    pub returns_refill: bool,
     /// About how many of a space's changes a second are followed to every device, for lag and backward moves.
     #[serde(default = "default_watched_per_s")]
     pub watched_per_s: f64,

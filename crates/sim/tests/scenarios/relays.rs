@@ -420,6 +420,34 @@ fn relays_keep_their_devices_while_all_owners_restart_and_lose_their_histories()
     hot.world.settle();
 }
 
+#[test]
+fn after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_take_the_rest() {
+    let feed = FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..FeedConfig::default() };
+    let mut hot = HotSpace::quiet(9, 120, feed);
+    let (early, crowd) = (hot.readers[..12].to_vec(), hot.readers.split_off(12));
+    let owners = hot.world.owners(hot.space);
+    let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
+    hot.readers = crowd;
+    hot.send_readers_away();
+    hot.write_for(3);
+    hot.world.nodes().to_vec().into_iter().for_each(|node| hot.world.crash(node, Crash::Kill));
+    owners.into_iter().for_each(|owner| hot.world.start(owner));
+    // Those who have stayed make the owners want relays, which are not there yet.
+    hot.world
+        .wait_until("the early ones are served", secs(30), |world| early.iter().all(|it| world.status(*it).in_step));
+    hot.write_for(2);
+    let comparisons = hot.comparisons();
+    hot.bring_readers_back();
+    hot.write_for(1);
+    let served: usize = hot.spread().values().sum();
+    assert!((1..=54).contains(&served), "{served} of 108 are served");
+
+    others.into_iter().for_each(|node| hot.world.start(node));
+    hot.write_for(12);
+    assert!(hot.relayed().len() >= 84, "{:?}", hot.spread());
+    assert_eq!((hot.spread().values().sum(), hot.comparisons()), (108, comparisons));
+}
+
 /// Sixty readers are away and have no cursors. Their owners will start five of them a second.
 fn crowd_without_cursors() -> HotSpace {
     let feed = FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..FeedConfig::default() };

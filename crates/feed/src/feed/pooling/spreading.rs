@@ -115,6 +115,7 @@ impl Feed {
 
     pub(super) fn tend_pools(&mut self, me: NodeIndex) {
         let (now, planned) = (self.now, self.relays.report_at);
+        self.relays.started_at.get_or_insert(now);
         if now < planned || self.relays.next_wake().is_none() {
             self.relays.report_at = if now < planned { planned } else { Now::ZERO };
             return;
@@ -144,7 +145,12 @@ impl Feed {
         let ranking = self.map.ranking(&id);
         let (owners, others) = ranking.split_at(OWNERS.min(ranking.len()));
         if mirror.is_none() {
-            pool.plan(&self.config, if owners.contains(&me) { others } else { &[] }, now);
+            pool.plan(
+                &self.config,
+                if owners.contains(&me) { others } else { &[] },
+                relays.started_at.unwrap_or(now),
+                now,
+            );
             let roster = || Note::Roster(pool.roster(now), pool.selected.clone());
             relays.outbox.extend(pool.wanted().iter().map(|relay| (*relay, id, roster())));
         }
