@@ -158,6 +158,10 @@ impl Intake {
             Gathered::NoRoom
         };
         let why = match gathered {
+            // No other owner has these parts, so a batch that is half here stays, in case this node is soon in touch again.
+            Gathered::Some(changes, _) if changes < batch.changes / 2 && is_alone(shared, peers, space) => {
+                Rebuff::Unavailable
+            }
             Gathered::Some(changes, bytes) => return shared.replies.gathered(conn, space, batch, (changes, bytes)),
             Gathered::All(all) => {
                 shared.replies.gathered(conn, space, batch, (batch.changes, 0));
@@ -463,13 +467,10 @@ impl Intake {
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
     pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
         self.gathering.keep_time(shared.now);
-        if self.paused {
-            turn_away(shared, self.uploads.abandon_all(), Rebuff::Unavailable);
-        }
-        let is_overdue = |key: &PayloadKey, asked: Now| {
-            shared.now >= asked + HOLD_AGAIN || peers.is_cut_off(shared, &shared.peek_place(key.space))
-        };
-        let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));
+        // The rest of an upload had better go to an owner that can save it, and which has most of what has come so far.
+        let stranded = self.uploads.abandon_in(|space| self.paused || is_alone(shared, peers, space));
+        turn_away(shared, stranded, Rebuff::Unavailable);
+        let overdue = self.uploads.asked().filter(|(_, asked)| shared.now >= *asked + HOLD_AGAIN);
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let place = shared.place(key.space);
             match peers.has_quorum(shared, &place) && payloads.files.has(&key) {
@@ -520,6 +521,12 @@ impl Intake {
         self.uploads.closed(conn);
         std::mem::take(&mut self.uploads.dropped)
     }
+}
+
+/// Whether no co-owner is heard, or none hears this node.
+fn is_alone(shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
+    let place = shared.peek_place(space);
+    peers.is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
 }
 
 /// Whether what a peer has said on a `link` still counts: it owns the space now, and cannot have started again since.

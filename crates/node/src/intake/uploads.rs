@@ -194,8 +194,10 @@ impl Uploads {
         names.into_iter().filter(|(conn, _)| chosen(*conn)).filter_map(|name| self.remove(name)).collect()
     }
 
-    pub fn abandon_all(&mut self) -> Vec<Parked> {
-        Vec::from_iter(self.parked.keys().copied()).into_iter().filter_map(|name| self.remove(name)).collect()
+    /// Takes out the batches of the chosen spaces.
+    pub fn abandon_in(&mut self, chosen: impl Fn(SpaceId) -> bool) -> Vec<Parked> {
+        let names = self.parked.iter().filter(|(_, batch)| chosen(batch.space)).map(|(name, _)| *name);
+        Vec::from_iter(names).into_iter().filter_map(|name| self.remove(name)).collect()
     }
 
     pub fn closed(&mut self, conn: ConnId) {

@@ -1,9 +1,10 @@
 //! Large payloads hold up only those that are like them, and stay with no owner that cannot save them.
 
 use instep_model::Role;
+use instep_replica::Target;
 use instep_sim::{Crash, Link, Tablet, World, ms, secs};
 
-use crate::Depot;
+use crate::{Depot, ty};
 
 fn link(kbit_s: u64) -> Link {
     Link { delay: ms(30), jitter: ms(0), bits_per_second: kbit_s * 1000 }
@@ -70,6 +71,28 @@ fn a_video_does_not_wait_behind_a_backlog_of_thumbnails() {
     (0..1000).for_each(|_| _ = world.try_create(crew, "order", Some(20_000)).unwrap());
     let video = world.try_create(crew, "order", Some(3_000_000)).unwrap().change;
     world.wait_until("the video is saved", secs(50), |world| world.is_saved(video));
+}
+
+#[test]
+fn an_upload_or_a_long_batch_leaves_an_owner_that_is_cut_off_from_the_others() {
+    for (is_one_way, is_batch) in [(false, false), (true, false), (false, true)] {
+        let mut depot = Depot::new(2);
+        let (crew, home, bytes) = (depot.crew, depot.home(), 12_000_000);
+        let world = &mut depot.world;
+        world.set_link(crew, link(2000));
+        let before = world.traffic(crew).bytes_up;
+        let count = if is_batch { 1000 } else { 1 };
+        let edits = vec![(Target::Create(ty("order")), Some(bytes / count)); count];
+        let change = world.write_batch(crew, edits).unwrap()[count - 1].change;
+        world.run_for(secs(4));
+        for other in world.owners(crew.space).into_iter().filter(|owner| *owner != home) {
+            world.set_cut(home, other, true);
+            world.set_cut(other, home, !is_one_way);
+        }
+        world.wait_until("it is saved", secs(200), |world| world.is_saved(change));
+        let sent = world.traffic(crew).bytes_up - before;
+        assert!(sent < bytes + bytes / 6, "{sent} for {bytes}");
+    }
 }
 
 const PUBLISHING: &str = "sync payloads";
