@@ -6,7 +6,7 @@ use instep_disk::{Disk, ForgivingDisk, Lock};
 
 use crate::{
     Error, Result,
-    spare::{Mends, Twins, spare_path},
+    spare::{self, Mends, Twins, spare_path},
     table::{seal, unseal},
 };
 
@@ -84,6 +84,7 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked),
             other => Arc::new(other?),
         };
+        spare::drop_if_stale(&*disk)?;
         let stored = read_format(&*disk)?;
         let (layout, salt, upgrade, version) = stored.unwrap_or((wanted, config.seed, Upgrade::Done, VERSION));
         if layout != wanted {

@@ -11,8 +11,11 @@ use instep_disk::Disk;
 
 use crate::{
     Result,
-    folder::{read_numbers, write_numbers},
+    folder::{FORMAT_PATH, read_numbers, write_numbers},
 };
+
+/// The first format that has spares.
+const FIRST_VERSION: u64 = 5;
 
 /// What a spare's name has before that of its original.
 pub const PREFIX: &str = "spare-";
@@ -32,6 +35,26 @@ pub fn has_room(disk: &dyn Disk, bytes: u64) -> bool {
 pub fn spare_path(path: &str) -> String {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();
     format!("{folder}/{PREFIX}{name}")
+}
+
+/// Durably deletes all spares, if an earlier program may have written to the store since they were made.
+///
+/// It ignores them, so they would then be of another history, and could pass for the later one. The sign is a sound format
+/// file from before spares, as a backup leaves it that is unpacked over the folder.
+pub fn drop_if_stale(disk: &dyn Disk) -> Result<()> {
+    let is_earlier = |numbers: Vec<u64>| numbers.get(1).is_some_and(|version| *version < FIRST_VERSION);
+    if !read_numbers(disk, FORMAT_PATH).ok().flatten().is_some_and(is_earlier) {
+        return Ok(());
+    }
+    for dir in disk.list("store")?.iter().filter(|name| name.starts_with("index-")).map(|it| format!("store/{it}")) {
+        for name in disk.list(&dir)?.iter().filter(|name| name.starts_with(PREFIX) || *name == "commits-length") {
+            let path = format!("{dir}/{name}");
+            if name == "spare-commits" { disk.remove_dir(&path) } else { disk.remove(&path) }?;
+        }
+        disk.sync_dir(&dir)?;
+    }
+    disk.remove(&spare_path(FORMAT_PATH))?;
+    Ok(disk.sync_dir("store")?)
 }
 
 /// Counts the damage that spares have made good, for `verify` to report.

@@ -193,3 +193,22 @@ fn a_real_folder_is_open_in_one_place_at_a_time() {
     let second = open().unwrap();
     assert!(!second.is_new() && Model::read(&second) == model);
 }
+
+#[test]
+fn a_backup_of_an_earlier_format_that_is_unpacked_over_an_upgraded_store_is_what_opens() {
+    for flushes in [false, true] {
+        let disk = SimDisk::new(0);
+        load(&fixture_dir(4, "device"), "store", &disk);
+        let mut store = device(&disk, if flushes { 4 << 10 } else { 1 << 20 });
+        for number in 0..100 {
+            store.put_meta(&[number], &[7; 200]).unwrap();
+            store.commit_durably().unwrap();
+            store.run_jobs();
+        }
+        drop(store);
+        load(&fixture_dir(4, "device"), "store", &disk);
+        let mut store = device(&disk, 4 << 10);
+        assert_eq!(Model::read(&store), write_sample("device", &SimDisk::new(0)));
+        assert!(store.meta(&[99]).unwrap().is_none() && store.take_damage().is_empty());
+    }
+}
