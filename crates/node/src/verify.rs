@@ -49,6 +49,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     if !ledger.old_holes.is_empty() || store.has_old_repairs() {
         report.add("an earlier version has mended the log; the node will copy it afresh from its peers".into());
     }
+    let is_of_0_7_0 = Imprint::load(&store).is_none();
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
     let (mut places, mut first_unsound, mut is_damaged) = (Placements::default(), None, false);
     for record in store.read_log(0) {
@@ -66,7 +67,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         }
     }
     report.add_mended(&store);
-    if !is_damaged && let stripes @ 1.. = store.check_parity()? {
+    if !is_damaged && let stripes @ 1.. = store.check_parity(is_of_0_7_0)? {
         report.add(format!("{stripes} MiB of the log have lost their parity; the node will make it again"));
     }
     if let Some(offset) = first_unsound {

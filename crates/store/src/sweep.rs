@@ -99,14 +99,17 @@ impl Store {
 
     /// Counts the stripes that have had parity and lack it now, and has the next sweeps begin at the first.
     /// Call it once the log has been read through, which mends it.
-    pub fn check_parity(&mut self) -> Result<u64> {
-        let (log, noted) = (self.side.log.segments().clone(), self.noted_parity().unwrap_or(0));
-        // The last stripe's parity is written again as it grows, and a power cut may tear that.
-        let end = if noted < self.log_end() { noted - noted % STRIPE_BYTES } else { noted };
+    ///
+    /// A store that `is_of_0_7_0` or earlier has no note of how far that was, so its last sound stripe has to tell.
+    pub fn check_parity(&mut self, is_of_0_7_0: bool) -> Result<u64> {
+        let unnoted = if is_of_0_7_0 { self.side.covered_at_opening } else { 0 };
+        let (log, end) = (self.side.log.segments().clone(), self.noted_parity().unwrap_or(unnoted));
         let Some(parity) = log.parity() else { return Ok(0) };
         let (mut first, mut count) = (None, 0);
         for stripe in 0..end.div_ceil(STRIPE_BYTES) {
-            if !parity.protects(&log, stripe, end)? {
+            // The last stripe's parity is written again as it grows. A power cut may tear that, but not shorten the file.
+            let may_be_torn = end < self.log_end() && stripe == end / STRIPE_BYTES;
+            if !(if may_be_torn { parity.reaches(stripe) } else { parity.protects(&log, stripe, end) })? {
                 (first, count) = (first.or(Some(stripe)), count + 1);
             }
         }

@@ -42,6 +42,56 @@ fn verify_tells_of_lost_parity_and_the_next_start_makes_it_again() {
     }
 }
 
+fn misses_parity(disk: &SimDisk) -> bool {
+    instep_node::verify(disk.shared()).unwrap().problems.iter().any(|problem| problem.contains("lost their parity"))
+}
+
+/// The disk of a node that was stopped before its parity had followed its last write, and that file's length.
+fn stopped_after_a_write() -> (SimDisk, u64) {
+    let (mut cluster, space) = covered();
+    cluster.stop(0);
+    cluster.machines[0].config.parity_after = None;
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.write(0, space, 1, 100);
+    cluster.run(seconds(1));
+    cluster.stop(0);
+    let disk = cluster.machines[0].disk.clone();
+    assert!(!misses_parity(&disk));
+    let len = disk.open(PARITY).unwrap().len().unwrap();
+    (disk, len)
+}
+
+#[test]
+fn verify_tells_if_the_parity_of_a_growing_stripe_is_cut_off() {
+    let (disk, len) = stopped_after_a_write();
+    disk.open(PARITY).unwrap().truncate(len - 1).unwrap();
+    assert!(misses_parity(&disk));
+}
+
+/// An open bug: see journal/bugs/verify-misses-lost-parity.md.
+#[test]
+#[should_panic(expected = "damage passes for a torn write")]
+fn verify_tells_if_the_parity_of_a_growing_stripe_is_overwritten() {
+    let (disk, len) = stopped_after_a_write();
+    disk.flip_byte(PARITY, len - 1);
+    assert!(misses_parity(&disk), "damage passes for a torn write");
+}
+
+#[test]
+fn verify_tells_of_damaged_parity_in_a_folder_of_0_7_0() {
+    let (mut cluster, _) = covered();
+    cluster.stop(0);
+    let disk = cluster.machines[0].disk.clone();
+    let mut store = instep_store::Store::open(disk.shared(), instep_store::Config::node(0)).unwrap();
+    [&b"covered"[..], b"ledger"].iter().for_each(|key| store.remove_meta(key).unwrap());
+    store.commit_durably().unwrap();
+    drop(store);
+    assert!(!misses_parity(&disk));
+    disk.flip_byte(PARITY, 10);
+    assert!(misses_parity(&disk));
+}
+
 #[test]
 fn a_copy_that_follows_other_records_bears_eight_bad_pages_in_a_mebibyte() {
     let (mut cluster, _) = covered();

@@ -119,12 +119,13 @@ impl Parity {
             last -= 1;
         }
         let start = last * STRIPE_BYTES;
-        let reach = self.head(last)?.map(|head| start + head.len as u64).filter(|reach| *reach <= end);
-        let kept = (last + u64::from(reach.is_some())) * STORED_BYTES;
+        let reach = self.head(last)?.map(|head| start + head.len as u64);
+        // A torn stripe keeps its place, so that only damage leaves the files shorter than they have durably been.
+        let kept = (last + u64::from(reach.is_none_or(|reach| reach <= end))) * STORED_BYTES;
         if kept < stored_end {
             self.files.truncate(kept)?;
         }
-        Ok(reach.unwrap_or(start))
+        Ok(reach.filter(|reach| *reach <= end).unwrap_or(start))
     }
 
     /// Sees to it that a stripe's parity is that of `bytes`. If those `are_partly_lost`, parity that is as long stays.
@@ -147,6 +148,11 @@ impl Parity {
         seal(&mut stored, 0, self.salt ^ stripe);
         stored.extend(parity);
         self.files.write(stripe * STORED_BYTES, &stored).map(|()| true)
+    }
+
+    /// Whether the files are long enough to have a stripe.
+    pub fn reaches(&self, stripe: u64) -> io::Result<bool> {
+        Ok(self.files.stored_end()? >= (stripe + 1) * STORED_BYTES)
     }
 
     /// Whether a stripe has sound parity for the `log` as it is, and as far as `end`.
