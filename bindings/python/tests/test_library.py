@@ -65,6 +65,18 @@ def test_writes_made_offline_are_saved_after_a_restart(site: Site) -> None:
     assert [change.id for change in space.history(second.id).items] == [second.id, second.change, gone.change]
 
 
+def test_a_reader_fails_once_its_device_is_shut_down(site: Site, tmp_path: Path) -> None:
+    space = site.join(site.enrol("tablet"), ["note"], offline=True)
+    written = space.create("note", instep.patch({"text": "x" * 50_000}))
+    reader = space.payload(written.id, written.change)
+    assert reader.read(0, 1) == b"{"
+    site.devices[0].shutdown()
+    with pytest.raises(instep.Closed):
+        reader.read(0, 1)
+    with pytest.raises(instep.Closed):
+        reader.save_to(str(tmp_path / "copy"))
+
+
 def test_refused_writes_are_listed_in_order_and_a_retry_saves_them(site: Site) -> None:
     folder = site.enrol("tablet")
     space = site.join(folder, ["note"], offline=True)

@@ -8,6 +8,7 @@ use crate::{
     Space,
     error::Result,
     records::{selection, texts},
+    space::ShutDown,
 };
 
 /// Makes a device folder with a new key, and returns the device's id.
@@ -32,14 +33,17 @@ pub fn close_inherited_locks() {
 
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.
 #[derive(uniffi::Object)]
-pub struct Device(instep_device::Device);
+pub struct Device(instep_device::Device, ShutDown);
 
 #[uniffi::export]
 impl Device {
     /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date.
     #[uniffi::constructor(default(offline = false, beat = None))]
     pub fn new(folder: &str, offline: bool, beat: Option<Duration>) -> Result<Self> {
-        Ok(Self(instep_device::Device::open_with(folder, Options { offline, beat, ..Options::default() })?))
+        Ok(Self(
+            instep_device::Device::open_with(folder, Options { offline, beat, ..Options::default() })?,
+            ShutDown::default(),
+        ))
     }
 
     /// The public key, which a space's admin grants access to.
@@ -54,12 +58,12 @@ impl Device {
 
     /// Joins a space, or changes its selection. Null selects all types, and an empty list none.
     pub fn join(&self, space_id: &str, types: Option<Vec<String>>) -> Result<Space> {
-        Ok(Space(self.0.join(space_id.parse()?, selection(types)?)?))
+        Ok(Space(self.0.join(space_id.parse()?, selection(types)?)?, self.1.clone()))
     }
 
     /// A space that the device has joined.
     pub fn space(&self, space_id: &str) -> Result<Space> {
-        Ok(Space(self.0.space(space_id.parse()?)?))
+        Ok(Space(self.0.space(space_id.parse()?)?, self.1.clone()))
     }
 
     /// The ids of the spaces that the device has joined.
@@ -74,6 +78,8 @@ impl Device {
 
     /// Stops syncing, ends all waits and unlocks the folder.
     pub fn shutdown(&self) -> Result<()> {
-        Ok(self.0.close()?)
+        let closed = self.0.close();
+        self.1.get_or_init(|| ());
+        Ok(closed?)
     }
 }

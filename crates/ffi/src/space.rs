@@ -5,7 +5,7 @@ use std::{
     path::Path,
     process,
     str::FromStr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 
@@ -19,9 +19,12 @@ use crate::{
     records::{State, heads, selection},
 };
 
+/// Set once a device is shut down. Its readers do not go through it, and would not know.
+pub(crate) type ShutDown = Arc<OnceLock<()>>;
+
 /// A space that a device has joined.
 #[derive(uniffi::Object)]
-pub struct Space(pub(crate) instep_device::Space);
+pub struct Space(pub(crate) instep_device::Space, pub(crate) ShutDown);
 
 #[uniffi::export]
 impl Space {
@@ -122,12 +125,12 @@ impl Space {
 
     /// The payload of a held or refused change.
     pub fn payload(&self, id: &str, change: &str) -> Result<Arc<PayloadReader>> {
-        Ok(PayloadReader::new(self.0.payload(id.parse()?, change.parse()?)?))
+        Ok(PayloadReader::new(self.0.payload(id.parse()?, change.parse()?)?, &self.1))
     }
 
     /// The payload of the object's last opaque change, if it has one: the bytes of a photo or a file.
     pub fn open_bytes(&self, id: &str) -> Result<Option<Arc<PayloadReader>>> {
-        Ok(self.0.bytes(id.parse()?)?.map(PayloadReader::new))
+        Ok(self.0.bytes(id.parse()?)?.map(|reader| PayloadReader::new(reader, &self.1)))
     }
 
     /// Keeps one object of a skipped type, read-only, and keeps it current.
@@ -204,16 +207,25 @@ pub struct PayloadReader {
     size: u64,
     /// A fork of this process may have copied the lock while it was held.
     process: u32,
+    shut_down: ShutDown,
 }
 
 impl PayloadReader {
-    fn new(reader: instep_device::PayloadReader) -> Arc<Self> {
-        Arc::new(Self { size: reader.size(), reader: Mutex::new(reader), process: process::id() })
+    fn new(reader: instep_device::PayloadReader, shut_down: &ShutDown) -> Arc<Self> {
+        Arc::new(Self {
+            size: reader.size(),
+            reader: Mutex::new(reader),
+            process: process::id(),
+            shut_down: shut_down.clone(),
+        })
     }
 
     fn reader_at(&self, offset: u64) -> Result<MutexGuard<'_, instep_device::PayloadReader>> {
         if process::id() != self.process {
             return Err(Error::Forked(self.process).into());
+        }
+        if self.shut_down.get().is_some() {
+            return Err(Error::Closed.into());
         }
         let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
         reader.seek(io::SeekFrom::Start(offset))?;
