@@ -160,6 +160,17 @@ fn the_payloads_of_a_write_that_a_kill_cuts_off_go_at_the_next_opening() {
     assert_eq!(alone.payload_files(), 1);
 }
 
+/// An open bug: see journal/bugs/room-never-comes-back.md.
+#[test]
+#[should_panic(expected = "a payload is left")]
+fn the_payloads_of_a_write_that_a_power_cut_cuts_off_go_at_the_next_opening() {
+    let alone = Alone::new(6);
+    std::mem::forget(alone.file(Target::Create(ty("photo"))));
+    alone.disk.lose_unsynced();
+    drop(alone.replica);
+    assert_eq!(Alone::on(alone.disk).payload_files(), 0, "a payload is left");
+}
+
 #[test]
 fn narrowing_frees_an_objects_other_payloads_beside_an_unsaved_one() {
     let mut depot = crate::Depot::new(7);

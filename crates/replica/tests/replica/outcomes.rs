@@ -109,6 +109,19 @@ fn a_failed_write_is_gone_even_if_nothing_can_be_read_as_it_fails_and_the_proces
     }
 }
 
+/// An open bug: see journal/bugs/failed-write-is-saved.md.
+#[test]
+#[should_panic(expected = "the failed write is back")]
+fn a_failed_write_is_gone_even_if_the_disk_then_takes_no_write() {
+    let mut alone = Alone::new(1);
+    alone.write_text(10).unwrap();
+    let jobs = alone.turn().0;
+    alone.disk.crash_after(0);
+    jobs.into_iter().for_each(Job::run);
+    assert!(has_failed(&alone.turn().1));
+    assert_eq!(alone.be_killed().objects(), 0, "the failed write is back");
+}
+
 #[test]
 fn a_kill_takes_back_no_write_that_could_be_read() {
     let mut alone = Alone::new(2);
