@@ -291,6 +291,7 @@ impl Replica {
             | ToDevice::Goal { channel, .. }
             | ToDevice::Feed { channel, .. }
             | ToDevice::Beat { channel, .. }
+            | ToDevice::Withheld { channel, .. }
             | ToDevice::Ended { channel, .. } => *channel,
             ToDevice::Compared { request, .. }
             | ToDevice::Page { request, .. }
@@ -307,8 +308,11 @@ impl Replica {
             return;
         }
         let Some(session) = &mut space.session else { return };
-        self.agenda.receiving.insert(space.id);
         space.meter.lag.hear(&message, bytes);
+        if let ToDevice::Withheld { .. } = message {
+            return;
+        }
+        self.agenda.receiving.insert(space.id);
         if let ToDevice::Feed { cursor, .. } = &message {
             space.route.note_cut(&cursor.heads, self.core.clock.now);
         }

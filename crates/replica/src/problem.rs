@@ -103,6 +103,8 @@ struct Look {
 pub(crate) struct Lag {
     /// For each type whose feed is not at its end, how many changes the node has said are to come.
     to_come: BTreeMap<TypeName, u64>,
+    /// How many changes the node has said that it keeps back, because a `sync` has paused the feed.
+    withheld: u64,
     /// The types' numbers of trees, as of the start of the stream.
     listed: Vec<(TypeName, u64)>,
     /// Bytes of frames with content or heads.
@@ -117,6 +119,11 @@ pub(crate) struct Lag {
 
 impl Lag {
     pub fn hear(&mut self, message: &ToDevice, bytes: usize) {
+        match message {
+            ToDevice::Withheld { changes, .. } => return self.withheld = *changes,
+            ToDevice::Started { .. } | ToDevice::Feed { .. } | ToDevice::Beat { .. } => self.withheld = 0,
+            _ => {}
+        }
         match message {
             ToDevice::Started { types, .. } => (self.listed, self.to_come) = (types.clone(), BTreeMap::new()),
             ToDevice::Feed { ty, behind: 0, .. } => drop(self.to_come.remove(ty)),
@@ -148,7 +155,7 @@ impl Space {
         for (ty, count) in absent {
             missing.entry(ty.clone()).and_modify(|to_come| *to_come = count.max(*to_come)).or_insert(count);
         }
-        missing.into_values().fold(0, u64::saturating_add)
+        missing.into_values().fold(lag.withheld, u64::saturating_add)
     }
 
     /// Judges the progress since the last look, if it is time for another.

@@ -177,6 +177,13 @@ pub enum ToDevice {
         /// The payloads.
         keys: Vec<crate::PayloadKey>,
     },
+    /// Comes each second while a [`crate::ToNode::Pause`] keeps changes back. It holds until the next `Feed` or `Beat`.
+    Withheld {
+        /// The subscription.
+        channel: Channel,
+        /// About how many.
+        changes: u64,
+    },
 }
 
 /// One type on the node at one instant.

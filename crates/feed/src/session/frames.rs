@@ -84,6 +84,9 @@ impl Session {
 
     /// The next frame of the round, which begins if it is time.
     pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
+        if let Some(changes) = self.withheld.0.take().filter(|_| self.round.is_none()) {
+            return Ok(Some(ToDevice::Withheld { channel: self.channel, changes }));
+        }
         let mut round = match self.round.take() {
             Some(round) => round,
             None => {
@@ -120,7 +123,7 @@ impl Session {
         round
     }
 
-    fn changes_to(&self, space: &Space, goal: &Mark) -> u64 {
+    pub(super) fn changes_to(&self, space: &Space, goal: &Mark) -> u64 {
         self.tracks.iter().zip(&space.types).map(|(track, history)| history.count(track.heads, goal.offset)).sum()
     }
 

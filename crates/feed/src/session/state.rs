@@ -22,6 +22,8 @@ use crate::{
 /// After a round that a `sync` waited for, a save on the same connection within this time gets a round at once. The
 /// `sync` is probably waiting to see it.
 pub(super) const ECHO: Duration = Duration::from_secs(1);
+/// A device that has paused its stream hears this often how much it is missing.
+const WITHHELD_EVERY: Duration = Duration::from_secs(1);
 
 /// Once a space has not changed for this long, its writes count as stopped.
 pub(super) const QUIET: Duration = Duration::from_secs(2);
@@ -68,6 +70,8 @@ pub(crate) struct Session {
     pub(super) echoed: u64,
     /// Since when the device has wanted no rounds but those that it asks for.
     pub(super) paused_at: Option<Now>,
+    /// How many changes the pause keeps back, if the device is to be told, and when they are next counted.
+    pub(super) withheld: (Option<u64>, Now),
     pub(super) tracks: Vec<Track>,
     /// Since when the selected content has failed to reach a round's goal.
     pub(super) content_owed_since: Option<Now>,
@@ -139,6 +143,7 @@ impl Session {
             echo_until: None,
             echoed: 0,
             paused_at: None,
+            withheld: (None, Now::ZERO),
             tracks: Vec::new(),
             content_owed_since: None,
             admitted_at: Offset::MAX,
@@ -190,7 +195,7 @@ impl Session {
     }
 
     pub fn pause(&mut self, is_paused: bool, now: Now) {
-        self.paused_at = is_paused.then_some(now);
+        (self.paused_at, self.withheld) = (is_paused.then_some(now), (None, now + WITHHELD_EVERY));
         if !is_paused {
             self.next_round.0 = self.next_round.0.min(now);
         }
@@ -236,6 +241,10 @@ impl Session {
             round.flush(now);
         }
         if let Some(paused_at) = self.paused_at.filter(|_| self.round.is_none() && !self.is_awaited) {
+            if now >= self.withheld.1 {
+                let changes = Some(self.changes_to(space, &newest)).filter(|changes| *changes > 0);
+                self.withheld = (changes, now + WITHHELD_EVERY);
+            }
             // Digests are promised to agree once writes have stopped, whatever content is owed.
             let is_due = now >= (paused_at + config.content_patience).max(stopped_at(space, config));
             // A relay that has changed owner answers no fetch until the device's heads are in the new owner's order.
@@ -299,7 +308,7 @@ impl Session {
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {
-        self.is_flowing()
-            && self.round.as_ref().map_or(now >= self.next_round.0 && !self.is_routine(), |round| round.is_due(now))
+        let is_next_due = self.withheld.0.is_some() || now >= self.next_round.0 && !self.is_routine();
+        self.is_flowing() && self.round.as_ref().map_or(is_next_due, |round| round.is_due(now))
     }
 }

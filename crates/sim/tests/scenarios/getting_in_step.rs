@@ -129,6 +129,24 @@ fn a_sync_that_has_to_stop_live_changes_says_so() {
 }
 
 #[test]
+fn changes_that_a_sync_holds_up_count_as_behind() {
+    let (photos, most_missing) = (std::cell::RefCell::new(Vec::new()), std::cell::Cell::new(0));
+    Field::new(0.6).sync_amid(|field, _| {
+        photos.borrow_mut().extend(field.shoot(1, 20_000));
+        let status = field.world.status(field.tablet);
+        if status.problem == Some(Problem::HeldForSync) {
+            let missing = photos.borrow().len() as u64 + 2 - status.counts.present;
+            let unheard = missing - status.counts.pending;
+            most_missing.set(most_missing.get().max(unheard));
+            // News is some seconds old on this link.
+            let counted = status.changes_behind;
+            assert!((missing.saturating_sub(20)..=missing).contains(&counted), "{counted} of {missing} are counted");
+        }
+    });
+    assert!(most_missing.get() > 40, "{most_missing:?}");
+}
+
+#[test]
 fn a_type_that_is_dropped_while_its_content_trails_is_filled_when_it_is_selected_again() {
     let mut field = Field::new(0.4);
     field.until_heads_run_ahead();
