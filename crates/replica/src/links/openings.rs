@@ -15,10 +15,14 @@ use instep_wire::{ConnId, Now};
 use super::Links;
 use crate::{core::Core, space::Space};
 
-/// A space that is far behind makes way once it has been sent this much, and one whose node is slow after this long and
-/// two lags. It stays subscribed.
+/// The turn of a space that is far behind ends once it has been sent this much. It stays subscribed.
 const TURN_BYTES: u64 = 16 << 10;
-const LONGEST_TURN: Duration = Duration::from_secs(4);
+/// After this long and two lags it may be the node that is slow, so another turn begins beside it.
+const OVERDUE_AFTER: Duration = Duration::from_secs(4);
+/// One cut ends several connections, and spaces may turn from one to the next within this time.
+const ONE_CUT: Duration = Duration::from_millis(250);
+/// A space that waits on a connection as old as this holds the next cut against no node.
+const PROVEN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy)]
 struct Turn {
@@ -34,6 +38,8 @@ pub(crate) struct Openings {
     /// When a cut first met a turn, since all spaces were last through.
     first_cut_at: Option<Now>,
     turns: BTreeMap<SpaceId, Turn>,
+    /// Those of them that do not count against the limit.
+    overdue: BTreeSet<SpaceId>,
     /// The spaces that have a connection and no turn, by when each last had one.
     waiting: BTreeMap<(Now, SpaceId), ConnId>,
     served_at: BTreeMap<SpaceId, Now>,
@@ -66,7 +72,9 @@ impl Openings {
     pub(super) fn note_cut(&mut self, conn: ConnId, now: Now) {
         self.is_cut = true;
         let cut = Vec::from_iter(self.turns.extract_if(.., |_, turn| turn.conn == conn).map(|(space, _)| space));
-        let Some((_, first)) = cut.into_iter().map(|space| self.place(space)).min() else { return };
+        self.overdue.retain(|space| self.turns.contains_key(space));
+        let first = cut.into_iter().map(|space| self.place(space)).min();
+        let Some((_, first)) = first.filter(|_| now >= self.back_at + ONE_CUT) else { return };
         if *self.first_cut_at.get_or_insert(now) < self.back_at {
             self.room = Some((self.served / 2).max(1));
         }
@@ -81,7 +89,7 @@ impl Openings {
     }
 
     fn free(&self) -> usize {
-        self.room.map_or(usize::MAX, |room| room.saturating_sub(self.turns.len()))
+        self.room.map_or(usize::MAX, |room| (room + self.overdue.len()).saturating_sub(self.turns.len()))
     }
 
     fn begin_turn(&mut self, place: (Now, SpaceId), now: Now) {
@@ -94,6 +102,7 @@ impl Openings {
 
     fn end_turn(&mut self, space: SpaceId, now: Now) {
         if self.turns.remove(&space).is_some() {
+            self.overdue.remove(&space);
             self.served_at.insert(space, now);
             self.room = self.room.map(|room| room + 1);
             if self.turns.is_empty() && self.waiting.is_empty() {
@@ -116,17 +125,25 @@ impl Links {
 impl Space {
     /// Ends the space's turn, if it has had enough.
     pub fn review_opening(&mut self, core: &mut Core) {
-        let (now, patience, openings) = (core.clock.now, LONGEST_TURN + 2 * core.links.lag(), &mut core.links.openings);
-        let session = self.session.as_ref().filter(|session| session.subscribed);
-        let Some((session, turn)) = session.zip(openings.turns.get_mut(&self.id)) else { return };
-        let (began_at, before) = *turn.began.get_or_insert((now, self.meter.received));
-        let is_served = session.covers(0) && !session.awaits_content() || self.meter.received >= before + TURN_BYTES;
-        if is_served || core.clock.due(began_at + patience) {
-            openings.served += usize::from(is_served);
-            openings.end_turn(self.id, now);
-            if !openings.waiting.is_empty() {
-                core.clock.again();
+        let (now, patience) = (core.clock.now, OVERDUE_AFTER + 2 * core.links.lag());
+        let (Some(session), Links { openings, open, .. }) = (&self.session, &mut core.links) else { return };
+        let Some(turn) = openings.turns.get_mut(&self.id).filter(|_| session.subscribed) else {
+            let link = open.get(&session.conn).filter(|link| link.up && !session.subscribed);
+            if link.is_some_and(|link| core.clock.due(link.dialled_at + PROVEN_AFTER)) {
+                self.route.worked();
             }
+            return;
+        };
+        let (began_at, before) = *turn.began.get_or_insert((now, self.meter.received));
+        let free = openings.free();
+        if session.covers(0) && !session.awaits_content() || self.meter.received >= before + TURN_BYTES {
+            openings.served += 1;
+            openings.end_turn(self.id, now);
+        } else if core.clock.due(began_at + patience) {
+            openings.overdue.insert(self.id);
+        }
+        if openings.free() > free {
+            core.clock.again();
         }
     }
 }

@@ -9,8 +9,10 @@ use instep_wire::Now;
 
 use super::Links;
 
-/// They take no more than this part of the link. A payload is many times longer than its offer, so none waits for that.
-const SHARE: f64 = 8.0;
+/// They take no more than this part of the link, besides one for each that is saved.
+const SHARE: f64 = 16.0;
+/// What an offer takes besides its records: its space, its standing, its framing and a mark.
+const OFFER_BYTES: usize = 128;
 /// So much of that allowance can be saved up.
 const BURST: Duration = Duration::from_millis(250);
 
@@ -24,7 +26,7 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub fn note_offer(&mut self, bytes: usize, now: Now) {
-        let allowance = Duration::from_secs_f64(SHARE * bytes as f64 / self.bytes_per_s);
+        let allowance = Duration::from_secs_f64(SHARE * (bytes + OFFER_BYTES) as f64 / self.bytes_per_s);
         self.next_at = self.next_at.max(now.saturating_sub(BURST)) + allowance;
     }
 }
@@ -34,6 +36,11 @@ impl Links {
     pub fn pace(&self) -> Pace {
         let bytes_per_s = self.uplink.bytes_per_s().unwrap_or(self.uplink.first_bytes.max(1) as f64);
         Pace { next_at: self.next_upload_at, bytes_per_s }
+    }
+
+    /// Lets the next go at once, in place of one that is saved.
+    pub fn note_upload_saved(&mut self) {
+        self.next_upload_at = Now::ZERO;
     }
 
     pub fn keep_pace(&mut self, pace: Pace) {

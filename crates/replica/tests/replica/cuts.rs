@@ -70,7 +70,7 @@ fn changes_that_are_longer_than_a_connection_lasts_come_down() {
 
 #[test]
 fn every_one_of_many_spaces_gets_its_turn() {
-    for (link, backlogs) in [((20, 300), 0), ((20, 1500), 0), ((20, 300), 3)] {
+    for (link, backlogs, was_fast) in [((20, 300), 0, true), ((20, 1500), 0, false), ((20, 300), 3, false)] {
         let mut edge = Edge::new(link);
         let Depot { world, crew, office, .. } = &mut edge.depot;
         let names = Vec::from_iter((0..12).map(|number| format!("type_{number}")));
@@ -87,17 +87,25 @@ fn every_one_of_many_spaces_gets_its_turn() {
             types.iter().for_each(|ty| _ = world.create(office, ty));
             [office, crew].into_iter().for_each(|tablet| _ = world.sync(tablet));
         }
-        world.crash(*crew, Crash::Kill);
+        if was_fast {
+            world.isolate(*crew);
+        } else {
+            world.crash(*crew, Crash::Kill);
+        }
         for [office, _] in &pairs[..backlogs] {
             (0..2000).for_each(|_| _ = world.try_create(*office, "type_0", Some(500)).unwrap());
         }
         pairs.iter().for_each(|[office, _]| _ = world.create(*office, "type_9"));
         pairs.iter().for_each(|[office, _]| _ = world.sync(*office));
         world.set_link(*crew, Link { delay: ms(link.1 / 2), jitter: ms(0), bits_per_second: link.0 * 1000 });
-        edge.start();
+        if was_fast {
+            world.heal();
+            world.drop_connections(*crew, None);
+        } else {
+            world.start(*crew);
+        }
         let is_done = |world: &mut World| pairs[backlogs..].iter().all(|it| world.status(it[1]).counts.present == 13);
         let cuts = edge.cut_until(is_done);
-        println!("{cuts} cuts at {link:?} with {backlogs} backlogs");
         assert!(cuts < 30, "{cuts} cuts at {link:?} with {backlogs} backlogs");
     }
 }

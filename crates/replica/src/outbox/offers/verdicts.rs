@@ -105,6 +105,7 @@ impl Space {
         self.offers.hedging.note_saved();
         if let Some(sent) = self.offers.sent.get(&last).filter(|sent| sent.is_upload()) {
             self.offers.lingering.note_saved(last, sent, core.clock.now);
+            core.links.note_upload_saved();
         }
         if self.offers.resting.is_empty() {
             self.offers.rest = Backoff::default();
