@@ -38,7 +38,7 @@ impl Site {
         let cluster = Cluster::new(&plan, &Placement::local(&plan, programs.join("instep"))?, folder.path())?;
         let map_file = cluster.map_file(&cluster.map_in_force())?;
         cluster.processes().try_for_each(|(_, process)| process.start(&map_file))?;
-        runtime.block_on(cluster.await_ready(std::time::Duration::from_millis(200)));
+        runtime.block_on(cluster.await_ready());
         let space = runtime.block_on(cluster.admin.create_space("yard"))?;
         Ok(Self { cluster, space, runtime, folder })
     }

@@ -57,7 +57,7 @@ impl Site {
             }
             process.start(&map_file)?;
         }
-        site.runtime.block_on(site.cluster.await_ready(Duration::from_millis(200)));
+        site.runtime.block_on(site.cluster.await_ready());
         if kept.is_none() {
             site.fill()?;
             fs::write(folder.join(ADDRESSES), placement.addresses.join("\n"))?;

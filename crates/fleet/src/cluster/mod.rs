@@ -167,11 +167,11 @@ impl Cluster {
         }
     }
 
-    /// Waits until all nodes of the first map are ready, and asks them again after each `pause`.
-    pub async fn await_ready(&self, pause: Duration) {
+    /// Waits until all nodes of the first map are ready.
+    pub async fn await_ready(&self) {
         let nodes = self.map_in_force().nodes.len();
         while self.statuses().await.values().filter(|status| status.ready).count() < nodes {
-            tokio::time::sleep(pause).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
     }
 }

@@ -31,7 +31,7 @@ pub fn prepare(stage: &Stage, faults: &Faults, cache: Option<&Cache>, deadline: 
     let start_nodes = || {
         faults.bring_all_in_line()?;
         stage.step("starting the nodes", deadline, async {
-            stage.cluster.await_ready(stage.poll_pause(Duration::from_millis(200), 10)).await;
+            stage.cluster.await_ready().await;
             Ok(())
         })
     };

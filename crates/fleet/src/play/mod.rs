@@ -88,12 +88,9 @@ impl Stage {
     }
 
     /// How long to pause between questions to all nodes, where a run in one process would pause for `alone`. The pause
-    /// grows with the first `patient` parts. Each question costs a node a handshake, and every node may have a part too,
-    /// so a large run pauses for longer still.
+    /// grows with the first `patient` parts, and then only so that a thousand do not swamp the nodes.
     pub(crate) fn poll_pause(&self, alone: Duration, patient: usize) -> Duration {
-        const QUESTIONS_PER_S: f64 = 40.0;
-        let askers = if self.alone { 0 } else { self.part.count + self.plan.all_nodes() };
-        (alone * self.part.count.min(patient) as u32).max(Duration::from_secs_f64(askers as f64 / QUESTIONS_PER_S))
+        alone * self.part.count.min(patient).max(self.part.count / 12) as u32
     }
 
     fn device_folder(&self, device: usize) -> PathBuf {
@@ -461,6 +458,6 @@ fn linger(stage: &Stage) {
         let is_swamped = stage.cluster.processes().any(|(node, process)| process.is_running() && is_mute(node));
         let has_devices = answers.values().flat_map(|spaces| spaces.values()).any(|it| it.serving && it.devices > 0);
         idle = if is_swamped || has_devices { 0 } else { idle + 1 };
-        std::thread::sleep(stage.poll_pause(Duration::from_secs(1), 1));
+        std::thread::sleep(Duration::from_secs(1));
     }
 }
