@@ -358,7 +358,7 @@ fn the_first_format_is_read_with_its_holes() {
 fn the_second_format_is_read_with_its_holes_and_has_no_pledges() {
     let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-2")).unwrap().unwrap().1;
     assert!(ledger.old_holes.len() == 2 && ledger.cursors.len() == 2);
-    assert_eq!((&ledger.pledges, &ledger.losses), (&Pledges::default(), &Losses::default()));
+    assert!(ledger.pledges == Pledges::default() && !ledger.losses.may_hold_last_copies());
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }
 

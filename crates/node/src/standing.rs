@@ -88,21 +88,24 @@ pub(crate) struct Seal {
 }
 
 /// In which spaces no old disk can take a node's seal back: it has seen a co-owner sealed too, its partner if it has one.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Firmness {
     #[default]
     Nowhere,
-    /// In all but those that it shared with these two, such as a dead node and one that has restarted beside it.
-    ExceptBeside(Pair),
+    /// In all but those that it shared with these pairs, such as a dead node and each that has restarted beside it.
+    ExceptBeside(Vec<Pair>),
     Everywhere,
 }
 
 impl Firmness {
+    /// The most pairs that are named. A node of a hundred has thousands, and each `Pong` has those of all its peers.
+    pub const EXCEPTIONS: usize = 32;
+
     /// Whether the seal of `node`, an old owner of the space, is firm there.
-    pub fn covers(self, node: NodeIndex, place: &Placement) -> bool {
+    pub fn covers(&self, node: NodeIndex, place: &Placement) -> bool {
         match self {
             Self::Nowhere => false,
-            Self::ExceptBeside(pair) => Pair::among(place.old, node) != Some(pair),
+            Self::ExceptBeside(pairs) => Pair::among(place.old, node).is_none_or(|pair| !pairs.contains(&pair)),
             Self::Everywhere => true,
         }
     }

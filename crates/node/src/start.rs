@@ -78,6 +78,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
+        ledger.losses.note_birth(ledger.index, may_be_new.then_some(LossId(ledger.boots.current().0)));
         ledger.doubt_earlier_boots();
         ledger.boots.forget_emptied();
     }

@@ -76,6 +76,7 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
     if tail.source != Source::Kept || head.lossy {
         losses.lose(LossId(head.boots.current().0), tail.source != Source::Empty);
     }
+    head.layout.nodes().for_each(|node| losses.note_birth(node.index, None));
     let votes = head.votes.into_iter().map(|(node, vote)| ((0, node), Some(vote))).collect();
     // A new owner had each space from one old owner alone. So how far it had read each says nothing of the other spaces,
     // which that owner now ships too.

@@ -434,7 +434,7 @@ impl Peers {
         } else if is_news
             && let Firmness::ExceptBeside(_) = theirs.seal.firmness
             && theirs.seal.past == Past::Whole
-            && !seal.partial_reads.contains(&(lane, theirs.seal.firmness))
+            && !seal.partial_reads.contains(&(lane, theirs.seal.firmness.clone()))
         {
             seal.partial_reads.push((lane, theirs.seal.firmness));
         }
@@ -556,7 +556,7 @@ impl Peers {
     /// Whether the peer has had time to see the other old owners sealed, and has not.
     pub fn is_cut_off_at_seal(&self, shared: &Shared, peer: NodeIndex) -> bool {
         let has_had_time = shared.ledger.layout.is_sealed() && shared.now >= self.stage_began + LINKS_UP;
-        has_had_time && self.exchange.firmness(peer) != Firmness::Everywhere
+        has_had_time && *self.exchange.firmness(peer) != Firmness::Everywhere
     }
 
     pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {

@@ -272,7 +272,7 @@ impl Peers {
                 beside: beside.remove(&peer).unwrap_or_default(),
                 misses: misses.clone(),
                 given_up: shared.ledger.pledges.given_up.clone(),
-                firmness: self.standing.seal.firmness,
+                firmness: self.standing.seal.firmness.clone(),
                 barred: if shared.ledger.layout.is_sealed() { self.votes.acks_barred(peer) } else { &[] }.to_vec(),
             };
             if let Some(words) = self.exchange.tell((peer, shipper.conn), shared.boot(), said) {
@@ -292,11 +292,12 @@ impl Peers {
                 (has_sealed || self.is_gone(shared, peer)) && self.votes.pact(pair).is_seal_firmed_by(side)
             })
         };
-        let mut others = Pair::all(ledger.layout.origin(), ledger.index).filter(|pair| !is_firm(*pair));
-        self.standing.seal.firmness = match ledger.layout.is_sealed().then(|| (others.next(), others.next())) {
-            Some((None, _)) => Firmness::Everywhere,
-            // While the links come up, the last pair is usually just a moment behind.
-            Some((Some(pair), None)) if shared.now >= self.stage_began + LINKS_UP => Firmness::ExceptBeside(pair),
+        let others = Pair::all(ledger.layout.origin(), ledger.index).filter(|pair| !is_firm(*pair));
+        // While the links come up, the last pairs are usually just a moment behind.
+        let most = if shared.now >= self.stage_began + LINKS_UP { Firmness::EXCEPTIONS } else { 0 };
+        self.standing.seal.firmness = match ledger.layout.is_sealed().then(|| Vec::from_iter(others.take(most + 1))) {
+            Some(pairs) if pairs.is_empty() => Firmness::Everywhere,
+            Some(pairs) if pairs.len() <= most => Firmness::ExceptBeside(pairs),
             _ => Firmness::Nowhere,
         };
     }

@@ -159,7 +159,7 @@ impl Exchange {
         self.heard.get(&peer).filter(|heard| heard.is_at_stage).map(|heard| &heard.words.said)
     }
 
-    pub fn firmness(&self, peer: NodeIndex) -> Firmness {
-        self.at_stage(peer).map(|said| said.firmness).unwrap_or_default()
+    pub fn firmness(&self, peer: NodeIndex) -> &Firmness {
+        self.at_stage(peer).map_or(&Firmness::Nowhere, |said| &said.firmness)
     }
 }

@@ -92,6 +92,10 @@ pub(crate) struct Losses {
     closure: Closure,
     /// Newest last.
     opened: VecDeque<LossId>,
+    /// The loss with which each node began on an empty disk, or `None` if it is known to have run before that.
+    births: BTreeMap<NodeIndex, Option<LossId>>,
+    /// Whether this node has yet to hand over closed spaces.
+    pub is_handing_over: bool,
 }
 
 impl Losses {
@@ -104,17 +108,39 @@ impl Losses {
         self.own.is_some() || !self.closure.is_empty()
     }
 
+    /// Whether this node is handing over spaces, or may yet find that it has to.
+    pub fn may_hand_over(&self) -> bool {
+        self.is_handing_over || self.own.is_some_and(|own| own.is_certain)
+    }
+
     /// Notes a loss of this node's. An empty disk does not make an earlier loss any less certain.
     pub fn lose(&mut self, id: LossId, is_certain: bool) {
         self.own = Some(OwnLoss { id, is_certain: is_certain || self.own.is_some_and(|own| own.is_certain) });
+    }
+
+    /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.
+    pub fn note_birth(&mut self, node: NodeIndex, birth: Option<LossId>) {
+        self.births.entry(node).or_insert(birth).take_if(|known| Some(*known) != birth);
+    }
+
+    /// Whether the other knows of the same first starts.
+    pub fn has_births_of(&self, other: &Self) -> bool {
+        self.births == other.births
+    }
+
+    /// Whether a node's loss may be more than its first start. Whoever has a space has heard of its co-owners' births, and
+    /// tells of them on each link. Under a later map than the first, the cluster has run in any case.
+    fn is_real(&self, layout: &Layout, (loss, node): (OwnLoss, NodeIndex)) -> bool {
+        let has_run = layout.origin().version > 1 || self.births.get(&node) != Some(&Some(loss.id));
+        // A node that is being added has had nothing to lose.
+        loss.is_certain || has_run && layout.origin().node(node).is_some()
     }
 
     /// Closes the spaces that `me` shares with a `peer` that has lost data, if `me` has too.
     pub fn meet(&mut self, layout: &Layout, me: NodeIndex, (peer, theirs): (NodeIndex, OwnLoss)) {
         let Some(own) = self.own.filter(|own| own.is_certain || theirs.is_certain) else { return };
         let both = [(own, me), (theirs, peer)];
-        // A node that is being added has had nothing to lose.
-        let has_lost = |(loss, node): &(OwnLoss, NodeIndex)| loss.is_certain || layout.origin().node(*node).is_some();
+        let has_lost = |loser: &(OwnLoss, NodeIndex)| self.is_real(layout, *loser);
         let is_news = |(loss, _): &(OwnLoss, NodeIndex)| !self.closure.nodes.contains_key(&loss.id);
         let maps = [layout.origin(), layout.target()];
         if both.iter().all(has_lost)
@@ -131,8 +157,9 @@ impl Losses {
         self.close(&Closure { spaces: [(id, space)].into(), ..Closure::default() });
     }
 
-    /// Takes in what a peer knows of closures.
+    /// Takes in what a peer knows of births and closures.
     pub fn merge(&mut self, theirs: &Self) {
+        theirs.births.iter().for_each(|(node, birth)| self.note_birth(*node, *birth));
         self.open(theirs.opened.iter().copied());
         self.close(&theirs.closure);
     }

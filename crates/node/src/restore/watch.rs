@@ -7,13 +7,26 @@
 use std::collections::BTreeMap;
 
 use instep_model::{ClusterMap, DeviceId, Members, NodeIndex, SpaceId};
+use instep_wire::Now;
 
 use super::{LossId, Losses, OwnLoss};
-use crate::{Saver, message::Message, peers::Peers, shared::Shared};
+use crate::{
+    Saver,
+    message::Message,
+    peers::{HEARTBEAT, Peers},
+    shared::Shared,
+};
 
-/// The losses that peers have told of since this node was last whole. It may yet learn that it has had one all along.
+/// What peers have told of their losses.
 #[derive(Default)]
-pub(crate) struct Heard(BTreeMap<NodeIndex, OwnLoss>);
+pub(crate) struct Heard {
+    /// Those since this node was last whole. It may yet learn that it has had one all along.
+    losses: BTreeMap<NodeIndex, OwnLoss>,
+    /// Whether each, by its last word, may have spaces to hand over.
+    may_hand_over: BTreeMap<NodeIndex, bool>,
+    /// All nodes of a new cluster are born at once, so news of that is gathered until this time.
+    tell_births_at: Option<Now>,
+}
 
 impl Shared {
     pub fn is_closed(&self, space: SpaceId) -> bool {
@@ -51,8 +64,11 @@ impl Peers {
         let ledger = &mut shared.ledger;
         let before = ledger.losses.clone();
         change(&mut ledger.losses);
-        for (peer, loss) in &self.heard_losses.0 {
+        for (peer, loss) in &self.heard_losses.losses {
             ledger.losses.meet(&ledger.layout, ledger.index, (*peer, *loss));
+        }
+        if !ledger.losses.has_births_of(&before) {
+            self.heard_losses.tell_births_at.get_or_insert(shared.now + HEARTBEAT);
         }
         let closure = ledger.losses.closure();
         if closure != before.closure() {
@@ -75,8 +91,16 @@ impl Peers {
     pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
         // A node that is being added starts empty. Kept until it is in the map, that would come to count as a loss.
         let is_old = shared.ledger.layout.origin().node(peer).is_some();
-        self.heard_losses.0.extend(theirs.own.filter(|loss| loss.is_certain || is_old).map(|loss| (peer, loss)));
+        self.heard_losses.losses.extend(theirs.own.filter(|loss| loss.is_certain || is_old).map(|loss| (peer, loss)));
+        self.heard_losses.may_hand_over.insert(peer, theirs.may_hand_over());
         self.change_losses(shared, |losses| losses.merge(theirs));
+    }
+
+    /// Whether a node may have the only copy of a closed space that it no longer owns, which no change of map moves.
+    pub fn may_hand_over(&self, shared: &Shared, node: NodeIndex) -> bool {
+        let (losses, told) = (&shared.ledger.losses, self.heard_losses.may_hand_over.get(&node).copied());
+        let word = if node == shared.me() { Some(losses.may_hand_over()) } else { told };
+        !losses.closure().is_empty() && word.unwrap_or_else(|| losses.closure().nodes().contains(&node))
     }
 
     /// Takes a peer's proof that this disk once had more.
@@ -89,7 +113,7 @@ impl Peers {
     pub fn note_given_up(&mut self, shared: &mut Shared, peer: NodeIndex) {
         let own = shared.ledger.losses.own.filter(|own| own.is_certain && self.standing.awaited.contains(&peer));
         if let Some(own) = own {
-            self.heard_losses.0.insert(peer, OwnLoss { id: own.id.beside(&peer.to_le_bytes()), ..own });
+            self.heard_losses.losses.insert(peer, OwnLoss { id: own.id.beside(&peer.to_le_bytes()), ..own });
             self.change_losses(shared, |_| ());
         }
     }
@@ -99,7 +123,7 @@ impl Peers {
         let ledger = &shared.ledger;
         let has_recovered = self.is_all_whole() && !ledger.lossy;
         if has_recovered {
-            self.heard_losses.0.clear();
+            self.heard_losses.losses.clear();
         }
         // An empty node that finds itself being added has lost nothing, unless a peer turns out to remember it.
         let is_new = |own: OwnLoss| !own.is_certain && ledger.layout.origin().node(ledger.index).is_none();
@@ -116,9 +140,15 @@ impl Peers {
 impl Saver {
     /// Takes a turn's steps.
     pub(crate) fn watch_losses(&mut self) {
-        self.peers.review_loss(&mut self.shared);
+        let Self { shared, peers, handover, payloads, .. } = self;
+        handover.advance(shared, peers, &payloads.files);
+        let is_handing_over = handover.spaces_left(shared) > 0;
+        let has_news = std::mem::replace(&mut shared.ledger.losses.is_handing_over, is_handing_over) != is_handing_over;
+        if peers.heard_losses.tell_births_at.take_if(|at| shared.now >= *at).is_some() || has_news {
+            peers.tell_losses(shared);
+        }
+        peers.review_loss(shared);
         self.enforce_closure();
-        self.handover.advance(&mut self.shared, &self.peers, &self.payloads.files);
     }
 
     /// Ends the sessions and the offers that were under way in the spaces that have been closed since the last call.

@@ -422,24 +422,36 @@ fn a_new_node_whose_map_has_lost_to_a_rival_joins_with_the_next() {
 
 #[test]
 fn a_restart_at_the_seal_beside_a_dead_node_stops_no_space_of_other_nodes() {
-    let mut cluster = Cluster::new(5);
-    let (spaces, old) = (cluster.fill(60, 2), cluster.map.clone());
+    restart_at_the_seal(3..4);
+}
+
+#[test]
+fn several_restarts_at_the_seal_beside_a_dead_node_stop_no_space_of_other_nodes() {
+    restart_at_the_seal(3..5);
+    restart_at_the_seal(3..6);
+}
+
+/// The node after those that are `restarted` is dead, and the next replaces it.
+fn restart_at_the_seal(restarted: std::ops::Range<usize>) {
+    let (dead, new) = (restarted.end, restarted.end + 1);
+    let mut cluster = Cluster::new(new);
+    let (spaces, old) = (cluster.fill(60 * restarted.len(), 2), cluster.map.clone());
     cluster.run(seconds(2));
-    cluster.stop(4);
-    cluster.propose(0, &[0, 1, 2, 3, 5]);
-    cluster.start(5);
-    while !cluster.status(3).transition.is_some_and(|step| step.sealed) {
+    cluster.stop(dead);
+    cluster.propose(0, &Vec::from_iter((0..dead).chain([new])));
+    cluster.start(new);
+    while !restarted.clone().all(|node| cluster.status(node).transition.is_some_and(|step| step.sealed)) {
         assert!(cluster.now < seconds(70));
         cluster.step();
     }
-    cluster.stop(3);
-    cluster.start(3);
+    restarted.clone().for_each(|node| cluster.stop(node));
+    restarted.for_each(|node| cluster.start(node));
     cluster.run(seconds(10));
     let is_of_others = |space: &SpaceId| old.owners(space).iter().all(|owner| *owner < 3);
-    let moved = Vec::from_iter(spaces.into_iter().filter(|it| is_of_others(it) && cluster.owners(*it).contains(&5)));
+    let moved = Vec::from_iter(spaces.into_iter().filter(|it| is_of_others(it) && cluster.owners(*it).contains(&new)));
     assert!(!moved.is_empty() && cluster.status(0).transition.is_some());
     for space in moved {
-        cluster.write(5, space, 1, 10);
+        cluster.write(new, space, 1, 10);
         assert_eq!(cluster.owners(space).map(|owner| cluster.read(owner, space)), [const { Ok(3) }; 3]);
     }
 }

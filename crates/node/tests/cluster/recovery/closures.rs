@@ -2,7 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
-use instep_node::AdminRequest;
+use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{End, Record, Refusal, Verdict};
 
 use crate::{
@@ -90,6 +90,68 @@ fn owners_that_lose_data_in_turn_close_nothing_and_nor_do_new_nodes_after_them()
     }
     cluster.grow_to(5);
     spaces.into_iter().for_each(|space| assert_eq!(cluster.read(cluster.owners(space)[0], space), Ok(2)));
+}
+
+/// Four of five nodes have started, and have a space.
+fn young_cluster() -> (Cluster, SpaceId) {
+    let mut cluster = Cluster::cold(5, 0);
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.run(seconds(2));
+    let is_theirs = |name: &String| cluster.owners(SpaceId::named(&admin().id(), name)).iter().all(|it| *it < 3);
+    let name = (0..).map(|number| format!("site{number}")).find(is_theirs).unwrap();
+    let space = cluster.create_space(&name);
+    cluster.run(seconds(2));
+    (cluster, space)
+}
+
+#[test]
+fn one_lost_disk_closes_nothing_in_a_cluster_whose_last_node_has_yet_to_start() {
+    let (mut cluster, space) = young_cluster();
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.run(seconds(2));
+    cluster.write(0, space, 1, 10);
+    cluster.start(4);
+    cluster.until_ready();
+    assert!((0..5).all(|node| cluster.status(node).closure.is_empty()));
+}
+
+#[test]
+fn two_lost_disks_close_a_young_cluster_although_one_of_the_two_meets_nobody_who_remembers_it() {
+    let (mut cluster, space) = young_cluster();
+    cluster.isolate(2);
+    let revocation = cluster.client.set_role(space, &writer(), None);
+    cluster.save(0, space, &[revocation]);
+    (0..2).for_each(|node| cluster.wipe(node));
+    cluster.blocked.clear();
+    (2..4).for_each(|node| cluster.cut(1, node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.run(seconds(5));
+    cluster.assert_closed(space);
+}
+
+#[test]
+fn no_node_takes_a_map_without_one_that_has_yet_to_hand_spaces_over() {
+    let mut cluster = Cluster::new(3);
+    cluster.fill(40, 2);
+    let mut backups = cluster.back_up();
+    cluster.grow_to(7);
+    backups[0] = cluster.back_up().remove(0);
+    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.machines[1].held_label = Some("read to hand over");
+    cluster.restore(&Vec::from_iter(0..7), &backups);
+    cluster.until("the others are ready", seconds(10), |it| (0..7).all(|node| it.status(node).ready == (node != 1)));
+    let without = cluster.map.successor(&admin(), [0, 2, 3, 4, 5, 6].map(info).into()).unwrap();
+    let takes = |cluster: &mut Cluster, node| match cluster.ask(node, &admin(), &AdminRequest::Propose(without.clone()))
+    {
+        AdminReply::Refused(why) => !why.contains("yet to hand over"),
+        _ => true,
+    };
+    assert!((0..7).all(|node| !takes(&mut cluster, node)));
+    cluster.machines[1].held_label = None;
+    cluster.until_ready();
+    cluster.run(seconds(1));
+    assert!(takes(&mut cluster, 0));
 }
 
 #[test]
