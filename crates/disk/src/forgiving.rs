@@ -64,6 +64,10 @@ impl Disk for ForgivingDisk {
         self.0.born(path)
     }
 
+    fn is_backdated(&self, path: &str) -> io::Result<bool> {
+        self.0.is_backdated(path)
+    }
+
     fn room(&self) -> Room {
         self.0.room()
     }

@@ -73,6 +73,11 @@ pub trait Disk: Debug + Send + Sync {
         Ok(None)
     }
 
+    /// Whether a file was last written before it was made, as a copy says that has kept its original's time.
+    fn is_backdated(&self, _path: &str) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Opens a file, creating it empty if it is missing.
     fn open_or_create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         match self.open(path) {

@@ -167,6 +167,22 @@ fn snapshots_that_are_copied_over_the_folders_close_the_spaces_if_they_lack_a_re
 }
 
 #[test]
+fn backups_of_a_release_that_left_no_mark_close_the_spaces_and_its_own_folders_do_not() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let is_closed_after = |script: &str| {
+        in_shell(&shell, script);
+        let _nodes = [0, 1, 2].map(&start);
+        shell.json("cluster status c --wait 30")["closed"] == true
+    };
+    assert!(!is_closed_after("true") && !is_closed_after("rm -f d?/born-*"));
+    if fs::metadata(shell.path("d0")).unwrap().created().is_err() {
+        return eprintln!("this file system keeps no birth times");
+    }
+    assert!(is_closed_after("rm d?/born-*; tar --mtime yesterday -cf all.tar d?; rm -r d?; tar -xf all.tar"));
+}
+
+#[test]
 fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

@@ -211,6 +211,13 @@ impl Disk for RealDisk {
             .map(|born| (born.as_millis() / 10) as u64))
     }
 
+    fn is_backdated(&self, path: &str) -> io::Result<bool> {
+        // FAT rounds the time of a write down to two seconds.
+        const ROUNDING: std::time::Duration = std::time::Duration::from_secs(2);
+        let times = fs::metadata(self.root.join(path))?;
+        Ok(times.created().ok().zip(times.modified().ok()).is_some_and(|(born, written)| written + ROUNDING < born))
+    }
+
     fn room(&self) -> Room {
         let Some(system) = rustix::fs::statvfs(&self.root).ok().filter(|system| system.f_blocks > 0) else {
             return Room::UNKNOWN;

@@ -11,6 +11,8 @@ use instep_disk::{Disk, Job};
 use instep_store::Offset;
 use instep_wire::BootId;
 
+use crate::ledger::COPIES;
+
 const PREFIX: &str = "born-";
 const DRAFT: &str = "born.new";
 
@@ -25,9 +27,10 @@ impl Birthmark {
         Self { disk, moved_for: 0 }
     }
 
-    /// Whether any mark was not born when its name says.
+    /// Whether any mark was not born when its name says. A folder of 0.7.0 has none, so there the ledger's times have to do.
     pub fn shows_a_copy(&self) -> io::Result<bool> {
-        Ok(marks(&*self.disk)?.iter().any(|(_, born)| born.is_none()))
+        let marks = marks(&*self.disk)?;
+        if marks.is_empty() { self.disk.is_backdated(COPIES[0]) } else { Ok(marks.iter().any(|it| it.1.is_none())) }
     }
 
     /// Leaves one mark, under a new name. Call it once the ledger has noted a copy durably.
