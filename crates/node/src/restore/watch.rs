@@ -96,13 +96,6 @@ impl Peers {
         self.change_losses(shared, |losses| losses.merge(theirs));
     }
 
-    /// Whether a node may have the only copy of a closed space that it no longer owns, which no change of map moves.
-    pub fn may_hand_over(&self, shared: &Shared, node: NodeIndex) -> bool {
-        let (losses, told) = (&shared.ledger.losses, self.heard_losses.may_hand_over.get(&node).copied());
-        let word = if node == shared.me() { Some(losses.may_hand_over()) } else { told };
-        !losses.closure().is_empty() && word.unwrap_or_else(|| losses.closure().nodes().contains(&node))
-    }
-
     /// Takes a peer's proof that this disk once had more.
     pub fn confirm_loss(&mut self, shared: &mut Shared) {
         let id = shared.ledger.losses.own.map_or(LossId(shared.boot().0), |own| own.id);

@@ -2,7 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
-use instep_node::{AdminReply, AdminRequest};
+use instep_node::AdminRequest;
 use instep_wire::{End, Record, Refusal, Verdict};
 
 use crate::{
@@ -128,30 +128,6 @@ fn two_lost_disks_close_a_young_cluster_although_one_of_the_two_meets_nobody_who
     (0..2).for_each(|node| cluster.start(node));
     cluster.run(seconds(5));
     cluster.assert_closed(space);
-}
-
-#[test]
-fn no_node_takes_a_map_without_one_that_has_yet_to_hand_spaces_over() {
-    let mut cluster = Cluster::new(3);
-    cluster.fill(40, 2);
-    let mut backups = cluster.back_up();
-    cluster.grow_to(7);
-    backups[0] = cluster.back_up().remove(0);
-    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
-    cluster.machines[1].held_label = Some("read to hand over");
-    cluster.restore(&Vec::from_iter(0..7), &backups);
-    cluster.until("the others are ready", seconds(10), |it| (0..7).all(|node| it.status(node).ready == (node != 1)));
-    let without = cluster.map.successor(&admin(), [0, 2, 3, 4, 5, 6].map(info).into()).unwrap();
-    let takes = |cluster: &mut Cluster, node| match cluster.ask(node, &admin(), &AdminRequest::Propose(without.clone()))
-    {
-        AdminReply::Refused(why) => !why.contains("yet to hand over"),
-        _ => true,
-    };
-    assert!((0..7).all(|node| !takes(&mut cluster, node)));
-    cluster.machines[1].held_label = None;
-    cluster.until_ready();
-    cluster.run(seconds(1));
-    assert!(takes(&mut cluster, 0));
 }
 
 #[test]
