@@ -51,6 +51,26 @@ fn what_is_not_a_device_folder_is_left_alone() {
 }
 
 #[test]
+fn a_stray_file_in_any_of_its_folders_does_no_harm() {
+    fn strew(folder: &std::path::Path) {
+        let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        entries.filter(|path| path.is_dir()).for_each(|path| strew(&path));
+        fs::write(folder.join(".DS_Store"), "clutter").unwrap();
+    }
+    let site = Site::start();
+    let (device, space) = site.open("tablet", only(["note"]));
+    space.create("note", instep_device::Content::bytes(noise(300_000))).unwrap();
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    strew(&site.folder("tablet"));
+    assert_eq!(instep_device::repair(site.folder("tablet")).unwrap().problems, [""; 0]);
+    let (_device, space) = site.open("tablet", only(["note"]));
+    assert_eq!(space.status().unwrap().present, 1);
+    space.select(only(["photo"])).unwrap();
+    space.leave().unwrap();
+}
+
+#[test]
 fn the_folder_is_locked_until_the_last_handle_is_dropped() {
     let (folder, device, space) = alone();
     create_many(&space, "note", 3);

@@ -207,8 +207,9 @@ impl Index {
     /// Deletes the content that is no longer wanted, and writes again what only the commits hold durably.
     fn restore_content(&mut self, from: Offset) -> Result<()> {
         if self.commits.synced() == self.commits.end() {
-            for name in self.folder.disk.list("store/content")? {
-                match name.parse().ok().and_then(|number| self.catalog.get(number)) {
+            // A file manager can leave files of its own here.
+            for name in self.folder.disk.list("store/content")?.iter().filter_map(|name| name.parse::<u64>().ok()) {
+                match self.catalog.get(name) {
                     Some(TypeState { files: Some(files), content, .. }) => files.drop_before(content.start)?,
                     _ => self.folder.disk.remove_dir(&format!("store/content/{name}"))?,
                 }
