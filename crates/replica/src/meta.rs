@@ -50,6 +50,8 @@ pub(crate) enum Table {
     Left = b'l',
     /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
     Outdated = b'h',
+    /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
+    Names = b'n',
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -60,7 +62,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 15] = [
+    pub const OF_A_SPACE: [Self; 16] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -76,6 +78,7 @@ impl Table {
         Self::Keys,
         Self::Changed,
         Self::Outdated,
+        Self::Names,
     ];
 
     pub fn key(self, space: SpaceId, name: &[u8]) -> Vec<u8> {

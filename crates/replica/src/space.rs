@@ -58,6 +58,7 @@ pub(crate) struct Space {
     pub goal: Option<Goal>,
     pub pins: Pins,
     pub members: Members,
+    pub stored_name: Option<String>,
     pub outbox: Outbox,
     pub marks: Marks,
     pub refused: RefusedList,
@@ -98,6 +99,7 @@ impl Space {
             goal: None,
             pins: Pins::default(),
             members: Members::new(id, core.config.map.admin),
+            stored_name: None,
             outbox: Outbox::default(),
             marks: Marks::default(),
             refused: RefusedList::default(),
@@ -131,6 +133,7 @@ impl Space {
             self.joined = meta::decode(&value)?;
         }
         self.load_outdated(store)?;
+        self.stored_name = undamaged(Table::Names.get(store, id, &[]).and_then(|name| meta::decode(&name)))?;
         self.cursors.clear();
         for entry in Table::Cursors.scan(store, id) {
             let (name, value) = entry?;
@@ -203,6 +206,11 @@ impl Space {
 
     pub fn commit(&mut self, core: &mut Core) -> Result<()> {
         self.refresh_overlays(core, true)?;
+        // A folder of 0.7.0 lacks it, and on a full disk that can wait.
+        if let Some(name) = self.members.name().filter(|_| self.stored_name.is_none() && !core.is_blocked()) {
+            Table::Names.put(&mut core.store, self.id, &[], &name)?;
+            self.stored_name = Some(name.to_owned());
+        }
         self.uncommitted.changed.iter().try_for_each(|(ty, objects)| self.log_changed(core, ty, objects))?;
         let before = core.store.committed();
         if self.uncommitted.is_received {

@@ -122,7 +122,7 @@ impl Space {
         let by_type = self.counts(core);
         let counts = total(&by_type);
         Ok(Status {
-            name: self.members.name().map(str::to_owned),
+            name: self.members.name().or(self.stored_name.as_deref()).map(str::to_owned),
             role: self.members.role(&core.config.key.id()).filter(|_| !self.is_denied()),
             digest: self.digest(core)?,
             in_step,

@@ -109,10 +109,8 @@ impl Space {
         match self.locate(core, created.object) {
             Ok(_) => Ok(Some(created)),
             Err(Error::NotFound(_)) => Ok(None),
-            // Damage can take a saved object from the index, but nothing is saved before the space has been reached.
-            Err(Error::NotHeld(_)) if is_dropped || self.members.name().is_none() && !core.store.needs_scrub() => {
-                Ok(None)
-            }
+            // Otherwise damage may have taken a saved object from the index, and only a sync can tell.
+            Err(Error::NotHeld(_)) if is_dropped => Ok(None),
             Err(error) => Err(error),
         }
     }

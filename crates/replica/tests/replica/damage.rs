@@ -408,3 +408,43 @@ fn a_batch_of_which_only_the_last_verdict_is_stored_is_saved_whole() {
     assert_eq!(depot.world.replica(crew).unsaved(space, None, 9).unwrap().items, []);
     assert!(depot.world.status(crew).in_step);
 }
+
+#[test]
+fn a_device_that_has_lost_all_its_stubs_knows_that_it_has_synced_and_repeats_no_keyed_write() {
+    let Depot { mut world, crew, space, .. } = Depot::new(0);
+    let create = |world: &mut instep_sim::World| {
+        world.call(crew, |replica, now| {
+            let content = replica.stager().patch("{}".into()).unwrap();
+            let edit = instep_replica::Edit { target: Target::Create(ty("order")), content };
+            replica.create_keyed(space, "form 7", edit, 1, now).map(|(_, written)| written.object)
+        })
+    };
+    // The simulator's writes have no keys, so this one is given its record.
+    let written = world.create(crew, "order");
+    world.call(crew, |replica, _| {
+        let payload = instep_model::Payload::Inline("{}".into()).hash();
+        let record = instep_wire::encode(&(written.object, written.change, true, payload));
+        replica.store_mut().put_meta(&[b"i", &space.0[..], b"order\0form 7"].concat(), &record).unwrap();
+        replica.store_mut().commit_durably().unwrap();
+    });
+    world.sync(crew);
+    world.run_for(secs(2));
+    world.isolate(crew);
+    world.call(crew, |replica, _| {
+        replica.store_mut().flush_next();
+        replica.store_mut().commit_durably().unwrap();
+    });
+    world.run_for(secs(2));
+    world.crash(crew, Crash::Kill);
+    let disk = world.disk(crew).clone();
+    let runs = disk.files().into_iter().filter(|(path, _)| path.contains("/stubs-"));
+    runs.for_each(|(path, _)| disk.shared().remove(&path).unwrap());
+    world.start(crew);
+    world.run_for(secs(5));
+    let repeated = create(&mut world);
+    assert!(matches!(repeated, Err(Error::NotHeld(_))), "{repeated:?}");
+    assert!(world.status(crew).name.is_some());
+    world.heal();
+    world.sync(crew);
+    assert_eq!(create(&mut world).unwrap(), written.object);
+}
