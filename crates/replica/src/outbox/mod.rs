@@ -239,6 +239,8 @@ pub(crate) struct Outbox {
     pub stale: BTreeMap<TreeId, News>,
     /// How many numbers each lane has given out.
     taken: [u64; 3],
+    /// How many changes have left for the index since the outbox was last nearly empty, and their bytes.
+    drained: (usize, usize),
     pub work: Work,
 }
 
@@ -331,6 +333,7 @@ impl Outbox {
             doubted: _,
             discarded: _,
             taken: _,
+            drained: _,
             work: _,
         } = other;
         self.changes.extend(changes);

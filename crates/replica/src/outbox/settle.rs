@@ -12,7 +12,17 @@ use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
 use super::{Edited, Lane, News, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
-use crate::{Result, core::Core, meta::undamaged, space::Space};
+use crate::{
+    Result,
+    core::{Core, Level},
+    meta::undamaged,
+    space::Space,
+};
+
+/// Once this much has left the outbox, the rest of it is bulk.
+const BULK_BYTES: usize = 1 << 20;
+/// A backlog counts as drained once this many changes have left for each that stays.
+const DRAINED_PER_QUEUED: usize = 8;
 
 /// How a queued change relates to its tree's held content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -258,13 +268,16 @@ impl Space {
             self.offers.forget(self.outbox.batches.last_of(seq));
             self.mark_saved(core, seq);
             self.offers.note_gone(seq);
-            let Queued { id, overlaid, large, .. } = &self.outbox.changes[&seq];
-            let (id, mut is_dropped) = (*id, *overlaid);
+            let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];
+            let (id, mut is_dropped, (drained, drained_bytes)) = (*id, *overlaid, &mut self.outbox.drained);
+            (*drained, *drained_bytes) = (*drained + 1, *drained_bytes + *bytes as usize);
+            // Records give their room back only in a merge, which needs some. Content can be fetched after that.
+            let has_room = *drained_bytes < BULK_BYTES || large.is_some() || core.room.level() == Level::Content;
             if !self.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
             } else if stub.held.heads.has(&id) || stub.is_present() {
                 is_dropped = false;
-            } else if *overlaid && large.as_ref().is_none_or(|key| core.files.has(key)) {
+            } else if *overlaid && has_room && large.as_ref().is_none_or(|key| core.files.has(key)) {
                 let Record { change, .. } = read_record(&core.store, self.id, seq)?;
                 let fit = undamaged(core.store.fit(self.id, ty, &stub.held, &change))?;
                 is_dropped = !matches!(fit, Some(Fit::New | Fit::Held));
@@ -278,6 +291,14 @@ impl Space {
         if stub.held.last != held_before {
             self.drain_stash(core, ty, &mut stub)?;
             self.update(core, ty, &stub)?;
+        }
+        let (drained, drained_bytes) = self.outbox.drained;
+        if drained >= DRAINED_PER_QUEUED * self.outbox.changes.len() {
+            // Removals are too small to bring on the flush and the merge that give a backlog's room back.
+            if drained_bytes >= core.store.overlay_bytes() && core.room.is_tight() {
+                core.store.flush_next();
+            }
+            self.outbox.drained = (0, 0);
         }
         self.meter.moved = true;
         Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))

@@ -47,3 +47,26 @@ fn narrowing_works_after_repeated_joins_and_beside_more_pins_than_the_reserve_ho
         world.settle();
     }
 }
+
+#[test]
+fn a_backlog_that_takes_most_of_the_disk_gives_its_room_to_its_content() {
+    for spare_mib in [14, 20] {
+        let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+        let space = world.create_space();
+        let tablet = world.join(space, &["order"]);
+        world.set_link(tablet, instep_sim::Link::LAN);
+        world.sync(tablet);
+        world.isolate(tablet);
+        world.set_free_bytes(tablet, Some(100 << 20));
+        world.crash(tablet, instep_sim::Crash::Kill);
+        world.start(tablet);
+        for _ in 0..400 {
+            world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(8000)); 10]).unwrap();
+            world.run_for(instep_sim::ms(50));
+        }
+        world.run_for(secs(10));
+        world.set_free_bytes(tablet, Some(spare_mib << 20));
+        world.heal();
+        world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+    }
+}

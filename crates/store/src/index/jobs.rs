@@ -111,6 +111,8 @@ struct Flush {
     content: WrittenContent,
     /// Whether the content has to be copied from the commits again, because writes of it may have been lost.
     recopy: bool,
+    /// Whether a device has asked for it, which it does to free room.
+    frees_room: bool,
     rewrites: Vec<Rewrite>,
     live: LiveTypes,
 }
@@ -269,7 +271,8 @@ impl Index {
     /// Follows a commit. With `flush`, which needs it to have been settled, sets the overlays aside.
     pub(super) fn committed(&mut self, flush: bool, flush_wanted: bool, cleanup: Vec<Cleanup>) {
         self.jobs.cleanup.extend(cleanup);
-        self.jobs.is_flush_owed = !flush && (flush_wanted || self.jobs.is_flush_owed);
+        let is_asked_for = flush_wanted || self.jobs.is_flush_owed;
+        self.jobs.is_flush_owed = !flush && is_asked_for;
         self.jobs.flush_wanted = !flush && (flush_wanted || self.jobs.flush_wanted);
         if flush {
             self.write_crowded();
@@ -296,6 +299,7 @@ impl Index {
                 commits: std::mem::replace(&mut jobs.flushed, self.commits.end())..self.commits.end(),
                 content: std::mem::take(&mut jobs.content),
                 recopy: std::mem::take(&mut jobs.recopy),
+                frees_room: is_asked_for && !self.folder.is_node(),
                 live,
             });
         }
@@ -321,6 +325,10 @@ impl Index {
             });
             if let Some(runs) = jobs.flush_backoff.note(result, 16, &mut jobs.error) {
                 new_runs.extend(TableId::ALL.into_iter().zip(runs));
+                // A merge that did not fit may do so now, and an idle device would take hours to ask often enough.
+                if jobs.flush.as_ref().is_some_and(|flush| flush.frees_room) {
+                    jobs.merge_backoff = Backoff::default();
+                }
                 jobs.live = jobs.flush.take().and_then(|flush| flush.live);
                 (jobs.overflowing, jobs.runs_changed) = (false, true);
             } else if let Some(flush) = &mut jobs.flush {
