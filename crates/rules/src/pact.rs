@@ -60,6 +60,8 @@ pub struct Word {
     pub pledge: Option<Pledged>,
     /// Whether it holds the receiver's note.
     pub holds_note: bool,
+    /// Whether it is whole too, so that the note cannot be one that an old disk has brought back.
+    pub is_note_sure: bool,
     /// Its boot, if it is pledged to the receiver and wants that to read the third for it.
     pub seeks_release: Option<Boot>,
     /// The boot with which the third has asked that of it. It wants to know if the receiver has all its payloads.
@@ -136,6 +138,7 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         Word {
             pledge: self.stands_by_pledge_to(side).then_some(state),
             holds_note: self.kept.notes[side],
+            is_note_sure: self.kept.notes[side] && self.vote == Vote::Whole,
             seeks_release: self.seeks_release_from(side).then(|| facts.boot()),
             asks_for_payloads: self.ties[side.other()].errand.map(|errand| errand.pledger),
             has_payloads: tie.question.filter(|question| question.is_answered).map(|question| question.pledger),

@@ -38,6 +38,7 @@ impl<M> Vote<M> {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Answer {
     pub holds_note: bool,
+    pub is_note_sure: bool,
     pub is_pledged: bool,
 }
 
@@ -68,7 +69,7 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     }
 
     pub(crate) fn note_answer(&mut self, side: Side, word: Word) {
-        let answer = Answer { holds_note: word.holds_note, is_pledged: word.pledge.is_some() };
+        let answer = Answer { holds_note: word.holds_note, is_note_sure: word.is_note_sure, is_pledged: word.pledge.is_some() };
         self.answers[side] = (self.vote == Vote::Asking).then_some(answer);
     }
 
@@ -100,12 +101,16 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
 
     /// Finds out which of the two holds the node's note, if any does, and takes up that pledge.
     ///
-    /// A note that is at odds with a pledge on the disk proves nothing. Its holder erases it on hearing that.
+    /// If a note is at odds with a pledge on the disk, either disk may be an old one. A whole holder has shown that its
+    /// note stands. Any other proves nothing, and its holder erases it on hearing that.
     fn learn_pledge(&mut self) -> Option<Vote<M>> {
         let holds_note = |side: &Side| self.answers[*side].is_some_and(|answer| answer.holds_note);
-        let partner = Side::BOTH.into_iter().filter(holds_note).find(|side| self.kept.pledge != Some(side.other()));
-        if partner.is_some() {
-            self.kept.pledge = partner;
+        let is_sure = |side: Side| self.answers[side].is_some_and(|answer| answer.is_note_sure);
+        let counts = |side: &Side| self.kept.pledge != Some(side.other()) || is_sure(*side);
+        let partner = Side::BOTH.into_iter().filter(holds_note).find(counts);
+        if let Some(partner) = partner {
+            self.kept.pledge = Some(partner);
+            self.erase_note(partner.other());
         } else if self.answers.0.iter().all(|answer| answer.is_some_and(|it| !it.holds_note)) {
             for side in Side::BOTH {
                 self.ties[side].is_heeded = self.answers[side].is_some_and(|answer| answer.is_pledged);

@@ -163,6 +163,18 @@ fn a_pledge_on_an_old_disk_earns_no_note() {
 }
 
 #[test]
+fn an_old_disk_that_is_pledged_to_a_dead_node_starts_by_the_note_of_a_whole_one() {
+    let (mut cluster, space, pledged) = released();
+    cluster.stop_for_long(1);
+    cluster.write(0, space, 1, 100);
+    cluster.rewind(0, &pledged[0]);
+    cluster.start(0);
+    cluster.until("it is ready", seconds(10), |it| it.status(0).ready);
+    assert_eq!(cluster.read(0, space), Ok(1));
+    cluster.write(0, space, 1, 100);
+}
+
+#[test]
 fn a_note_on_an_old_disk_is_gone_once_its_holder_is_whole() {
     let (mut cluster, space, pledged) = released();
     cluster.rewind(0, &pledged[0]);

@@ -144,11 +144,12 @@ fn can_do_without_third(world: &World, one: Id, other: Id) -> bool {
     let can = |me: Id, peer: Id| {
         let [side, back]: [Side; 2] = [(me, peer), (peer, me)].map(|(a, b)| Trio::Old.side(a, b).expect("old owners"));
         let pact = &world[me][Trio::Old];
-        !pact.is_bound_to(side.other())
-            && match pact.vote() {
-                Vote::Asking => world[peer][Trio::Old].kept().notes[back],
-                _ => !pact.needs_log_of(side.other()),
+        match pact.vote() {
+            Vote::Asking => {
+                world[peer][Trio::Old].kept().notes[back] && (world[peer].is_whole() || !pact.is_bound_to(side.other()))
             }
+            _ => !pact.is_bound_to(side.other()) && !pact.needs_log_of(side.other()),
+        }
     };
     can(one, other) && can(other, one)
 }
