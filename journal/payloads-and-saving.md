@@ -86,4 +86,4 @@ Moving the object back into the outbox would have put it there on every device t
 - A batch with large payloads is sent again after a lost verdict, where it could be recalled. Its payloads are not.
 - Each start opens every payload's file, in jobs, before the node is ready. The first start after an upgrade reads the whole log once. Damage to one payload has all files looked for again.
 - About 120 bytes of index for each large payload, 50 bytes of memory for each that is missing, and one small message to each co-owner for each that arrives.
-- A start waits for a holder that has a payload and cannot send it, for as long as that lasts.
+- A start waits for a holder that has a payload and does not send it, for as long as that lasts. One that [cannot open the file](bugs/start-waits-for-an-unreadable-payload.md) does not have it.

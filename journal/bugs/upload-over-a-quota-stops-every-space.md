@@ -12,4 +12,4 @@ The node then takes nothing longer than half of what did fit, for as long as kee
 **Tests.** `payloads::the_remains_of_an_upload_give_way_to_small_writes…`, and `a_download_that_gives_way…` in `crates/payload`. A first scenario, with an upload larger than the quota, passed without the fix:
 the simulated disk has no files with gaps, so the very first write failed.
 
-**Cost.** After a quota is raised, that upload can wait up to an hour, or until a restart. Payloads that each fit can still fill a quota to its end, since it hides the headroom.
+**Cost.** After a quota is raised, that upload can wait up to an hour, or until a restart. Payloads that each fit [needed more](many-uploads-use-up-a-quota.md).

@@ -210,6 +210,26 @@ def wiped_owner_spends_its_room_on_third_copies(rig: Rig) -> Seen:
     return took == NEVER, f"it was ready {after(took)}, and says {wiped.ask('/readyz')}"
 
 
+@case(40)
+def wiped_owner_waits_for_a_payload_that_cannot_be_opened(rig: Rig) -> Seen:
+    """Its one other copy is a folder now, which not even root can open as a file. In the control that copy is sound."""
+    wiped, holder, small = rig.init()
+    rig.disk(Disk, 16, small)
+    rig.start()
+    camera = rig.device("camera")
+    camera.save("video", os.urandom(20 << 20))
+    camera.wipe()
+    if not rig.is_control:
+        (file,) = holder.data.glob("payloads/*/*/*")
+        file.unlink()
+        file.mkdir()
+    wiped.wipe()
+    wiped.start()
+    took = waited(wiped.is_ready, 30)
+    need(took == NEVER or rig.is_control or waited(lambda: wiped.metric("lost_payloads"), 5) != NEVER, "it is counted")
+    return took == NEVER, f"it was ready {after(took)}, and says {wiped.ask('/readyz')}"
+
+
 @case(50)
 def uploads_without_their_batch_keep_their_room(rig: Rig) -> Seen:
     """Three cameras are switched off 8 MB into a batch of 11 photos. In the control each has one photo of 11 MB."""

@@ -112,8 +112,8 @@ impl Replies {
     }
 
     /// Asks a member whether it has these payloads, which no node has.
-    pub fn seek_payloads(&mut self, cleared: Clearance<'_>, conn: ConnId, keys: Vec<PayloadKey>) {
-        self.0.push((conn, ToDevice::Sought { space: cleared.space, keys }));
+    pub fn seek_payloads(&mut self, cleared: Clearance<'_>, conn: ConnId, keys: Vec<PayloadKey>, ends: Option<u64>) {
+        self.0.push((conn, ToDevice::Sought { space: cleared.space, keys, ends }));
     }
 
     /// Answers an operator, who is told of each space whether the node serves it.

@@ -27,7 +27,9 @@ pub struct Config {
     pub copy_bytes_per_s: u64,
     /// How much of its co-owners' logs a node may have left to read before it takes the heads ahead of the records.
     pub far_behind_bytes: u64,
-    /// How many trees the background scrub checks. 0 turns it off.
+    /// What large payloads leave to small writes under a quota.
+    pub reserve_bytes: u64,
+    /// How many trees the background scrub checks, and how many files of payloads are looked for. 0 turns it off.
     pub scrub_trees_per_s: usize,
     /// How long the scrub may take to read all of the log.
     pub scrub_cycle: Duration,
@@ -59,6 +61,7 @@ impl Config {
             lacks_bbr: false,
             copy_bytes_per_s: 1 << 30,
             far_behind_bytes: 64 << 20,
+            reserve_bytes: 12 << 20,
             scrub_trees_per_s: 1000,
             scrub_cycle: Duration::from_secs(24 * 3600),
             parity_after: Some(Duration::from_secs(2)),

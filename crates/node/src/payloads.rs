@@ -9,7 +9,6 @@ mod lacks;
 mod orphans;
 mod patrol;
 mod roll;
-mod room;
 mod searches;
 mod third_copies;
 mod witness;
@@ -17,13 +16,11 @@ mod witness;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::ErrorKind,
-    sync::Arc,
     time::Duration,
 };
 
 use appeals::Appeals;
-use instep_disk::Disk;
-use instep_model::{DeviceId, Payload, SpaceId};
+use instep_model::{DeviceId, NodeIndex, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
 use instep_rules::{Finding, Search};
 use instep_store::{Entry, Offset, Result};
@@ -33,7 +30,6 @@ use lacks::Lacks;
 use orphans::Orphans;
 use patrol::Patrol;
 use roll::Roll;
-use room::Room;
 use third_copies::ThirdCopies;
 use witness::Witness;
 
@@ -56,6 +52,8 @@ struct Missing {
     starts: BTreeSet<Offset>,
     search: Search,
     search_at: Now,
+    /// Whether the last round has found no way to get it: no holder in reach has it, or there is no room.
+    is_stuck: bool,
     /// The devices that have said that they have it.
     bringers: BTreeSet<ConnId>,
 }
@@ -64,7 +62,6 @@ pub(crate) struct Payloads {
     pub files: Files,
     pub fetcher: Fetcher,
     pub orphans: Orphans,
-    room: Room,
     roll: Roll,
     patrol: Patrol,
     third_copies: ThirdCopies,
@@ -105,12 +102,37 @@ pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<Pa
     Ok(key.filter(|key| !shared.ledger.is_dropped(key.space, start + 1)))
 }
 
+/// Where the log has a change with some payload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Naming {
+    At(Offset),
+    Nowhere,
+    /// The history of its tree is too long, or cannot be read.
+    Unknown,
+}
+
+/// Looks for that among the `most` latest changes of the payload's tree. Also gives how many it has read.
+fn naming(shared: &Shared, key: &PayloadKey, most: usize) -> (Naming, usize) {
+    let Ok(tip) = shared.log.tip(key.space, &key.ty, key.tree) else { return (Naming::Unknown, 1) };
+    let (mut history, mut read) = (shared.log.store.history(key.space, &key.ty, key.tree, &tip), 0);
+    let found = history.find_map(|stored| {
+        read += 1;
+        match stored {
+            Ok(it) if it.change.payload == (Payload::Large { len: key.len, hash: key.hash }) => {
+                Some(Naming::At(it.offset))
+            }
+            Ok(_) if read < most => None,
+            _ => Some(Naming::Unknown),
+        }
+    });
+    (found.unwrap_or(Naming::Nowhere), read.max(1))
+}
+
 impl Payloads {
-    pub fn new(disk: Arc<dyn Disk>, files: Files, shared: &Shared) -> Self {
+    pub fn new(files: Files, shared: &Shared) -> Self {
         Self {
             fetcher: Fetcher::new(files.clone()),
             files,
-            room: Room::new(disk),
             roll: Roll::open(shared),
             patrol: Patrol::default(),
             third_copies: ThirdCopies::default(),
@@ -178,7 +200,13 @@ impl Payloads {
             first.filter(|_| is_uploading).into_iter().for_each(|conn| self.fetcher.turn_to(&key, conn));
         }
         let (starts, bringers, search) = (BTreeSet::new(), BTreeSet::new(), Search::after(finding));
-        let missing = self.missing.entry(key).or_insert(Missing { starts, search, search_at: shared.now, bringers });
+        let missing = self.missing.entry(key).or_insert(Missing {
+            starts,
+            search,
+            search_at: shared.now,
+            is_stuck: false,
+            bringers,
+        });
         missing.starts.insert(start);
     }
 
@@ -355,7 +383,7 @@ impl Payloads {
     /// Tries again what has made no headway, and asks the `devices` for what is lost.
     pub fn on_beat(&mut self, shared: &mut Shared, peers: &Peers, devices: &BTreeMap<ConnId, DeviceId>) {
         let has_room = |missing: &BTreeMap<_, _>| missing.len() < MISSING;
-        for (key, start) in self.patrol.advance(shared, &self.roll, &self.files) {
+        for (key, start) in self.patrol.advance(shared, &self.roll, &self.files, |key| self.missing.contains_key(key)) {
             self.look_for(shared, &key, start);
         }
         let is_room_needed = self.make_room(shared, peers);
@@ -390,6 +418,11 @@ impl Payloads {
         }
     }
 
+    /// See [`Appeals::calls`].
+    pub fn calls(&mut self, shared: &Shared) -> Vec<(SpaceId, u64)> {
+        self.appeals.calls(shared, &self.lacks)
+    }
+
     /// A pledged node confirms nothing while it lacks an unsaved change's payload, so those go ahead of any backlog.
     fn hurry_unsaved(&mut self, shared: &mut Shared, peers: &Peers) {
         let unsaved =
@@ -416,6 +449,24 @@ impl Payloads {
     /// How many of a space's no holder has.
     pub fn lost_count(&self, space: SpaceId) -> u64 {
         self.lacks.count(space, Finding::Lost) as u64
+    }
+
+    /// The co-owners that are out of reach, and without whose answer about a payload a start cannot end.
+    pub fn awaited_holders(&self, shared: &Shared, peers: &Peers) -> BTreeSet<NodeIndex> {
+        let is_owed = |space, start| {
+            self.lacks.finding(space, start) != Some(Finding::Lost) && !self.is_third_copy(shared, (space, start))
+        };
+        let stuck =
+            self.missing.iter().filter(|(key, it)| it.is_stuck && it.starts.iter().any(|at| is_owed(key.space, *at)));
+        let places = stuck.map(|(key, _)| shared.peek_place(key.space)).filter(|it| !peers.is_whole(shared.me(), it));
+        let co_owners = places.flat_map(|place| place.co_owners(shared.me()));
+        co_owners.filter(|peer| peers.link_to(*peer).is_none() && !peers.is_gone(shared, *peer)).collect()
+    }
+
+    /// The co-owners that the next start would need, since the node has no room for a payload that they have.
+    pub fn relied_on(&self, shared: &Shared) -> BTreeSet<NodeIndex> {
+        let spaces = self.lacks.spaces().filter(|space| self.lacks.has_any_elsewhere(*space));
+        spaces.flat_map(|space| shared.peek_place(space).co_owners(shared.me())).collect()
     }
 
     pub fn lacking(&self) -> Lacking<'_> {

@@ -68,6 +68,12 @@ impl Report<'_> {
             WaitCause::Payloads if lacks_room => Wait { cause: WaitCause::Room, ..wait },
             _ => wait,
         };
+        let (mut waits, mut holders) = (peers.waits(), self.saver.payloads.awaited_holders(shared, peers));
+        holders.retain(|peer| waits.iter().all(|wait| wait.peer != *peer));
+        waits.splice(..0, holders.into_iter().map(|peer| Wait { peer, cause: WaitCause::Payloads }));
+        let (mut can_restart_without, relied_on) =
+            (peers.noted_absentees(shared), self.saver.payloads.relied_on(shared));
+        can_restart_without.retain(|peer| !relied_on.contains(peer));
         let hears_voter = kept().any(|follower| {
             follower.is_lively(shared.now)
                 && follower.has_answered(peers.first_recent_round(shared.now))
@@ -84,8 +90,8 @@ impl Report<'_> {
                 && !self.saver.intake.paused,
             recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
-            waits: peers.waits().into_iter().map(for_room).collect(),
-            can_restart_without: self.saver.peers.noted_absentees(shared),
+            waits: waits.into_iter().map(for_room).collect(),
+            can_restart_without,
             storage_full: self.saver.timers.is_disk_failing(),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
@@ -101,7 +107,7 @@ impl Report<'_> {
             handing_over,
             spaces_behind: spaces_behind as u64,
             spaces_lacking_payloads: (lacks.len() - spaces_behind) as u64,
-            lacks_room,
+            lacks_room: self.saver.payloads.fetcher.turns_payloads_away(),
             devices: feed.connections as u64,
             subscriptions: feed.subscriptions as u64,
             catching_up: feed.catching_up as u64,
@@ -214,8 +220,10 @@ impl Saver {
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
         let retired: Vec<_> = self.shared.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
+        let holders = self.payloads.awaited_holders(&self.shared, &self.peers);
         let is_needed = |peer: &&NodeIndex| {
-            self.peers.standing.awaited.contains(peer) && !self.shared.ledger.pledges.given_up.contains(peer)
+            (self.peers.standing.awaited.contains(peer) || holders.contains(peer))
+                && !self.shared.ledger.pledges.given_up.contains(peer)
         };
         let needed = retired.iter().find(is_needed).filter(|_| !accepts_loss);
         let ledger = &mut self.shared.ledger;

@@ -65,7 +65,8 @@ impl Saver {
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
         let mut shared = start::open(&disk, config, seed, now)?;
-        let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?;
+        let files =
+            Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(shared.config.reserve_bytes);
         // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
         files.sync_folders();
         let feed = Feed::new(shared.config.feed.clone(), shared.ledger.layout.map.clone());
@@ -74,7 +75,7 @@ impl Saver {
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
-            payloads: Payloads::new(disk.clone(), files.clone(), &shared),
+            payloads: Payloads::new(files.clone(), &shared),
             salvage: Salvage::new(&mut shared)?,
             handover: Handover::default(),
             enforced: Closure::default(),
@@ -413,7 +414,6 @@ impl Saver {
         self.shared.now = now;
         if std::mem::take(&mut self.stirred) && !self.has_stopped() {
             self.turn();
-            self.peers.note_disk(self.timers.is_disk_failing(), now);
         }
         if let Some(error) = self.shared.fatal.take() {
             self.stopped = true;

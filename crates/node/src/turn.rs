@@ -118,6 +118,9 @@ impl Saver {
         if beat {
             self.on_beat();
             self.free_orphans();
+            for (space, list) in self.payloads.calls(&self.shared) {
+                self.tell(Notice::Seeking(space, list));
+            }
         }
         self.look_after_store();
         self.peers.review(&mut self.shared, &self.payloads, beat);
@@ -294,8 +297,10 @@ impl Saver {
         let Self { shared, peers, intake, timers, .. } = self;
         shared.leave_damaged_log(peers);
         intake.keep_time(shared, peers, &self.payloads);
+        peers.note_disk(timers.is_disk_failing(), shared.now);
         if timers.is_disk_failing() {
             self.payloads.fetcher.clear_remains();
+            self.payloads.files.release_reserve();
         }
         self.payloads.on_beat(shared, peers, &self.devices);
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.

@@ -14,11 +14,13 @@ use instep_disk::{Disk, File, folder_of};
 use instep_model::{ChunkHash, SpaceId, TreeId, TypeName, chunk_count, chunk_hash, large_payload_hash, limits};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
-use crate::{Lease, Reader, Writer, leases::Leases};
+use crate::{Lease, Reader, Writer, leases::Leases, reserve::Reserve};
 
 const DRAFTS: &str = "payloads/drafts";
 /// How many damaged payloads are remembered until [`Files::take_damaged`]. Others are found by not being held.
 const DAMAGED_LIMIT: usize = 4096;
+/// The same for [`Files::take_absent`].
+const ABSENT_LIMIT: usize = 64;
 pub(crate) const HASH_BYTES: u64 = size_of::<ChunkHash>() as u64;
 
 /// The large payloads on one disk. Clones share them, and any thread may use one.
@@ -26,6 +28,7 @@ pub(crate) const HASH_BYTES: u64 = size_of::<ChunkHash>() as u64;
 pub struct Files {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) leases: Arc<Leases>,
+    pub(crate) reserve: Arc<Reserve>,
     state: Arc<Mutex<State>>,
     /// On a device, what tells this opening from others.
     opening: Option<u64>,
@@ -40,6 +43,7 @@ struct State {
     unsynced_names: Vec<String>,
     damaged: BTreeSet<PayloadKey>,
     unreadable: BTreeSet<PayloadKey>,
+    absent: BTreeSet<PayloadKey>,
     /// Payloads that are slowly arriving and may be passed on, each with the first bytes of a part that is not whole.
     arriving: BTreeMap<PayloadKey, Option<(PayloadPart, Bytes)>>,
 }
@@ -78,6 +82,20 @@ pub(crate) fn is_hash_list(key: &PayloadKey, bytes: &[u8]) -> bool {
 /// Whether an error says that the bytes are wrong, not that the disk failed to answer.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        || cfg!(target_os = "linux") && error.raw_os_error().is_some_and(|code| FAILED_CHECKS.contains(&code))
+}
+
+/// What Linux's file systems give when their own checks of a file fail: `EBADMSG` and `EUCLEAN`.
+const FAILED_CHECKS: [i32; 2] = [74, 117];
+
+/// Whether a file would fail to open again, as it would not for lack of memory or of descriptors.
+fn is_fault_of_the_file(error: &io::Error) -> bool {
+    let is_misplaced = matches!(error.kind(), ErrorKind::IsADirectory | ErrorKind::NotADirectory);
+    let is_bad_sector = |code| instep_disk::is_bad_sector::<()>(&Err(io::Error::from_raw_os_error(code)));
+    error.kind() == ErrorKind::PermissionDenied
+        || is_misplaced
+        || is_damage(error)
+        || error.raw_os_error().is_some_and(is_bad_sector)
 }
 
 /// The cause inside an [`io::Error`] that comes from reading a damaged payload.
@@ -140,7 +158,7 @@ impl Files {
     /// Opens the payloads under `payloads/`, and clears away unfinished drafts. Hold the disk's lock first.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.remove_dir(DRAFTS)?;
-        Ok(Self { disk, leases: Arc::default(), state: Arc::default(), opening: None })
+        Ok(Self { disk, leases: Arc::default(), reserve: Arc::default(), state: Arc::default(), opening: None })
     }
 
     /// [`Files::open`] for a device. Its app's threads can outlast an opening, so drafts are named for the `opening`, which
@@ -149,6 +167,21 @@ impl Files {
         let files = Self { opening: Some(opening), ..Self::open(disk)? };
         files.sync_folders();
         Ok(files)
+    }
+
+    /// What payloads may still take of the disk, as far as it tells.
+    pub fn spare_bytes(&self) -> u64 {
+        self.disk.room().spare_bytes()
+    }
+
+    /// Has payloads leave so many `bytes` to other writes, even under a quota that shows only when a write fails.
+    pub fn with_reserve(self, bytes: u64) -> Self {
+        Self { reserve: Arc::new(Reserve::of(bytes)), ..self }
+    }
+
+    /// Frees those bytes, since such a write has failed. No further payload is kept until they can be set aside again.
+    pub fn release_reserve(&self) {
+        self.reserve.release(&*self.disk);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -178,10 +211,12 @@ impl Files {
     }
 
     /// [`Files::has`], for a word that others rely on: `None` if the disk cannot tell. A file that is too short is set aside.
+    /// One that cannot be opened through a fault of its own is no copy, but stays, since the fault may be mended.
     pub fn holds(&self, key: &PayloadKey) -> Option<bool> {
         match self.disk.open(&path(key)).and_then(|file| file.len()) {
             Ok(len) if len >= key.len + chunk_count(key.len) * HASH_BYTES => return self.has(key).then_some(true),
             Ok(_) => _ = self.noting_damage::<()>(key, Err(damage(key))),
+            Err(error) if is_fault_of_the_file(&error) => return Some(false),
             Err(_) => {}
         }
         self.lacks(key).then_some(false)
@@ -203,6 +238,7 @@ impl Files {
 
     /// Gives fsynced files their payloads' names, durably, with one sync for each folder.
     pub(crate) fn publish(&self, files: &[(String, &PayloadKey)]) -> io::Result<()> {
+        self.reserve.ensure(&*self.disk)?;
         let leases = Vec::from_iter(files.iter().map(|(_, key)| Lease::take(self, (*key).clone())));
         let paths: Vec<_> = files.iter().map(|(_, key)| path(key)).collect();
         self.state().unsynced_names.extend_from_slice(&paths);
@@ -279,7 +315,11 @@ impl Files {
 
     /// A part's bytes, checked.
     pub fn read(&self, key: &PayloadKey, part: PayloadPart) -> io::Result<Bytes> {
-        self.noting_damage(key, read_part(&*self.disk.open_to_read(&path(key))?, key, part))
+        let file = self.disk.open_to_read(&path(key)).inspect_err(|_| {
+            let absent = &mut self.state().absent;
+            absent.extend((absent.len() < ABSENT_LIMIT).then(|| key.clone()));
+        });
+        self.noting_damage(key, read_part(&*file?, key, part))
     }
 
     /// Sets a payload aside if `result` shows it to be damaged. A fetch then resumes from its sound beginning.
@@ -308,6 +348,11 @@ impl Files {
         std::mem::take(&mut self.state().unreadable)
     }
 
+    /// Some of the payloads whose files a read could not open since the last call. Most have simply not come yet.
+    pub fn take_absent(&self) -> BTreeSet<PayloadKey> {
+        std::mem::take(&mut self.state().absent)
+    }
+
     /// The types of a space that have a folder.
     pub(crate) fn types(&self, space: SpaceId) -> io::Result<Vec<TypeName>> {
         let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
@@ -334,4 +379,14 @@ impl Files {
         }
         keys
     }
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_is_no_copy_and_stays() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = Files::open(Arc::new(instep_disk::RealDisk::open(folder.path()).unwrap())).unwrap();
+    let (space, tree, hash) = (SpaceId::default(), TreeId([1; 32]), large_payload_hash(20_000, &[[2; 32]]));
+    let key = PayloadKey { space, ty: "photo".parse().unwrap(), tree, hash, len: 20_000 };
+    std::fs::create_dir_all(folder.path().join(path(&key))).unwrap();
+    assert_eq!((files.holds(&key), folder.path().join(path(&key)).exists()), (Some(false), true));
 }

@@ -8,6 +8,7 @@ mod download;
 mod fetcher;
 mod files;
 mod leases;
+mod reserve;
 mod shares;
 mod stream;
 mod window;

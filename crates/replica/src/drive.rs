@@ -75,11 +75,10 @@ impl Replica {
                 space.meter.received += bytes as u64;
                 space.offers.take_recalled(request, self.core.clock.now);
             }
-            ToDevice::Sought { space, keys } => {
-                let held = Vec::from_iter(keys.iter().map(|key| !self.core.files.lacks(key)));
-                self.core.links.open.entry(conn).and_modify(|link| link.brings_back |= held.contains(&true));
-                self.core.send(conn, &ToNode::Found { space, held });
+            ToDevice::Sought { space, keys, ends } => {
+                self.core.answer_appeal(conn, space, &keys, ends);
             }
+            ToDevice::Seeking { space, node, list } => self.core.meet_seeker(space, node, list),
             ToDevice::Map(map) => self.learn_map(map),
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
             message => self.queue(conn, message, bytes),

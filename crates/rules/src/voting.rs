@@ -69,7 +69,8 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     }
 
     pub(crate) fn note_answer(&mut self, side: Side, word: Word) {
-        let answer = Answer { holds_note: word.holds_note, is_note_sure: word.is_note_sure, is_pledged: word.pledge.is_some() };
+        let answer =
+            Answer { holds_note: word.holds_note, is_note_sure: word.is_note_sure, is_pledged: word.pledge.is_some() };
         self.answers[side] = (self.vote == Vote::Asking).then_some(answer);
     }
 

@@ -176,6 +176,17 @@ pub enum ToDevice {
         space: SpaceId,
         /// The payloads.
         keys: Vec<crate::PayloadKey>,
+        /// On the last page, which may be empty: what names this list of lost payloads.
+        ends: Option<u64>,
+    },
+    /// From a relay, again and again: an owner has lost large payloads, and asks for them on a connection to itself.
+    Seeking {
+        /// The space.
+        space: SpaceId,
+        /// That owner.
+        node: instep_model::NodeIndex,
+        /// Names its list of them. A device that has had all of that list, and holds none, need not connect.
+        list: u64,
     },
     /// Comes each second while a [`crate::ToNode::Pause`] keeps changes back. It holds until the next `Feed` or `Beat`.
     Withheld {

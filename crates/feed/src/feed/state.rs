@@ -178,6 +178,7 @@ impl Feed {
             Notice::Reset(spaces) => self.reset(spaces.into_iter().map(|space| (space, End::Unavailable))),
             Notice::FromNode(node, message) => self.errands.push_back(Errand::FromNode(node, message)),
             Notice::NodeLost(node) => self.errands.push_back(Errand::NodeLost(node)),
+            Notice::Seeking(space, list) => self.tell_relays_of_seeking(space, list),
             Notice::Visit => self.is_stirred = true,
         }
     }

@@ -30,6 +30,8 @@ pub(crate) enum Note {
     Decline,
     /// To an owner: a device is on its way that needs an owner, so do not hand it on.
     Keep(DeviceId),
+    /// From an owner, to the relays that follow it: see [`ToDevice::Seeking`].
+    Seeking(u64),
     Up(StreamId, Up),
     /// With its number in the stream, since a note is dropped while there is no link.
     Down(StreamId, u64, Down),

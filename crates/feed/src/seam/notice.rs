@@ -33,6 +33,9 @@ pub enum Notice {
     FromNode(NodeIndex, Bytes),
     /// The link to another node has dropped, and with it any messages on their way.
     NodeLost(NodeIndex),
+    /// The node asks members for large payloads that no node has, and its relays' devices should come to hear of them.
+    /// The number names its list of those.
+    Seeking(SpaceId, u64),
     /// The node has something for a visit, such as a barrier that has passed.
     Visit,
 }

@@ -2,6 +2,8 @@
 //!
 //! Each connected member is told of each lost payload, a page at a time, and says which it has. Then it is left in peace
 //! until it connects anew or there is more to tell. A device's "no" decides nothing.
+//!
+//! Most devices of a hot space are connected to relays alone. Those are told to connect here until they have had the list.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,6 +22,8 @@ const PAGES: usize = 64;
 const PAUSE_FACTOR: u32 = 4;
 /// How often the members of the spaces are matched with the connections.
 const MUSTER_EVERY: Duration = Duration::from_secs(2);
+/// How often relays pass that on. A device keeps a connection that it has no use for three times as long.
+const CALL_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Appeal {
@@ -28,7 +32,7 @@ struct Appeal {
     /// [`Lacks::losses`] when the last pass began, unless another is due anyway.
     losses: Option<u64>,
     /// The records of the page that is out.
-    asked: Vec<Offset>,
+    asked: Option<Vec<Offset>>,
     /// When that went, or else when the next may.
     at: Now,
 }
@@ -37,6 +41,16 @@ struct Appeal {
 pub(super) struct Appeals {
     appeals: BTreeMap<(SpaceId, ConnId), Appeal>,
     muster_at: Now,
+    call_at: Now,
+}
+
+/// Names the list of lost payloads as of so many `losses`.
+fn list_name(shared: &Shared, losses: u64) -> u64 {
+    shared.boot().0.wrapping_add(losses)
+}
+
+fn spaces_with_losses(lacks: &Lacks) -> impl Iterator<Item = SpaceId> {
+    lacks.spaces().filter(|space| lacks.count(*space, Finding::Lost) > 0)
 }
 
 impl Appeals {
@@ -48,7 +62,7 @@ impl Appeals {
         }
         let now = shared.now;
         let is_due =
-            |it: &Appeal| it.asked.is_empty() && now >= it.at && (it.next.is_some() || it.losses != Some(lacks.losses));
+            |it: &Appeal| it.asked.is_none() && now >= it.at && (it.next.is_some() || it.losses != Some(lacks.losses));
         let mut due: Vec<_> = self.appeals.iter_mut().filter(|(_, appeal)| is_due(appeal)).collect();
         due.sort_by_key(|(_, appeal)| appeal.at);
         for (&(space, conn), appeal) in due.into_iter().take(PAGES) {
@@ -67,17 +81,25 @@ impl Appeals {
             appeal.next = starts.get(PAGE - 1).map(|last| last + 1);
             let page = starts.into_iter().filter_map(|start| Some((start, payload_at(shared, start).ok()??)));
             let (asked, keys): (Vec<_>, Vec<_>) = page.unzip();
-            if !asked.is_empty() {
-                shared.replies.seek_payloads(cleared, conn, keys);
-            }
-            appeal.asked = asked;
+            let ends = appeal.losses.filter(|_| appeal.next.is_none()).map(|losses| list_name(shared, losses));
+            shared.replies.seek_payloads(cleared, conn, keys, ends);
+            appeal.asked = Some(asked);
         }
+    }
+
+    /// The spaces whose relays are to be told now, each with the name of the list.
+    pub fn calls(&mut self, shared: &Shared, lacks: &Lacks) -> Vec<(SpaceId, u64)> {
+        if shared.now < self.call_at {
+            return Vec::new();
+        }
+        self.call_at = shared.now + CALL_EVERY;
+        spaces_with_losses(lacks).map(|space| (space, list_name(shared, lacks.losses))).collect()
     }
 
     /// Keeps an appeal for each space that has lost a payload, and each of its members that is connected.
     fn muster(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
         let mut before = std::mem::take(&mut self.appeals);
-        let spaces = Vec::from_iter(lacks.spaces().filter(|it| lacks.with(*it, Finding::Lost, 0).next().is_some()));
+        let spaces = Vec::from_iter(spaces_with_losses(lacks));
         if spaces.is_empty() {
             return;
         }
@@ -96,16 +118,10 @@ impl Appeals {
 
     /// Takes a device's answer to a page, and gives the records whose payloads it has.
     pub fn answered(&mut self, conn: ConnId, space: SpaceId, held: &[bool], now: Now) -> Vec<Offset> {
-        let Some(appeal) = self.appeals.get_mut(&(space, conn)).filter(|it| !it.asked.is_empty()) else {
-            return Vec::new();
-        };
+        let Some(appeal) = self.appeals.get_mut(&(space, conn)) else { return Vec::new() };
+        let Some(asked) = appeal.asked.take() else { return Vec::new() };
         appeal.at = now + PAUSE_FACTOR * now.saturating_sub(appeal.at);
-        std::mem::take(&mut appeal.asked)
-            .into_iter()
-            .zip(held)
-            .filter(|(_, is_held)| **is_held)
-            .map(|it| it.0)
-            .collect()
+        asked.into_iter().zip(held).filter(|(_, is_held)| **is_held).map(|(start, _)| start).collect()
     }
 
     /// Has a space's devices asked once more, since a payload has not come from one that had it.

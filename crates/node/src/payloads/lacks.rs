@@ -73,6 +73,10 @@ impl Lacks {
         self.spaces.get(&space).and_then(|findings| findings.get(&finding)).map_or(0, BTreeSet::len)
     }
 
+    pub fn has_any_elsewhere(&self, space: SpaceId) -> bool {
+        self.spaces.get(&space).into_iter().flat_map(BTreeMap::keys).any(|it| matches!(it, Finding::Elsewhere(_)))
+    }
+
     fn all(&self) -> impl Iterator<Item = &BTreeSet<Offset>> {
         self.spaces.values().flat_map(BTreeMap::values)
     }

@@ -10,10 +10,11 @@ use std::{
 };
 
 use instep_disk::{Job, Ticket};
-use instep_model::{DeviceId, NodeIndex, Payload, SpaceId};
+use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now, PayloadKey};
 
-use crate::{Output, Saver, layout::Lane, message::Message, peers::Round, shared::Shared};
+use super::{Naming, naming};
+use crate::{Output, Saver, layout::Lane, message::Message, peers::Round};
 
 /// How many changes are read on one beat, and of one tree. The payloads of a longer history are kept.
 const READS: usize = 1024;
@@ -64,17 +65,6 @@ impl Orphans {
     }
 }
 
-/// Whether the log surely has no change with this payload, and how many changes were read to find that out.
-fn is_unnamed(shared: &Shared, key: &PayloadKey) -> (bool, usize) {
-    let Ok(tip) = shared.log.tip(key.space, &key.ty, key.tree) else { return (false, 1) };
-    let mut read = 0;
-    let is_unnamed = shared.log.store.history(key.space, &key.ty, key.tree, &tip).all(|stored| {
-        read += 1;
-        read < READS && stored.is_ok_and(|it| it.change.payload != Payload::Large { len: key.len, hash: key.hash })
-    });
-    (is_unnamed, read.max(1))
-}
-
 impl Saver {
     /// Whether the node owns the space, and no record of it can be anywhere but in the three owners' logs.
     fn has_settled(&mut self, space: SpaceId) -> bool {
@@ -123,8 +113,8 @@ impl Saver {
         while self.payloads.orphans.suspects.len() < ORPHANS
             && let Some(key) = keys.pop()
         {
-            let (is_unnamed, reads) = is_unnamed(&self.shared, &key);
-            if is_unnamed && self.has_settled(key.space) {
+            let (naming, reads) = naming(&self.shared, &key, READS);
+            if naming == Naming::Nowhere && self.has_settled(key.space) {
                 self.payloads.orphans.suspects.insert(key);
             }
             read += reads;
@@ -168,7 +158,7 @@ impl Saver {
     fn give_up_orphans(&mut self) -> Step {
         let mut suspects = std::mem::take(&mut self.payloads.orphans.suspects);
         self.intake.take_used(&mut suspects);
-        suspects.retain(|key| is_unnamed(&self.shared, key).0 && self.has_settled(key.space));
+        suspects.retain(|key| naming(&self.shared, key, READS).0 == Naming::Nowhere && self.has_settled(key.space));
         if !suspects.is_empty() {
             tracing::info!(count = suspects.len(), "uploads whose batch never came will give way to others");
             self.payloads.orphans.pause = Duration::ZERO;

@@ -116,6 +116,7 @@ impl Payloads {
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
         missing.search_at = shared.now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };
         let can_come = !lacks_room && missing.search.is_held_by_any(holders(&place, |it| peers.link_to(it).is_some()));
+        missing.is_stuck = !can_come;
         if is_crowded && !can_come && missing.bringers.is_empty() {
             self.put_aside(key, finding != Finding::Owed);
         }

@@ -106,7 +106,7 @@ impl Payloads {
             self.third_copies.pass = Some(pass);
             return true;
         }
-        if spare_bytes.saturating_add(self.room.spare_bytes()) >= least_bytes {
+        if spare_bytes.saturating_add(self.files.spare_bytes()) >= least_bytes {
             self.give_up(shared, pass.spare);
         }
         self.third_copies.begin_at = shared.now + PAUSE + PAUSE_STEP * (u32::from(shared.me()) % 8);
@@ -123,7 +123,8 @@ impl Payloads {
                 && !self.is_third_copy(shared, (space, *start))
                 && shared.peek_place(space).co_owners(shared.me()).all(|peer| peers.link_to(peer).is_some())
         };
-        let needed = self.missing.iter().filter(|(key, it)| it.starts.iter().any(|start| is_needed(key.space, start)));
+        let waiting = self.missing.iter().filter(|(key, _)| self.fetcher.lacks_room_for(key));
+        let needed = waiting.filter(|(key, it)| it.starts.iter().any(|start| is_needed(key.space, start)));
         needed.map(|(key, _)| key.len).collect()
     }
 

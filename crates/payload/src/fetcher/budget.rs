@@ -12,6 +12,17 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// keeps that waste to this rate, and for an hour at most.
 const WASTED_BYTES_PER_S: u64 = 256 << 10;
 const LONGEST_BELIEF: Duration = Duration::from_secs(3600);
+/// A payload that has found no room is taken to be waiting for this long. Whoever offered it tries again sooner.
+const REFUSAL_KEPT: Duration = Duration::from_secs(60);
+
+/// The last payload that found no room, whether or not it is still being fetched.
+#[derive(Debug, Clone, Copy)]
+struct Refusal {
+    bytes: u64,
+    until: Now,
+    /// Whether it met a limit that does not show, so that only another write can tell when that is raised.
+    is_hidden: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Budget {
@@ -22,6 +33,7 @@ pub(super) struct Budget {
     waiting: BTreeMap<Attempt, u64>,
     /// The longest payload that is taken to fit under such a limit, and until when.
     hidden_limit: Option<(u64, Now)>,
+    refusal: Option<Refusal>,
     look_at: Now,
 }
 
@@ -42,9 +54,26 @@ impl Budget {
     }
 
     /// Notes that the disk was full after so many `bytes` of one payload. Half of those are left to other writes.
-    pub fn note_hidden_limit(&mut self, bytes: u64, now: Now) {
-        let belief = Duration::from_secs(bytes / WASTED_BYTES_PER_S).clamp(LOOK_EVERY, LONGEST_BELIEF);
+    pub fn note_hidden_limit(&mut self, files: &Files, bytes: u64, now: Now) {
+        let reserve_bytes = if files.reserve.is_of_use(&*files.disk) { files.reserve.bytes } else { 0 };
+        self.refusal = Some(Refusal { bytes, until: now + REFUSAL_KEPT, is_hidden: true });
+        let belief =
+            Duration::from_secs((bytes + reserve_bytes) / WASTED_BYTES_PER_S).clamp(LOOK_EVERY, LONGEST_BELIEF);
         self.hidden_limit = Some((bytes / 2, now + belief));
+    }
+
+    /// Notes that so many `bytes` of payloads have been turned away.
+    pub fn note_refusal(&mut self, bytes: u64) {
+        let is_hidden = self.hidden_limit.is_some();
+        self.refusal = Some(Refusal { bytes, until: self.look_at + REFUSAL_KEPT, is_hidden });
+    }
+
+    pub fn note_published(&mut self, bytes: u64) {
+        self.refusal.take_if(|refusal| refusal.is_hidden && bytes >= refusal.bytes);
+    }
+
+    pub fn has_refused(&self) -> bool {
+        self.refusal.is_some()
     }
 
     /// Lets a fetch go on, or has it wait and says how many more bytes it needs.
@@ -58,6 +87,7 @@ impl Budget {
         let (bytes, spare) = (fetch.bytes_left().min(fetch.key.len.saturating_sub(taken)), self.spare_bytes(files));
         if bytes > spare {
             self.waiting.insert(attempt, bytes);
+            self.note_refusal(bytes);
             return Err(bytes - spare);
         }
         self.waiting.remove(&attempt);
@@ -97,6 +127,7 @@ impl Budget {
         self.look_at = now + LOOK_EVERY;
         self.hidden_limit.take_if(|(_, until)| *until <= now);
         let (room, mut spare) = (files.disk.room(), self.spare_bytes(files));
+        self.refusal.take_if(|refusal| refusal.until <= now || !refusal.is_hidden && refusal.bytes <= spare);
         let fitting =
             self.waiting.extract_if(.., |_, bytes| spare.checked_sub(*bytes).map(|left| spare = left).is_some());
         let fitting = fitting.map(|(attempt, _)| attempt).collect();

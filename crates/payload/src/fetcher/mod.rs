@@ -324,6 +324,9 @@ impl Fetcher {
         let is_new = |key: &PayloadKey| self.files.lacks(key) && self.files.disk.open(&partial_path(key)).is_err();
         let short_by = if bytes(&|_| true) <= spare { 0 } else { bytes(&is_new).saturating_sub(spare) };
         self.remains.want_room(short_by);
+        if short_by > 0 {
+            self.budget.note_refusal(spare.saturating_add(short_by));
+        }
         short_by == 0
     }
 
@@ -335,7 +338,7 @@ impl Fetcher {
         let Some(fetch) = self.remove(attempt) else { return };
         // If this fails, the file is among the remains.
         _ = self.files.disk.remove(&partial_path(key));
-        self.budget.note_hidden_limit(key.len.saturating_sub(fetch.bytes_left()), now);
+        self.budget.note_hidden_limit(&self.files, key.len.saturating_sub(fetch.bytes_left()), now);
         let attempt = self.add(Fetch { parts: None, queued_on: None, paused: false, ..fetch });
         self.advance(attempt, false);
     }
@@ -357,7 +360,12 @@ impl Fetcher {
         self.budget.is_waited_for() || self.trouble.is_full() && !self.fetches.is_empty()
     }
 
-    /// Whether this fetch does.
+    /// Whether the disk has room for no payload at all, or lately had none for one, and is not known to have it now.
+    pub fn turns_payloads_away(&self) -> bool {
+        self.lacks_room() || self.budget.has_refused() || self.files.disk.room().spare_bytes() == 0
+    }
+
+    /// Whether this fetch waits for room.
     pub fn lacks_room_for(&self, key: &PayloadKey) -> bool {
         self.waits_for_room(key) || self.attempts.contains_key(key) && self.trouble.is_full()
     }
@@ -536,6 +544,7 @@ impl Fetcher {
     fn finish(&mut self, attempt: Attempt) {
         if let Some(Fetch { key, .. }) = self.remove(attempt) {
             self.remains.forget(&key);
+            self.budget.note_published(key.len);
             self.outputs.push_back(Output::Fetched(key));
         }
     }

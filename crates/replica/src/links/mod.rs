@@ -2,6 +2,7 @@
 //!
 //! Every time-out here follows the measured round trip, and counts from the last byte that came, not the last frame.
 
+mod appeals;
 mod doubts;
 mod hush;
 mod lanes;
@@ -185,6 +186,8 @@ pub(crate) struct Links {
     next_upload_at: Now,
     downlink: Downlink,
     pub doubts: Doubts,
+    /// For each space, the last list of lost payloads of which the device holds none.
+    lacked_lists: BTreeMap<SpaceId, u64>,
     pub openings: Openings,
     beginnings: Beginnings,
 }

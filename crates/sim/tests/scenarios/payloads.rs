@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, Role};
-use instep_node::Lack;
+use instep_node::{Lack, Wait, WaitCause};
 use instep_replica::{Problem, SaveState, Target};
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 use instep_wire::ToDevice;
@@ -433,9 +433,8 @@ fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
 }
 
 #[test]
-#[should_panic(expected = "payloads have left no room for small writes")]
 fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
-    let (mut world, space, owners) = cluster(Options::large(13));
+    let (mut world, space, owners) = cluster(Options { reserve_bytes: Some(3 * MB as u64), ..Options::large(13) });
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
     world.settle();
     owners.into_iter().for_each(|node| world.set_quota(node, 8 * MB as u64));
@@ -452,7 +451,6 @@ fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
 }
 
 #[test]
-#[should_panic(expected = "the node has not noticed that the file is gone")]
 fn a_node_that_is_asked_for_a_payload_whose_file_has_gone_fetches_it_again() {
     let (mut world, space, owners) = cluster(Options { scrub_trees_per_s: Some(0), ..Options::large(14) });
     let camera = world.join(space, &["photo"]);
@@ -512,4 +510,63 @@ fn a_wiped_owner_gives_up_third_copies_to_make_room_for_second_ones() {
     world.wait_until("it is ready", secs(30), |world| world.node(a).status().ready);
     assert!(photos.iter().chain(&videos).all(|change| copies(&world, *change, &owners) >= 2));
     world.settle();
+}
+
+#[test]
+fn owners_that_turn_an_upload_away_say_that_they_lack_room_until_they_have_it() {
+    let limits: [fn(&mut World, Host); 2] = [
+        |world, node| world.set_free_bytes(node, Some(2 * MB as u64)),
+        |world, node| world.set_quota(node, 2 * MB as u64),
+    ];
+    for limit in limits {
+        let (mut world, space, owners) = cluster(Options::large(23));
+        let camera = world.join(space, &["photo"]);
+        world.settle();
+        owners.into_iter().for_each(|node| limit(&mut world, node));
+        let lacks_room = |world: &mut World| owners.iter().any(|node| world.node(*node).status().lacks_room);
+        assert!(!lacks_room(&mut world));
+        let change = photo(&mut world, camera, 3 * MB);
+        world.wait_until("an owner says so", secs(5), lacks_room);
+        assert_eq!(world.run_until(secs(600), |world| !lacks_room(world)), None);
+        owners.into_iter().for_each(|node| world.set_free_bytes(node, None));
+        world.wait_saved(change);
+        world.wait_until("none says so", secs(5), |world| !lacks_room(world));
+    }
+}
+
+#[test]
+fn the_only_holder_of_a_payload_is_named_by_those_that_need_it() {
+    let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(24) });
+    let camera = world.join(space, &["photo"]);
+    world.leave_no_room_for_payloads(b);
+    saved_photo(&mut world, camera, 5 * MB);
+    world.run_for(secs(3));
+    let absent = world.node(c).status().index;
+    world.crash(c, Crash::Kill);
+    world.run_for(secs(10));
+    assert_eq!([a, b].map(|node| world.node(node).status().can_restart_without), [vec![absent], vec![]]);
+    world.wipe(a);
+    world.start(a);
+    world.run_for(secs(10));
+    assert!(world.node(a).status().waits.contains(&Wait { peer: absent, cause: WaitCause::Payloads }));
+    world.settle();
+}
+
+#[test]
+#[should_panic(expected = "they wait for the dead owner to say that it lacks the payload")]
+fn a_lost_payload_holds_up_no_restart_of_both_pledged_owners_at_once() {
+    let (mut world, space, owners @ [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(25) });
+    let camera = world.join(space, &["photo", "order"]);
+    saved_photo(&mut world, camera, 20_000);
+    world.select(camera, &["order"]);
+    world.settle();
+    let backups = world.back_up_cluster();
+    backups.iter().for_each(|disk| payload_files(disk).iter().for_each(|path| disk.remove(path).unwrap()));
+    world.restore_cluster(&backups);
+    wait_ready(&mut world, &owners);
+    world.crash(c, Crash::Kill);
+    world.run_for(secs(20));
+    [a, b].into_iter().for_each(|node| restart(&mut world, node));
+    let ready = world.run_until(secs(30), |world| world.node(a).status().ready);
+    assert!(ready.is_some(), "they wait for the dead owner to say that it lacks the payload");
 }

@@ -639,7 +639,6 @@ fn a_relay_with_a_larger_window_than_its_owner_keeps_its_devices() {
 }
 
 #[test]
-#[should_panic(expected = "the device on a relay is not asked")]
 fn a_device_on_a_relay_brings_back_a_payload_that_all_owners_have_lost() {
     let mut hot = HotSpace::new();
     let (holder, _) = hot.relayed()[0];
@@ -662,4 +661,20 @@ fn a_device_on_a_relay_brings_back_a_payload_that_all_owners_have_lost() {
     let is_back = owners.iter().all(|owner| hot.world.is_durable_on(scan, *owner));
     assert!(is_back || hot.relayed().iter().any(|(reader, _)| *reader == holder));
     assert!(is_back, "the device on a relay is not asked");
+}
+
+#[test]
+fn a_device_on_a_relay_gets_a_photo_that_the_relays_owner_has_no_room_for() {
+    for full in 0..3 {
+        let mut hot = HotSpace::quiet(4, 24, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+        hot.readers.iter().for_each(|reader| hot.world.select(*reader, &["order", "photo"]));
+        hot.write_for(10);
+        assert!(hot.relayed().len() >= 4, "{:?}", hot.spread());
+        let owner = hot.world.nodes()[usize::from(hot.world.map().owners(&hot.space)[full])];
+        hot.world.leave_no_room_for_payloads(owner);
+        hot.world.try_create(hot.writer, "photo", Some(5 << 20)).unwrap();
+        hot.write_for(20);
+        let lacking = hot.readers.iter().filter(|reader| hot.world.status(**reader).counts.present < 42).count();
+        assert_eq!(lacking, 0);
+    }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::Malformed;
+use instep_wire::{Malformed, ToDevice};
 
 use crate::{
     feed::Feed,
@@ -37,10 +37,23 @@ impl Feed {
             Note::Roster(roster, selected) => self.take_roster(source, (space, node), &roster, &selected),
             Note::Decline => _ = self.relays.pools.entry(space).and_modify(|pool| pool.rest(node, now)),
             Note::Keep(device) => _ = self.relays.pools.entry(space).and_modify(|pool| pool.keep(device, now)),
+            Note::Seeking(list) => {
+                for conn in Vec::from_iter(self.device_sessions(space).map(|it| it.conn)) {
+                    self.send(conn, &ToDevice::Seeking { space, node, list });
+                }
+            }
             Note::Up(stream, up) => self.take_up(source, (space, node), stream, up),
             Note::Down(stream, number, down) => return self.take_down(space, (node, stream, number), down),
         }
         Ok(())
+    }
+
+    /// Has the relays that follow this owner send their devices to it for a moment.
+    pub(crate) fn tell_relays_of_seeking(&mut self, space: SpaceId, list: u64) {
+        let Relays { supplies, outbox, .. } = &mut self.relays;
+        let relays = supplies.range((space, 0)..=(space, NodeIndex::MAX));
+        outbox.extend(relays.map(|((_, relay), _)| (*relay, space, Note::Seeking(list))));
+        self.is_stirred |= !outbox.is_empty();
     }
 
     /// The link to another node has dropped, and with it any messages on their way.

@@ -96,6 +96,12 @@ impl Feed {
                 if let Some((ty, fetch)) = forwarded.page.take() {
                     self.desk.pages.keep(space, ty, &fetch, &answer, self.now);
                 }
+                // The device will soon try the owners, of which another may have it. They must not send it back here.
+                if let ToDevice::Payload(PayloadMessage::Missing { .. }) = *answer
+                    && let Some(device) = self.connections.get(&forwarded.conn).map(|connection| connection.device)
+                {
+                    self.relays.outbox.extend(self.map.owners(&space).map(|owner| (owner, space, Note::Keep(device))));
+                }
                 if !self.take_back(&forwarded, Want::Answered(answer)) {
                     self.give_up(&forwarded);
                 }

@@ -26,7 +26,7 @@ const FULL_SHARE: usize = 8;
 
 /// One device's session, and where to find it.
 pub(super) struct DeviceSession<'a> {
-    conn: ConnId,
+    pub conn: ConnId,
     channel: Channel,
     pub session: &'a Session,
     connection: &'a Connection,

@@ -1,0 +1,75 @@
+//! Room that a node's large payloads leave to its small writes under a quota.
+//!
+//! Payloads leave a disk its headroom. But many quotas show only when a write fails, and payloads that each fit would
+//! use one up to its last byte. So none is published unless a file of no meaning is there too, and that file is removed
+//! when the log finds no room.
+
+use std::{
+    io,
+    sync::{
+        Mutex, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use instep_disk::Disk;
+use instep_model::chunk_hash;
+
+const PATH: &str = "payload-reserve";
+/// A disk that says it has less to spare than this many reserves is near a limit that shows, so it is given none.
+const LEAST_SPARE_FACTOR: u64 = 4;
+/// Its bytes repeat only after this many, or a file system that compresses would count next to nothing.
+const BLOCK_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Default)]
+pub(crate) struct Reserve {
+    pub bytes: u64,
+    is_there: AtomicBool,
+    /// Held by the job that is writing it.
+    making: Mutex<()>,
+}
+
+impl Reserve {
+    pub fn of(bytes: u64) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
+    /// Whether the disk has so much room by its own word that only a quota can make a write fail.
+    pub fn is_of_use(&self, disk: &dyn Disk) -> bool {
+        self.bytes > 0 && disk.room().spare_bytes() >= LEAST_SPARE_FACTOR * self.bytes
+    }
+
+    /// Makes the file unless it is there, which is slow. A failure leaves none of it.
+    pub fn ensure(&self, disk: &dyn Disk) -> io::Result<()> {
+        let _alone = self.making.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.is_there.load(Ordering::SeqCst) || !self.is_of_use(disk) {
+            return Ok(());
+        }
+        // A release that comes meanwhile takes this back.
+        self.is_there.store(true, Ordering::SeqCst);
+        if disk.open(PATH).and_then(|file| file.len()).is_ok_and(|len| len >= self.bytes) {
+            return Ok(());
+        }
+        self.write(disk).inspect_err(|_| self.remove(disk))
+    }
+
+    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        let noise = (0u32..).flat_map(|number| chunk_hash(&number.to_le_bytes()));
+        let (block, file) = (Vec::from_iter(noise.take(BLOCK_BYTES.min(self.bytes as usize))), disk.create(PATH)?);
+        (0..self.bytes).step_by(block.len()).try_for_each(|offset| file.write_at(offset, &block))?;
+        file.sync()
+    }
+
+    /// Gives its room to a write that has failed, if a quota may be why.
+    pub fn release(&self, disk: &dyn Disk) {
+        if self.bytes > 0 && disk.room().spare_bytes() > 0 {
+            self.remove(disk);
+        }
+    }
+
+    fn remove(&self, disk: &dyn Disk) {
+        // If this fails, the next failed write brings another try.
+        _ = disk.remove(PATH);
+        self.is_there.store(false, Ordering::SeqCst);
+    }
+}
