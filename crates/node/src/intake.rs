@@ -8,34 +8,36 @@
 //! while this node holds them, and so does a co-owner by its word on a link that stands. That goes for a repeat as well.
 //!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
+//!
+//! This file has the wait for the round. The later steps are `deciding`, `second_copies` for a batch with large payloads,
+//! `run` and `verdicts`.
 
+mod deciding;
 mod gathering;
+mod run;
+mod second_copies;
 mod uploads;
+mod verdicts;
 mod vouching;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    io::ErrorKind,
     sync::Arc,
     time::Duration,
 };
 
-use bytes::Bytes;
 use gathering::{Gathered, Gathering};
-use instep_model::{ChangeId, DeviceId, Payload, SpaceId, TypeName};
-use instep_payload::Setback;
-use instep_store::{Found, Offset, Result};
-use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Refusal, ShortName, Standing, Verdict};
-use uploads::{Parked, Uploads};
+use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
+use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use uploads::Uploads;
+use verdicts::{Decided, Ruling, answer, rebuff, turn_away};
+pub(crate) use verdicts::{rebuff_all, recall};
 use vouching::Vouched;
 
 use crate::{
-    Counters,
     clearance::{Clearance, Rebuff},
     foresight::{Foresight, TURNS_AHEAD},
     incoming::{Offer, Part},
-    log::{BATCH_BYTES, Basis, News, Plan},
-    message::{Batch, Message},
     payloads::Payloads,
     peers::{Peers, Round},
     share::{fair_share, turn_limit},
@@ -53,8 +55,6 @@ const OFFERS_AHEAD: usize = 2;
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// How long it waits behind a backlog.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// How often the co-owners are asked again to hold a payload.
-const HOLD_AGAIN: Duration = Duration::from_secs(1);
 
 struct Waiting {
     conn: ConnId,
@@ -66,50 +66,11 @@ struct Waiting {
     since: Now,
 }
 
-/// The verdict on one batch.
-#[derive(Clone, Copy)]
-struct Ruling {
-    last: ChangeId,
-    changes: u32,
-    verdict: Verdict,
-}
-
-impl Ruling {
-    fn on(batch: &[Record], verdict: Verdict) -> Self {
-        Self { last: last_id(batch), changes: batch.len() as u32, verdict }
-    }
-}
-
-/// Verdicts that hold once the space is saved as far as `after`.
-struct Decided {
-    conn: ConnId,
-    after: Offset,
-    /// The links on which co-owners have said that they hold the batch's large payloads. These must still stand then.
-    second_copies: Vec<ConnId>,
-    rulings: Vec<Ruling>,
-}
-
-impl Decided {
-    fn withdraw(self, shared: &mut Shared, space: SpaceId) {
-        rebuff(shared, self.conn, space, self.rulings.iter().map(|it| (it.last, it.changes)), Rebuff::Unavailable);
-    }
-}
-
 #[derive(Default)]
 struct Load {
     /// The key at the other end of the connection.
     sender: DeviceId,
     waiting_bytes: usize,
-}
-
-#[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
-enum Outcome<'a> {
-    /// These of its changes are new, and may be logged once two owners hold the payloads of all.
-    Log(News<'a>),
-    /// To be said once the log as it is now is saved.
-    Then(Verdict),
-    /// To be said at once.
-    Now(Verdict),
 }
 
 #[derive(Default)]
@@ -124,7 +85,7 @@ pub(crate) struct Intake {
     offered: BTreeSet<SpaceId>,
     /// The space that was last given its share.
     last_served: SpaceId,
-    /// Kept for the next [`Run`], which would have to grow its own.
+    /// Kept for the next [`run::Run`], which would have to grow its own.
     run_buffer: Vec<u8>,
     /// How many changes the last turn took.
     pub admitted: usize,
@@ -274,245 +235,9 @@ impl Intake {
         shared.now >= since + patience
     }
 
-    /// Decides on batches that have had their round, or on one whose large payloads have their `second_copies`.
-    fn log(
-        &mut self,
-        shared: &mut Shared,
-        payloads: &mut Payloads,
-        (conn, standing): (ConnId, Option<Standing>),
-        cleared: Clearance<'_>,
-        (offered, foresight): (&Offered, Foresight),
-        second_copies: Vec<ConnId>,
-    ) {
-        let space = cleared.space();
-        let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
-        let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
-        let outdated = standing.and_then(|seen| self.outdating(shared, conn, space, seen));
-        for batch in offered.batches() {
-            shared.log.warm(space, done, offered.records[done..].iter());
-            let plan = shared.log.plan(space, batch, foresight.from(done));
-            done += batch.len();
-            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated), cleared, plan));
-            match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
-                Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
-                Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
-                Outcome::Log(new) => {
-                    let large: Vec<_> = batch.iter().filter_map(|record| record.large_payload(space)).collect();
-                    let taken = if large.is_empty() || !second_copies.is_empty() {
-                        let logged = run.log(shared, payloads, &new).map_err(|_| Rebuff::Unavailable);
-                        logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
-                    } else if self.loads.contains_key(&conn) {
-                        self.uploads.park(payloads, (conn, space, standing), batch, large, shared.now)
-                    } else {
-                        Err(Rebuff::Unavailable)
-                    };
-                    at_once.extend(taken.err().map(|why| Ruling::on(batch, why.into())));
-                }
-            }
-        }
-        run.end(shared, false);
-        run.records.shrink_to(2 * BATCH_BYTES);
-        self.run_buffer = run.records;
-        answer(shared, cleared, conn, at_once);
-        if !later.is_empty() {
-            let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later };
-            self.decided.entry(space).or_default().push_back(decided);
-        }
-    }
-
-    /// The verdict for what could be logged of an offer, if that was not made under its sender's present standing.
-    fn outdating(&self, shared: &mut Shared, conn: ConnId, space: SpaceId, seen: Standing) -> Option<Verdict> {
-        // With its connection, the sender is forgotten. It offers again what it still wants.
-        let Some(&Load { sender, .. }) = self.loads.get(&conn) else { return Some(Verdict::Unavailable) };
-        let Ok(members) = shared.log.members(space) else { return Some(Verdict::Unavailable) };
-        Some(Standing::of(&members.logged, &sender)).filter(|now| *now != seen).map(Verdict::Outdated)
-    }
-
-    fn decide<'a>(
-        &self,
-        shared: &mut Shared,
-        (conn, outdated): (ConnId, Option<Verdict>),
-        cleared: Clearance<'_>,
-        plan: Plan<'a>,
-    ) -> Result<Outcome<'a>> {
-        let space = cleared.space();
-        let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
-        let (new, orphan) = match plan {
-            // A repeat is answered as the first offer was, even if its author has been revoked since.
-            Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Log(new)),
-            Plan::Fits(new) => (new, None),
-            Plan::Orphan(record) => (News::new(), Some(record)),
-        };
-        let records = || new.iter().map(|(record, _)| *record).chain(orphan);
-        let admin = shared.ledger.layout.map.admin;
-        let sender = self.loads.get(&conn).map(|load| load.sender);
-        let (is_from_admin, is_closed) = (sender == Some(admin), shared.is_closed(space));
-        // The space has been closed since this offer came. The admin's own edits help to check its members.
-        if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
-            return Ok(Outcome::Now(Verdict::Unavailable));
-        }
-        let members = &shared.log.members(space)?.logged;
-        // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
-        // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
-        let is_permitted = |record @ Record { ty, change, .. }: &Record| {
-            let is_passed_on = !is_from_admin && sender.is_some_and(|sender| members.may_write(&sender, ty));
-            members.may_write(&change.author, ty)
-                || (is_passed_on || self.vouched.voucher(space, members, record).is_some())
-                    && members.ever_allowed(&change.author, ty)
-        };
-        if !records().all(is_permitted) {
-            return refuse(Refusal::NotPermitted);
-        }
-        // A change of the members stands alone, so that all of a batch is judged by the same members.
-        let is_misplaced = |Record { change, .. }: &Record| {
-            change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
-        };
-        if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
-            return refuse(Refusal::Invalid);
-        }
-        // Only once it is saved can no other owner refuse what is offered under the new standing.
-        if let Some(verdict) = outdated {
-            return Ok(Outcome::Then(verdict));
-        }
-        if orphan.is_some() {
-            return Ok(Outcome::Now(Verdict::ParentMissing));
-        }
-        let creates = |record: &Record| record.ty.is_members() && members.is_creation(&record.change);
-        if members.name().is_none() && !records().all(creates) {
-            return refuse(Refusal::NotPermitted);
-        } else if records().any(creates) {
-            if sender.is_none() {
-                return Ok(Outcome::Now(Verdict::Unavailable));
-            } else if !is_from_admin && !is_closed {
-                shared.close_returning_space(space)?;
-            }
-        }
-        if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {
-            return refuse(Refusal::TooManyTypes);
-        }
-        if self.paused {
-            return Ok(Outcome::Now(Verdict::Unavailable));
-        } else if cleared.is_crowded(shared) {
-            return Ok(Outcome::Now(Verdict::Crowded));
-        }
-        Ok(Outcome::Log(new))
-    }
-
-    pub fn is_uploading(&self, key: &PayloadKey) -> bool {
-        self.uploads.has(key)
-    }
-
-    /// A payload is durable here. If changes wait for it, the co-owners are asked for the second copy.
-    pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
-        if self.uploads.note_asked(key, shared.now) {
-            for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
-                shared.send(shipper.conn, &Message::Hold(key.clone()));
-            }
-        }
-    }
-
-    /// A co-owner has the second copy. A batch is logged only while each such word has come on a current `link`, so a
-    /// co-owner that has lost its disk since will find the batch in this log when it recovers.
-    pub fn held(
-        &mut self,
-        shared: &mut Shared,
-        peers: &Peers,
-        payloads: &mut Payloads,
-        link: ConnId,
-        key: &PayloadKey,
-    ) {
-        let place = shared.place(key.space);
-        let may_log = peers.is_clear(shared, &place) && payloads.files.has(key);
-        let Some(cleared) = Clearance::of(peers, shared, key.space).filter(|_| may_log) else {
-            return self.abandon(shared, key, |_| true);
-        };
-        for parked in self.uploads.held(payloads, key, link, |link| stands(shared, peers, key.space, link)) {
-            let (mut batch, second_copies) = (Offered::default(), parked.second_copies());
-            batch.push(parked.records);
-            self.log(
-                shared,
-                payloads,
-                (parked.conn, parked.standing),
-                cleared,
-                (&batch, Foresight::default()),
-                second_copies,
-            );
-        }
-    }
-
-    /// A co-owner has no room for the second copy. If none has, the device is told, and can go on with its other uploads.
-    pub fn not_held(&mut self, shared: &mut Shared, peers: &Peers, link: ConnId, key: &PayloadKey) {
-        let place = shared.place(key.space);
-        if self.uploads.note_no_room(key, link, peers.sinks(shared.me(), &place).map(|shipper| shipper.conn)) {
-            turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
-        }
-    }
-
-    /// Turns away the batches that wait for a payload and came on the chosen connections.
-    pub fn abandon(&mut self, shared: &mut Shared, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
-        turn_away(shared, self.uploads.abandon(key, chosen), Rebuff::Unavailable);
-    }
-
-    /// Turns away the batches whose payload cannot be had after this `setback`.
-    pub fn set_back(&mut self, shared: &mut Shared, key: &PayloadKey, setback: &Setback) {
-        match setback {
-            Setback::Missing(source) | Setback::Wrong(source) => self.abandon(shared, key, |conn| conn == *source),
-            Setback::Disk(error) if error.kind() != ErrorKind::StorageFull => self.abandon(shared, key, |_| true),
-            Setback::Disk(_) | Setback::NoRoom => {
-                turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom)
-            }
-        }
-    }
-
-    /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
-    pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
-        self.gathering.keep_time(shared.now);
-        // The rest of an upload had better go to an owner that can save it, and which has most of what has come so far.
-        let stranded = self.uploads.abandon_in(|space| self.paused || is_alone(shared, peers, space));
-        turn_away(shared, stranded, Rebuff::Unavailable);
-        let overdue = self.uploads.asked().filter(|(_, asked)| shared.now >= *asked + HOLD_AGAIN);
-        for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            let place = shared.place(key.space);
-            match peers.has_quorum(shared, &place) && payloads.files.has(&key) {
-                true => self.fetched(shared, peers, &key),
-                false => self.abandon(shared, &key, |_| true),
-            }
-        }
-    }
-
     /// The spaces that have been offered anything since the last call.
     pub fn take_offered(&mut self) -> BTreeSet<SpaceId> {
         std::mem::take(&mut self.offered)
-    }
-
-    /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
-    pub fn conclude(&mut self, shared: &mut Shared, peers: &Peers) {
-        self.decided.retain(|space, queue| {
-            let Some(cleared) = Clearance::of(peers, shared, *space) else {
-                queue.drain(..).for_each(|decided| decided.withdraw(shared, *space));
-                return false;
-            };
-            let visible = shared.log.visible_to(*space);
-            while let Some(decided) = queue.pop_front_if(|decided| decided.after <= visible) {
-                if !decided.second_copies.iter().all(|link| stands(shared, peers, *space, *link)) {
-                    decided.withdraw(shared, *space);
-                    continue;
-                }
-                for &Ruling { last, changes, verdict } in &decided.rulings {
-                    self.gathering.conclude(*space, last, changes, verdict);
-                }
-                answer(shared, cleared, decided.conn, decided.rulings);
-            }
-            !queue.is_empty()
-        });
-    }
-
-    /// Takes back the verdicts that wait in the chosen spaces, whose unsaved changes this node no longer watches.
-    pub fn withdraw(&mut self, shared: &mut Shared, chosen: impl Fn(&Shared, SpaceId) -> bool) {
-        let withdrawn: Vec<_> = self.decided.extract_if(.., |space, _| chosen(shared, *space)).collect();
-        for (space, queue) in withdrawn {
-            queue.into_iter().for_each(|decided| decided.withdraw(shared, space));
-        }
     }
 
     /// Forgets a device. Returns the payloads that were wanted for its sake.
@@ -529,11 +254,6 @@ fn is_alone(shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
     peers.is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
 }
 
-/// Whether what a peer has said on a `link` still counts: it owns the space now, and cannot have started again since.
-fn stands(shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) -> bool {
-    peers.sinks(shared.me(), &shared.peek_place(space)).any(|shipper| shipper.conn == link)
-}
-
 /// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.
 fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>, share: usize) {
     let mut left = TURNS_AHEAD * share;
@@ -545,57 +265,6 @@ fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>
         if foresight.is_wanting(&shared.log.store) {
             *foresight = shared.scouts.send(&shared.log.store, space, &offered.records);
         }
-    }
-}
-
-/// Tells a device which of some changes are heads in the index, and so saved. It needs no round: the device offers the
-/// others, and then gets the full answer. It says nothing of large payloads, so no device asks about a batch that has any.
-pub(crate) fn recall(
-    shared: &mut Shared,
-    cleared: Clearance<'_>,
-    conn: ConnId,
-    changes: &[(TypeName, Vec<ShortName>)],
-) {
-    let (store, space) = (cleared.store(&shared.log), cleared.space());
-    let saved = |ty, name: &ShortName| {
-        let Ok(Found::One(stub)) = store.find_prefix(space, ty, name.tree()) else { return None };
-        let first = stub.known.partition_point(|head| head.0[..8] < name.change()[..]);
-        stub.known.get(first).filter(|head| head.0.starts_with(&name.change())).map(|head| (*head, Verdict::Saved))
-    };
-    let verdicts: Vec<_> = changes.iter().flat_map(|(ty, names)| names.iter().filter_map(|it| saved(ty, it))).collect();
-    shared.replies.vouch(cleared, conn, verdicts);
-}
-
-/// What has been logged of an offer, and not yet kept for shipping.
-struct Run {
-    space: SpaceId,
-    start: Offset,
-    records: Vec<u8>,
-}
-
-impl Run {
-    /// Logs the new changes of a batch. Several are shipped as a run of their own.
-    fn log(&mut self, shared: &mut Shared, payloads: &mut Payloads, new: &[(&Record, Basis)]) -> Result<()> {
-        let is_whole = new.len() > 1;
-        if new.is_empty() {
-            return Ok(());
-        } else if is_whole {
-            self.end(shared, false);
-        }
-        shared.log.append_batch(self.space, new, None, |record, start| {
-            record.encode(&mut self.records);
-            record.large_payload(self.space).inspect(|key| payloads.note_logged(key, start));
-        })?;
-        if is_whole || self.records.len() >= BATCH_BYTES {
-            self.end(shared, is_whole);
-        }
-        Ok(())
-    }
-
-    fn end(&mut self, shared: &mut Shared, is_whole: bool) {
-        let run = Batch { is_whole, ..Batch::loose(self.space, Bytes::copy_from_slice(&self.records)) };
-        self.records.clear();
-        shared.log.keep_for_shipping(std::mem::replace(&mut self.start, shared.log.end()), run, None);
     }
 }
 
@@ -621,41 +290,4 @@ fn is_owner_or_tells(shared: &mut Shared, conn: ConnId, space: SpaceId) -> bool 
         shared.replies.map(conn, shared.ledger.layout.map.clone());
     }
     is_owner
-}
-
-fn turn_away(shared: &mut Shared, batches: Vec<Parked>, why: Rebuff) {
-    for Parked { conn, space, records, .. } in batches {
-        rebuff(shared, conn, space, [(last_id(&records), records.len() as u32)], why);
-    }
-}
-
-pub(crate) fn rebuff_all(shared: &mut Shared, conn: ConnId, space: SpaceId, offered: &Offered, why: Rebuff) {
-    rebuff(shared, conn, space, offered.batches().map(|batch| (last_id(batch), batch.len() as u32)), why);
-}
-
-/// Turns away batches, each given by its last change and its length.
-fn rebuff(
-    shared: &mut Shared,
-    conn: ConnId,
-    space: SpaceId,
-    batches: impl IntoIterator<Item = (ChangeId, u32)>,
-    why: Rebuff,
-) {
-    let counted = batches.into_iter().inspect(|(_, changes)| count(&mut shared.counters, why.into(), *changes));
-    shared.replies.rebuff(conn, space, counted.map(|(last, _)| last), why);
-}
-
-fn answer(shared: &mut Shared, cleared: Clearance<'_>, conn: ConnId, rulings: Vec<Ruling>) {
-    rulings.iter().for_each(|ruling| count(&mut shared.counters, ruling.verdict, ruling.changes));
-    shared.replies.vouch(cleared, conn, rulings.iter().map(|ruling| (ruling.last, ruling.verdict)).collect());
-}
-
-fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
-    *match verdict {
-        Verdict::Saved => &mut counters.saved,
-        Verdict::Refused(_) => &mut counters.refused,
-        Verdict::ParentMissing | Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom | Verdict::Outdated(_) => {
-            &mut counters.deferred
-        }
-    } += u64::from(changes);
 }

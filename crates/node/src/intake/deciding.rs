@@ -1,0 +1,154 @@
+//! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
+
+use instep_model::{Payload, SpaceId};
+use instep_store::Result;
+use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
+
+use super::{
+    Intake, Load,
+    run::Run,
+    verdicts::{Decided, Ruling, answer},
+};
+use crate::{
+    clearance::{Clearance, Rebuff},
+    foresight::Foresight,
+    log::{BATCH_BYTES, News, Plan},
+    payloads::Payloads,
+    shared::Shared,
+};
+
+#[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
+enum Outcome<'a> {
+    /// These of its changes are new, and may be logged once two owners hold the payloads of all.
+    Log(News<'a>),
+    /// To be said once the log as it is now is saved.
+    Then(Verdict),
+    /// To be said at once.
+    Now(Verdict),
+}
+
+impl Intake {
+    /// Decides on batches that have had their round, or on one whose large payloads have their `second_copies`.
+    pub(super) fn log(
+        &mut self,
+        shared: &mut Shared,
+        payloads: &mut Payloads,
+        (conn, standing): (ConnId, Option<Standing>),
+        cleared: Clearance<'_>,
+        (offered, foresight): (&Offered, Foresight),
+        second_copies: Vec<ConnId>,
+    ) {
+        let space = cleared.space();
+        let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
+        let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
+        let outdated = standing.and_then(|seen| self.outdating(shared, conn, space, seen));
+        for batch in offered.batches() {
+            shared.log.warm(space, done, offered.records[done..].iter());
+            let plan = shared.log.plan(space, batch, foresight.from(done));
+            done += batch.len();
+            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated), cleared, plan));
+            match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
+                Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
+                Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
+                Outcome::Log(new) => {
+                    let large: Vec<_> = batch.iter().filter_map(|record| record.large_payload(space)).collect();
+                    let taken = if large.is_empty() || !second_copies.is_empty() {
+                        let logged = run.log(shared, payloads, &new).map_err(|_| Rebuff::Unavailable);
+                        logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
+                    } else if self.loads.contains_key(&conn) {
+                        self.uploads.park(payloads, (conn, space, standing), batch, large, shared.now)
+                    } else {
+                        Err(Rebuff::Unavailable)
+                    };
+                    at_once.extend(taken.err().map(|why| Ruling::on(batch, why.into())));
+                }
+            }
+        }
+        run.end(shared, false);
+        run.records.shrink_to(2 * BATCH_BYTES);
+        self.run_buffer = run.records;
+        answer(shared, cleared, conn, at_once);
+        if !later.is_empty() {
+            let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later };
+            self.decided.entry(space).or_default().push_back(decided);
+        }
+    }
+
+    /// The verdict for what could be logged of an offer, if that was not made under its sender's present standing.
+    fn outdating(&self, shared: &mut Shared, conn: ConnId, space: SpaceId, seen: Standing) -> Option<Verdict> {
+        // With its connection, the sender is forgotten. It offers again what it still wants.
+        let Some(&Load { sender, .. }) = self.loads.get(&conn) else { return Some(Verdict::Unavailable) };
+        let Ok(members) = shared.log.members(space) else { return Some(Verdict::Unavailable) };
+        Some(Standing::of(&members.logged, &sender)).filter(|now| *now != seen).map(Verdict::Outdated)
+    }
+
+    fn decide<'a>(
+        &self,
+        shared: &mut Shared,
+        (conn, outdated): (ConnId, Option<Verdict>),
+        cleared: Clearance<'_>,
+        plan: Plan<'a>,
+    ) -> Result<Outcome<'a>> {
+        let space = cleared.space();
+        let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
+        let (new, orphan) = match plan {
+            // A repeat is answered as the first offer was, even if its author has been revoked since.
+            Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Log(new)),
+            Plan::Fits(new) => (new, None),
+            Plan::Orphan(record) => (News::new(), Some(record)),
+        };
+        let records = || new.iter().map(|(record, _)| *record).chain(orphan);
+        let admin = shared.ledger.layout.map.admin;
+        let sender = self.loads.get(&conn).map(|load| load.sender);
+        let (is_from_admin, is_closed) = (sender == Some(admin), shared.is_closed(space));
+        // The space has been closed since this offer came. The admin's own edits help to check its members.
+        if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
+            return Ok(Outcome::Now(Verdict::Unavailable));
+        }
+        let members = &shared.log.members(space)?.logged;
+        // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
+        // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
+        let is_permitted = |record @ Record { ty, change, .. }: &Record| {
+            let is_passed_on = !is_from_admin && sender.is_some_and(|sender| members.may_write(&sender, ty));
+            members.may_write(&change.author, ty)
+                || (is_passed_on || self.vouched.voucher(space, members, record).is_some())
+                    && members.ever_allowed(&change.author, ty)
+        };
+        if !records().all(is_permitted) {
+            return refuse(Refusal::NotPermitted);
+        }
+        // A change of the members stands alone, so that all of a batch is judged by the same members.
+        let is_misplaced = |Record { change, .. }: &Record| {
+            change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
+        };
+        if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
+            return refuse(Refusal::Invalid);
+        }
+        // Only once it is saved can no other owner refuse what is offered under the new standing.
+        if let Some(verdict) = outdated {
+            return Ok(Outcome::Then(verdict));
+        }
+        if orphan.is_some() {
+            return Ok(Outcome::Now(Verdict::ParentMissing));
+        }
+        let creates = |record: &Record| record.ty.is_members() && members.is_creation(&record.change);
+        if members.name().is_none() && !records().all(creates) {
+            return refuse(Refusal::NotPermitted);
+        } else if records().any(creates) {
+            if sender.is_none() {
+                return Ok(Outcome::Now(Verdict::Unavailable));
+            } else if !is_from_admin && !is_closed {
+                shared.close_returning_space(space)?;
+            }
+        }
+        if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {
+            return refuse(Refusal::TooManyTypes);
+        }
+        if self.paused {
+            return Ok(Outcome::Now(Verdict::Unavailable));
+        } else if cleared.is_crowded(shared) {
+            return Ok(Outcome::Now(Verdict::Crowded));
+        }
+        Ok(Outcome::Log(new))
+    }
+}

@@ -1,0 +1,46 @@
+//! Logging the batches of one offer, and keeping them ready to ship in as few runs as can be.
+
+use bytes::Bytes;
+use instep_model::SpaceId;
+use instep_store::{Offset, Result};
+use instep_wire::Record;
+
+use crate::{
+    log::{BATCH_BYTES, Basis},
+    message::Batch,
+    payloads::Payloads,
+    shared::Shared,
+};
+
+/// What has been logged of an offer, and not yet kept for shipping.
+pub(super) struct Run {
+    pub space: SpaceId,
+    pub start: Offset,
+    pub records: Vec<u8>,
+}
+
+impl Run {
+    /// Logs the new changes of a batch. Several are shipped as a run of their own.
+    pub fn log(&mut self, shared: &mut Shared, payloads: &mut Payloads, new: &[(&Record, Basis)]) -> Result<()> {
+        let is_whole = new.len() > 1;
+        if new.is_empty() {
+            return Ok(());
+        } else if is_whole {
+            self.end(shared, false);
+        }
+        shared.log.append_batch(self.space, new, None, |record, start| {
+            record.encode(&mut self.records);
+            record.large_payload(self.space).inspect(|key| payloads.note_logged(key, start));
+        })?;
+        if is_whole || self.records.len() >= BATCH_BYTES {
+            self.end(shared, is_whole);
+        }
+        Ok(())
+    }
+
+    pub fn end(&mut self, shared: &mut Shared, is_whole: bool) {
+        let run = Batch { is_whole, ..Batch::loose(self.space, Bytes::copy_from_slice(&self.records)) };
+        self.records.clear();
+        shared.log.keep_for_shipping(std::mem::replace(&mut self.start, shared.log.end()), run, None);
+    }
+}
