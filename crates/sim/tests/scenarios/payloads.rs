@@ -538,7 +538,7 @@ fn owners_that_turn_an_upload_away_say_that_they_lack_room_until_they_have_it() 
 fn the_only_holder_of_a_payload_is_named_by_those_that_need_it() {
     let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(24) });
     let camera = world.join(space, &["photo"]);
-    world.leave_no_room_for_payloads(b);
+    world.set_free_bytes(b, Some(2 * MB as u64));
     saved_photo(&mut world, camera, 5 * MB);
     world.run_for(secs(3));
     let absent = world.node(c).status().index;
