@@ -303,7 +303,10 @@ impl World {
 
     fn act(&mut self, host: Host, action: Action) {
         match action {
-            Action::Dial(dial, node) => self.dial(host, dial, self.nodes[usize::from(node)]),
+            Action::Dial(dial, node) => {
+                self.note_dial(host);
+                self.dial(host, dial, self.nodes[usize::from(node)]);
+            }
             Action::Send(conn, frame) => self.send(host, conn, frame),
             Action::Close(conn) => self.close(host, conn),
             Action::Job(job) => self.start_job(host, job),

@@ -20,6 +20,8 @@ pub struct Traffic {
     pub comparisons: usize,
     /// Its requests for content.
     pub pulls: usize,
+    /// Its attempts to connect.
+    pub dials: usize,
 }
 
 type Lie = Box<dyn FnMut(&mut ToDevice)>;
@@ -37,6 +39,10 @@ impl World {
     /// A device's traffic so far.
     pub fn traffic(&self, host: impl Into<Host>) -> Traffic {
         self.wiretap.traffic.get(&host.into()).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn note_dial(&mut self, host: Host) {
+        self.wiretap.traffic.entry(host).or_default().dials += 1;
     }
 
     /// Lets `rewrite` see and alter each message to a device, as a lying node could, until [`World::end_faults`].

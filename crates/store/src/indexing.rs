@@ -208,3 +208,22 @@ impl<S: Side> StoreOf<S> {
         if new == old { Ok(()) } else { self.index.put_stub(number, tree, Some(&old), Some(new)) }
     }
 }
+
+#[test]
+fn the_search_for_long_histories_ends_although_damage_has_put_keys_out_of_order() {
+    use instep_model::{ChangeId, DeviceId, Heads, Root, SpaceId};
+
+    let mut store =
+        crate::device::Store::open(instep_disk::SimDisk::new(0).shared(), crate::Config::device(0)).unwrap();
+    let root =
+        Root { space: SpaceId([1; 32]), ty: "order".parse().unwrap(), author: DeviceId([2; 32]), nonce: [0; 16] };
+    store.insert(&root, Heads::one(ChangeId([3; 32]))).unwrap();
+    let number = store.index.catalog.number(root.space, &root.ty).unwrap();
+    let stub = store.index.table(TableId::Stubs).get(&tree_key(number, root.id()), <[u8]>::to_vec).unwrap().unwrap();
+    // It lies after every sound key, and names a tree that lies before it.
+    let wrong = [&number.to_be_bytes()[..], &[0xff; 32], &root.id().0].concat();
+    store.index.put(TableId::Stubs, &wrong, Some(&stub));
+    store.backlog.types.extend([(number, Vec::new())]);
+    store.index_backlog(&mut 100).unwrap();
+    assert!(!store.is_indexing());
+}
