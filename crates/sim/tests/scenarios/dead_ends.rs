@@ -48,6 +48,23 @@ fn a_tablet_offers_little_to_a_cluster_that_cannot_save_and_everything_once_it_c
 }
 
 #[test]
+fn nodes_that_close_each_connection_under_an_offer_are_dialled_with_pauses() {
+    for (hung, full) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let (mut world, space, owners) = cluster(Options::large(1));
+        let tablet = world.join(space, &["order"]);
+        fill(&mut world, tablet, "order", 1, None);
+        world.set_disk_stalled(owners[hung], true);
+        world.set_free_bytes(owners[full], Some(0));
+        // By now the hung node closes each connection as it comes.
+        world.run_for(secs(20));
+        world.create(tablet, "order");
+        world.run_for(secs(120));
+        let dials = world.traffic(tablet).dials;
+        assert!(dials < 400, "{dials} dials, with owner {hung} hung and {full} full");
+    }
+}
+
+#[test]
 fn an_upload_that_does_not_fit_is_turned_away_by_its_length_and_holds_up_nothing() {
     for lengths in [&[25 * MB][..], &[5 * MB; 5]] {
         let (mut world, space, owners) = cluster(Options::large(1));

@@ -88,3 +88,11 @@ impl Probing {
         (self.failed_flights, self.next_at, self.credit) = (0, Now::ZERO, 0);
     }
 }
+
+#[test]
+fn probing_goes_on_when_the_outbox_is_read_afresh() {
+    let probing = Probing { failed_flights: FAILED_FLIGHTS, ..Probing::default() };
+    let mut offers = super::Offers { probing, ..super::Offers::default() };
+    offers.forget_batches();
+    assert!(offers.probing.is_on());
+}
