@@ -59,3 +59,36 @@ The last row shows no gain, but its two runs are not alike, and every core was t
 at once was passed over: after a failure the imported records would no longer be the first ones, and `--skip` relies on
 that. A wrong guess: export looked bound by writing files, but two thirds of its profile was in the server, much of it
 looking each object up three times across 67 types. It now takes small payloads from the history that it has read.
+
+## Speed at 0.1.0
+
+This takes minutes, and about 20 GB of disk.
+
+```sh
+cargo bench -p instep --bench operations -- --objects 1000 --objects 1000000 --payload-mib 4096 --synced-mib 1024
+```
+
+These figures come from a 32-core machine that other work kept at a load of 60 to 90, so expect better on a quiet one.
+Three nodes ran beside the device, on the same disk. Short operations are medians, and long ones single runs. Each space
+also holds 10,000 files (145 MB) and one object with 20,000 changes. A dash is not measured.
+
+| operation | 1,000 records | 1,000,000 records |
+|---|---:|---:|
+| `get`, opening the device; beside `device run` | 32 ms; 14 ms | 65 ms; - |
+| `put`, opening the device; with `--wait` | 56 ms; 70 ms | 69 ms; 78 ms |
+| HTTP get; put; put until saved | 0.07 ms; 2.8 ms; 11 ms | - |
+| `ls` of the records | 44 ms | 3.9 s |
+| `log` of 20,000 changes; through HTTP | 0.62 s; 0.12 s | 0.65 s; - |
+| `import --records`; the `sync` after it | 89 ms; 0.10 s | 64 s; 21 s |
+| `export --records` | 72 ms | - |
+| `import` of the files; `export` | 2.4 s; 2.4 s | 4.4 s; - |
+| a new device's `sync` of everything | 1.1 s | 26 s |
+| `verify`; narrowing all of it away | 1.4 s; 2.9 s | - |
+
+A device indexes its unsaved changes in memory, so an import that outruns the cluster grows: the million records peaked at 356 MB.
+
+| a 4 GiB payload, on tmpfs | time | added memory |
+|---|---:|---:|
+| for comparison, copying the file | 2.8 s | |
+| `put`; `get` | 4.2 s; 10.2 s | 4 MB; 5 MB |
+| HTTP put; get | 8.4 s; 5.0 s | 2 MB; 5 MB |
