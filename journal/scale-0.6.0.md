@@ -181,3 +181,13 @@ Saves include a round trip of 20 or 60 ms. The core thread's mean gives the 73% 
 | `machines/grow.toml`: an eleventh node joins ten | 0.92× its share was moved. 0.6.0 [copies files](copying.md), which moves more |
 | `larkspur-tenth.toml`, on one 32-core machine | the busiest node used 2.3× the mean CPU; the busy space has 63% of the writes there, against 36% in Larkspur |
 | a restarted node with 2,000 idle spaces | 6.9 KB of memory for each with 100 objects, and 7.9 KB with 1,000; 1 KB/s to its peers in all |
+
+## Examples for sizing, from 0.1.0
+
+These were measured on 4-core virtual machines.
+
+| a node's load | cores | core thread busy | memory |
+|---|---|---|---|
+| 180 spaces with 9,000 changes/s in all, and 1,320 devices | 1.3 to 1.5 | 66% among 3 nodes, 91% among 30 | 0.7 GB |
+| the mean of 30 nodes with 2,000 spaces and 40,000 devices, sending 1 Gbit/s each | 1.0 | 48% | 1.1 GB |
+| among those, an owner of the space with 5,000 changes/s and 10,000 devices | 1.1 to 1.4 | 55 to 77% | 1.5 GB |

@@ -139,5 +139,6 @@ A seed takes 0.4 core-seconds, and the profile is flat: copying, hashing and sig
 
 ## Seeds that failed in 0.7.0
 
-At 307c998, one of 24,000 seeds failed, and none of 4,000 with `--logs`. In seed 804906, heads wait behind long frames on a thin link, and digests agree too late.
+At 307c998, one of 24,000 seeds failed, and none of 4,000 with `--logs`. After the last fault, digests agreed in about 0.6 simulated seconds at the median.
+In seed 804906, heads wait behind long frames on a thin link, and digests agree too late.
 In 911203, a revoked device with a full disk offers the same changes again and again. Neither has a scenario yet.
