@@ -218,3 +218,32 @@ fn heads_that_a_restore_sets_back_still_cover_what_the_device_holds() {
     }
     assert!(world.status(crew).in_step);
 }
+
+/// A known issue: only the content can show that a new head does not follow what is held, and heads do not wait for that.
+#[test]
+#[should_panic(expected = "the heads do not cover what is held")]
+fn heads_cover_what_the_device_holds_although_the_restored_object_has_been_edited() {
+    let mut depot = Depot::new(0);
+    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
+    let world = &mut depot.world;
+    world.settle();
+    let backup = world.back_up_cluster();
+    world.isolate(office);
+    // The backups do not know the crew's cursors, which are of later boots, so it compares.
+    world.owners(depot.space).into_iter().for_each(|node| world.crash_for(node, instep_sim::Crash::PowerLoss, ms(10)));
+    world.run_for(ms(10_000));
+    let lost = world.edit(crew, object);
+    world.wait_saved(lost);
+    world.run_for(ms(2000));
+
+    world.restore_cluster(&backup);
+    world.heal();
+    world.isolate(crew);
+    let other = world.edit(office, object);
+    world.wait_saved(other);
+    world.heal();
+    for _ in 0..20_000 {
+        world.run_for(ms(1));
+        assert!(world.heads(crew, object).has(&lost), "the heads do not cover what is held");
+    }
+}
