@@ -11,5 +11,7 @@
 **Test.** `reads::cases::heads_that_a_restore_sets_back…`.
 
 **Left.** If somebody has already edited the restored object, the new head is not held, and only a pull can tell whether it follows what is. The object is pending until then, as any other that is behind.
+Showing the held heads too would put a false head beside its child in every ordinary case, and heads may not wait for content. A fix needs the comparison to say whether the device's heads are in the cluster's history, and has not been tried.
+`heads_cover_what_the_device_holds_although…` in the same file is expected to fail.
 
 **Cost.** One search of the held history for each object that a comparison leaves pending.

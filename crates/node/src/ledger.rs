@@ -44,6 +44,8 @@ pub(crate) struct Ledger {
     pub confirmed: bool,
     pub agreement: Agreement,
     pub boots: Boots,
+    /// How many of the last starts have met no peer.
+    pub unmet_boots: usize,
     /// How much of the log was durable. A shorter log has lost data.
     pub synced: Offset,
     /// Every record before this is saved.
@@ -73,6 +75,9 @@ pub(crate) struct Ledger {
     pub settled: bool,
     pub pledges: Pledges,
     pub losses: Losses,
+    /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
+    #[serde(skip)]
+    pub old_keepers: BTreeSet<NodeIndex>,
     /// Where the log has the spaces that were given up with no handover, while losses may make these the last copies.
     pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
     /// Where each space begins on the lanes that are not yet read to the end.
@@ -88,6 +93,7 @@ impl Ledger {
             layout,
             agreement: Agreement::default(),
             boots: Boots::default(),
+            unmet_boots: 0,
             synced: 0,
             saved: 0,
             payloads_held: 0,
@@ -103,6 +109,7 @@ impl Ledger {
             settled: false,
             pledges: Pledges::default(),
             losses: Losses::default(),
+            old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),
             floors: BTreeMap::new(),
         }
@@ -136,6 +143,18 @@ impl Ledger {
     /// Whether such a record is one that the node keeps.
     pub fn is_live(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
         places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
+    }
+
+    /// Begins the boot of a start. A peer takes a boot that it remembers, and the node does not, for a loss. So in a crash
+    /// loop, the boots that no peer has heard of make room for each other.
+    pub fn begin_boot(&mut self, random: u64, log_end: Offset) {
+        let boots = &mut self.boots.0;
+        if boots.len() >= BOOTS && self.unmet_boots >= BOOTS / 2 {
+            let (_, start) = boots.remove(BOOTS / 2);
+            boots[BOOTS / 2].1 = boots[BOOTS / 2].1.min(start);
+        }
+        self.unmet_boots += 1;
+        self.boots.begin(random, log_end);
     }
 
     /// Notes a lost boot, and returns whether that is news.

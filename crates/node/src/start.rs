@@ -40,6 +40,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         (None, Some(node)) => Ledger::new(config.id, node.index, Layout::steady(config.map.clone(), false)),
         (None, None) => return Err(Error::NotInMap),
     };
+    ledger.forget_outlived_restore(store.spaces());
     if is_index_foreign {
         // It may be the log that has been swapped, and then the ledger describes another one too.
         tracing::warn!("the log lacks the last change of the index");
@@ -75,7 +76,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));
-    ledger.boots.begin(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
+    ledger.begin_boot(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
         ledger.losses.note_birth(ledger.index, may_be_new.then_some(LossId(ledger.boots.current().0)));

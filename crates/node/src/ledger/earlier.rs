@@ -48,7 +48,7 @@ struct Head {
 struct Tail {
     pledges: Pledges,
     source: Source,
-    _keepers: BTreeSet<NodeIndex>,
+    keepers: BTreeSet<NodeIndex>,
     floors: BTreeMap<(NodeIndex, Lane), Floors>,
 }
 
@@ -101,10 +101,42 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
         settled: head.settled,
         pledges: tail.pledges,
         losses,
+        old_keepers: if head.lossy { BTreeSet::new() } else { tail.keepers },
         floors,
         ..Ledger::new(head.id, head.index, head.layout)
     };
     Some((generation, ledger))
+}
+
+impl Ledger {
+    /// 0.7.0 remembered a restore for good if three nodes had been in it, but closed only the spaces of those three. If it
+    /// had closed none of this node's `spaces`, nobody was asked to open any, and the upgrade must not close them.
+    pub fn forget_outlived_restore(&mut self, mut spaces: impl Iterator<Item = SpaceId>) {
+        let keepers = std::mem::take(&mut self.old_keepers);
+        let is_kept = |space| {
+            let owners = self.layout.map.owners(&space);
+            !owners.contains(&self.index) || owners.iter().any(|owner| keepers.contains(owner))
+        };
+        if !keepers.is_empty() && spaces.all(is_kept) {
+            self.losses.own = None;
+        }
+    }
+}
+
+#[test]
+fn a_restore_under_0_7_0_is_forgotten_if_each_space_had_an_owner_that_kept_its_data() {
+    use instep_model::{NodeInfo, SecretKey};
+    let node =
+        |index| NodeInfo { index, id: DeviceId([index as u8; 32]), address: format!("n:{index}"), zone: String::new() };
+    let map = ClusterMap::new(&SecretKey::from_seed([9; 32]), (0..4).map(node).collect()).unwrap();
+    let without = |other| (0..).map(|byte| SpaceId([byte; 32])).find(|it| !map.owners(it).contains(&other)).unwrap();
+    for (keepers, spaces, stays) in [(&[3][..], [1, 2], false), (&[3], [1, 3], true), (&[], [1, 2], true)] {
+        let mut ledger = Ledger::new(node(0).id, 0, Layout::steady(map.clone(), false));
+        ledger.losses.lose(LossId(1), true);
+        ledger.old_keepers.extend(keepers);
+        ledger.forget_outlived_restore(spaces.map(without).into_iter());
+        assert_eq!(ledger.losses.own.is_some(), stays);
+    }
 }
 
 #[test]

@@ -173,6 +173,7 @@ impl Peers {
     /// Compares the log with what a peer was once told is durable. One recovery makes up for all of a lost boot, so a
     /// peer that goes on remembering it does not start another.
     fn check_witness(&mut self, shared: &mut Shared, witnessed: Option<Position>) {
+        shared.ledger.unmet_boots = 0;
         let Some(lost) = witnessed.filter(|durable| shared.resolve(durable) != Some(durable.offset)) else { return };
         // After an earlier loss, a boot that the node does not know may be from before that, and long made up for.
         let is_certain = shared.ledger.lost_boots.is_empty() || shared.resolve(&lost).is_some();

@@ -92,6 +92,19 @@ fn owners_that_lose_data_in_turn_close_nothing_and_nor_do_new_nodes_after_them()
     spaces.into_iter().for_each(|space| assert_eq!(cluster.read(cluster.owners(space)[0], space), Ok(2)));
 }
 
+#[test]
+fn two_nodes_that_crash_hundreds_of_times_before_they_meet_a_peer_close_nothing() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    for node in [0, 1].repeat(600) {
+        cluster.stop(node);
+        cluster.start(node);
+    }
+    cluster.until_ready();
+    cluster.write(0, space, 1, 10);
+}
+
 /// Four of five nodes have started, and have a space.
 fn young_cluster() -> (Cluster, SpaceId) {
     let mut cluster = Cluster::cold(5, 0);
