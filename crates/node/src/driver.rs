@@ -132,9 +132,12 @@ pub enum Error {
     /// The data folder, or a part of it, was taken away from the running node.
     #[error("{0}; start the node again, and it recovers from its peers")]
     Gone(io::Error),
-    /// A peer has found another process with this key at the node's address, or has counted one since this one started.
+    /// A peer has found another process with this key at the node's address.
     #[error("a second process has run with this node's key; run only one, at the address that the cluster file gives")]
     Twin,
+    /// Another process with this key may have vouched for changes that this one lacks. Open the node again, and it reads them.
+    #[error("a second process has run with this node's key; start this one again, and it catches up from its peers")]
+    Superseded,
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),

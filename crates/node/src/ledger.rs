@@ -13,7 +13,7 @@ use std::{
 };
 
 use instep_disk::{Disk, File, Job, Ticket};
-use instep_model::{DeviceId, NodeIndex, SpaceId, codec::Reader};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId, codec::Reader};
 use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,8 @@ pub(crate) struct Ledger {
     pub settled: bool,
     pub pledges: Pledges,
     pub losses: Losses,
+    /// The last map that had this node, once it has left.
+    pub left_map: Option<ClusterMap>,
     /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
     #[serde(skip)]
     pub old_keepers: BTreeSet<NodeIndex>,
@@ -109,6 +111,7 @@ impl Ledger {
             settled: false,
             pledges: Pledges::default(),
             losses: Losses::default(),
+            left_map: None,
             old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),
             floors: BTreeMap::new(),
@@ -125,14 +128,20 @@ impl Ledger {
         self.lossy &= !self.owed.is_empty() || self.layout.is_sealed();
     }
 
-    /// Whether a change of map that leaves out this peer is under way, or proposed.
-    pub fn is_being_retired(&self, peer: NodeIndex) -> bool {
-        let mut maps = std::iter::once(self.layout.target()).chain(self.agreement.proposals.values());
-        self.peers().any(|known| known == peer) && maps.any(|map| map.node(peer).is_none())
+    /// Whether a change of map that leaves out this peer is under way or proposed, or may be waiting behind a proposal.
+    pub fn may_be_given_up(&self, peer: NodeIndex) -> bool {
+        let may_leave = self.layout.target().node(peer).is_none() || !self.agreement.proposals.is_empty();
+        self.peers().any(|known| known == peer) && may_leave
     }
 
     pub fn is_removed(&self) -> bool {
         self.layout.index_of(&self.id).is_none()
+    }
+
+    /// The newest map that has this node.
+    pub fn last_own_map(&self) -> Option<&ClusterMap> {
+        let maps = [self.layout.target(), self.layout.origin()].into_iter().chain(&self.left_map);
+        maps.into_iter().find(|map| map.node_with_id(&self.id).is_some())
     }
 
     /// Whether a record of `space` that ends at `end` has been given up.
@@ -347,7 +356,7 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
 
 #[test]
 fn failed_fsyncs_in_two_lives_and_a_power_cut_leave_a_sound_copy() {
-    use instep_model::{ClusterMap, NodeInfo, SecretKey};
+    use instep_model::{NodeInfo, SecretKey};
     let node =
         |index| NodeInfo { index, id: DeviceId([index as u8; 32]), address: format!("n:{index}"), zone: String::new() };
     let map = ClusterMap::new(&SecretKey::from_seed([9; 32]), (0..3).map(node).collect()).unwrap();

@@ -54,6 +54,6 @@ pub use report::Report;
 pub use restore::{Closure, LossId};
 pub use saver::Saver;
 pub use status::{
-    AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
+    AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };
 pub use verify::{is_node_folder, stored_address, verify};

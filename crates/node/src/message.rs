@@ -15,7 +15,7 @@ use crate::{
     audit, copying,
     layout::{Lane, Layout, Placement},
     peers::{Floors, Stamp, Words},
-    restore::{Losses, Parcel},
+    restore::{self, Losses, Parcel},
     standing::Standing,
 };
 
@@ -90,8 +90,13 @@ pub(crate) enum Message {
     HandOver(Box<Parcel>),
     /// Follower: whether those are saved, with their payloads here. If not, they are to be offered again.
     HandedOver { name: Offset, is_saved: bool },
-    /// Both, last: another process has been counted under the key of the one with this boot, which has to stop.
-    Twin(BootId),
+    /// Both, last: another process has followed the one with this boot under its key. So this one has to start again if
+    /// it is at the node's address, and else to stop.
+    Twin { boot: BootId, is_at_address: bool },
+    /// Both, on a connection that a node has opened which the map leaves out.
+    Former(Box<restore::Note>),
+    /// Shipper, before any `Pong`: the last boots of each node that another has followed.
+    Barred(Vec<(NodeIndex, BootId)>),
 }
 
 impl Message {

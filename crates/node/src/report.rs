@@ -105,6 +105,7 @@ impl Report<'_> {
             closure: ledger.losses.closure().clone(),
             has_loss: ledger.losses.own.is_some(),
             handing_over,
+            former_nodes: self.saver.former.waiting(shared),
             spaces_behind: spaces_behind as u64,
             spaces_lacking_payloads: (lacks.len() - spaces_behind) as u64,
             lacks_room: self.saver.payloads.fetcher.turns_payloads_away(),
@@ -211,6 +212,17 @@ impl Saver {
             }
             Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
             Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
+            Ok(AdminRequest::Trust(id)) => {
+                self.former.trust(id);
+                Ok(status(self))
+            }
+            Ok(AdminRequest::GiveUp(node)) => {
+                let ledger = &mut self.shared.ledger;
+                if ledger.may_be_given_up(node) && ledger.pledges.given_up.insert(node) {
+                    self.shared.save_ledger();
+                }
+                Ok(status(self))
+            }
         };
         let reply = outcome.unwrap_or_else(AdminReply::Refused);
         // The reply goes with the next turn, which does not come if the ledger has failed.
@@ -226,6 +238,8 @@ impl Saver {
                 && !self.shared.ledger.pledges.given_up.contains(peer)
         };
         let needed = retired.iter().find(is_needed).filter(|_| !accepts_loss);
+        let leavers = self.shared.ledger.layout.target().nodes.iter().filter(|node| map.node(node.index).is_none());
+        let giver = leavers.map(|node| node.index).find(|node| self.peers.may_hand_over(&self.shared, *node));
         let ledger = &mut self.shared.ledger;
         if !ledger.confirmed || ledger.is_removed() {
             return Err("this node is not part of the running cluster; ask another".into());
@@ -235,6 +249,12 @@ impl Saver {
             if let Some(peer) = needed {
                 return Err(format!(
                     "node {peer} may be the only holder of a saved change; --accept-loss goes on without it"
+                ));
+            }
+            if let Some(node) = giver.filter(|_| !accepts_loss) {
+                return Err(format!(
+                    "node {node} may have the only copy of spaces that it has yet to hand over; keep it running until \
+                     `instep cluster status` shows it ready, or give --accept-loss to go on without them"
                 ));
             }
             ledger.agreement.propose(ledger.layout.target(), map)?;

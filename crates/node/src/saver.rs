@@ -23,7 +23,7 @@ use crate::{
     message::{Follow, Inventory, Message},
     payloads::Payloads,
     peers::{Dial, LaneOf, Peers, STALL_REQUEST},
-    restore::{Closure, Handover},
+    restore::{Closure, Former, Handover},
     salvage::Salvage,
     serving::Serving,
     sessions::Barriers,
@@ -43,6 +43,7 @@ pub struct Saver {
     pub(crate) payloads: Payloads,
     pub(crate) salvage: Salvage,
     pub(crate) handover: Handover,
+    pub(crate) former: Former,
     /// The closure for which sessions were last ended.
     pub(crate) enforced: Closure,
     pub(crate) giving: Giving,
@@ -78,6 +79,7 @@ impl Saver {
             payloads: Payloads::new(files.clone(), &shared),
             salvage: Salvage::new(&mut shared)?,
             handover: Handover::default(),
+            former: Former::default(),
             enforced: Closure::default(),
             giving: Giving::new(files.clone()),
             taking: Taking::new(disk.clone(), files),
@@ -111,6 +113,7 @@ impl Saver {
             match Dial::of(dial) {
                 Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
                 Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
+                Some(Dial::Former(index)) => self.former.dialled(&mut self.shared, conn, (index, peer)),
                 None => self.shared.outputs.push_back(Output::Close { conn }),
             }
         } else if is_admin || is_peer || self.make_room() {
@@ -137,7 +140,7 @@ impl Saver {
         match Dial::of(dial) {
             Some(Dial::Stream(lane)) => self.peers.dial_failed(&self.shared, lane),
             Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, &mut self.peers, number),
-            None => {}
+            Some(Dial::Former(_)) | None => {}
         }
     }
 
@@ -153,14 +156,21 @@ impl Saver {
             self.stirred = true;
             match incoming.0 {
                 Frame::Heartbeat => true,
-                Frame::Peer(Message::Twin(boot), _) => {
-                    self.shared.fatal =
-                        (boot == self.shared.boot()).then_some(Error::Twin).or(self.shared.fatal.take());
+                Frame::Peer(Message::Twin { boot, is_at_address }, _) => {
+                    if boot == self.shared.boot() {
+                        self.shared.fatal = Some(if is_at_address { Error::Superseded } else { Error::Twin });
+                    }
                     true
                 }
                 Frame::Peer(message, records) if following => self.hear_shipper(conn, lane, message, records),
                 Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
                 Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) | Frame::Piece(_) => false,
+            }
+        } else if self.former.has(conn) {
+            self.stirred = true;
+            match incoming.0 {
+                Frame::Peer(message, _) => self.hear_on_former_link(conn, message),
+                frame => matches!(frame, Frame::Heartbeat),
             }
         } else {
             self.hear_of_copy(conn, incoming.0)
@@ -214,6 +224,10 @@ impl Saver {
                 self.forget_device(conn);
                 self.giving.begin_heads(&mut self.shared, conn, peer, &want);
             }
+            Frame::Peer(Message::Former(note), _) => {
+                self.forget_device(conn);
+                return self.answer_former_node(conn, id, *note);
+            }
             Frame::Device(_) | Frame::Peer(..) | Frame::Piece(_) => return false,
         }
         true
@@ -266,6 +280,7 @@ impl Saver {
                 peers.hear_losses(shared, lane.0, &losses);
                 self.enforce_closure();
             }
+            Message::Barred(boots) => peers.hear_of_barred(shared, &boots),
             Message::HandOver(parcel) => return self.take_parcel(conn, *parcel),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {
@@ -338,6 +353,9 @@ impl Saver {
         self.stirred = true;
         self.peers.closed(&self.shared, conn);
         self.giving.closed(conn);
+        if self.former.closed(conn) {
+            self.forget_source(conn, Vec::new());
+        }
         self.taking
             .number_of(conn)
             .into_iter()

@@ -1,6 +1,6 @@
 //! What a node says about itself, and what an operator can ask of it.
 
-use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Closure, LossId};
@@ -44,6 +44,8 @@ pub struct Status {
     pub has_loss: bool,
     /// How many closed spaces it has yet to hand over, since its backup is from before they moved.
     pub handing_over: u64,
+    /// The restored nodes that the map leaves out, and that have yet to hand over closed spaces.
+    pub former_nodes: Vec<FormerNode>,
     /// In how many of those that it owns it has yet to catch up, or may lack a change that was saved over 3 s ago.
     pub spaces_behind: u64,
     /// In how many others it lacks the large payload of such a change, which a co-owner may have.
@@ -78,6 +80,17 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.
     pub counters: Counters,
+}
+
+/// A node of an earlier map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormerNode {
+    /// Its number there.
+    pub index: NodeIndex,
+    /// Its public key.
+    pub id: DeviceId,
+    /// Whether an operator has [trusted](AdminRequest::Trust) it.
+    pub is_trusted: bool,
 }
 
 /// A peer that a node waits for.
@@ -224,11 +237,17 @@ pub enum AdminRequest {
     /// One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`] once it is on that node's disk.
     /// The nodes do the rest by themselves; it is done when the map is in force and there is no transition.
     ///
-    /// It is refused if the node waits for one that the map leaves out.
+    /// It is refused if the node waits for one that the map leaves out, or that one has yet to hand over closed spaces.
     Propose(ClusterMap),
     /// [`AdminRequest::Propose`], and no node is to wait for those that the map leaves out. A change that was saved
     /// with one of them alone is lost.
     ProposeAcceptingLoss(ClusterMap),
+    /// No node is to wait for this one until one of the present proposals has been chosen, so that the map which leaves
+    /// it out can follow that. Answered by [`AdminReply::Status`].
+    GiveUp(NodeIndex),
+    /// Has this node take closed spaces from one of its [`Status::former_nodes`], until it restarts or they are opened.
+    /// Answered by [`AdminReply::Status`].
+    Trust(DeviceId),
     /// Lets devices into the closed spaces, if this names all the [losses](Closure::losses) that close them. One node is
     /// enough. Answered by [`AdminReply::Status`] once that is on its disk.
     Open(Vec<LossId>),

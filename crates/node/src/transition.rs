@@ -14,6 +14,7 @@ use crate::{
     layout::{Lane, Layout, Phase},
     message::{Message, View},
     peers::{Follower, LINKS_UP},
+    restore::LossId,
     standing::{Past, QUORUM},
 };
 
@@ -199,6 +200,10 @@ impl Saver {
         let (me, log_end) = (self.shared.me(), self.shared.log.end());
         let shared = &mut self.shared;
         let ledger = &mut shared.ledger;
+        let departs = layout.index_of(&ledger.id).is_none() && !ledger.is_removed();
+        if departs {
+            ledger.left_map = ledger.last_own_map().cloned();
+        }
         let before = std::mem::replace(&mut ledger.layout, layout);
         let layout = &ledger.layout;
         tracing::info!(map = layout.map.version, lane = ?layout.extra_lane(), "entering a new stage of the map");
@@ -229,7 +234,10 @@ impl Saver {
                 dropped.insert(space);
             }
         }
-        if ledger.is_removed() && !finishes && !shared.log.spaces().is_empty() {
+        if departs {
+            ledger.losses.leave((keeps_all && !finishes).then_some(LossId(ledger.boots.current().0)));
+        }
+        if departs && !finishes && !shared.log.spaces().is_empty() {
             tracing::warn!(
                 spaces = ?shared.log.spaces(),
                 "the cluster's map leaves this node out, and no handover of these spaces is known here; if the cluster \

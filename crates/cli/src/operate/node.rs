@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use instep_disk::RealDisk;
 use instep_net::{Rerouted, read_cluster, read_key};
+use instep_node::Error;
 use instep_server::{OpenFiles, Options, Server, listen};
 use tokio::sync::oneshot;
 
@@ -91,7 +92,9 @@ pub async fn run(Command::Run(mut run): Command) -> Result<()> {
             () = server.stopped() => false,
         };
         match server.stop() {
-            Err(instep_server::Error::Node(instep_node::Error::Damaged)) if !is_asked_to_stop => run.recover = false,
+            Err(instep_server::Error::Node(Error::Damaged | Error::Superseded)) if !is_asked_to_stop => {
+                run.recover = false;
+            }
             outcome => break outcome?,
         }
     }

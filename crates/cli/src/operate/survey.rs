@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_net::{Client, read_key};
-use instep_node::{AdminReply, AdminRequest, Closure, Lack, SpaceStatus, Status};
+use instep_node::{AdminReply, AdminRequest, Closure, FormerNode, Lack, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -145,6 +145,11 @@ impl Survey {
         closure
     }
 
+    /// The nodes of earlier maps that have closed spaces to hand over, as each node that answers sees them.
+    pub fn former_nodes(&self) -> impl Iterator<Item = &FormerNode> {
+        self.answers().flat_map(|answer| &answer.status.former_nodes)
+    }
+
     /// The latest map that is in force, or that the cluster is moving to.
     pub fn newest(&self) -> Option<&ClusterMap> {
         let targets = self.answers().filter_map(|answer| Some(&answer.status.transition.as_ref()?.target));
@@ -185,6 +190,11 @@ impl Survey {
             }
         }
         summaries.into_values().collect()
+    }
+
+    /// Those of them that admit no device.
+    pub fn closed_spaces(&self) -> impl Iterator<Item = SpaceSummary> + use<> {
+        self.spaces().into_iter().filter(|space| space.closed)
     }
 
     /// Whether this node has answered that it is ready.

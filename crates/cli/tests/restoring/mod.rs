@@ -3,17 +3,22 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use instep_model::SpaceId;
+use instep_model::{Change, Heads, Kind, MemberEdit, Root, SpaceId};
 use instep_net::{generate_key, read_cluster};
 use instep_node::{AdminReply, AdminRequest};
 use instep_server::testing::{block_on, reserve_port, wait_for};
-use instep_wire::{ToDevice, ToNode};
+use instep_wire::{Record, ToDevice, ToNode};
 use serde_json::json;
 
 use crate::{ACCESS, Running, Shell, three_nodes};
 
 /// A thread ends the call that it is in before it stops.
 const UNTIL_STOPPED: &str = "while grep -h ^State /proc/$node/task/*/status | grep -qv stopped; do sleep 0.01; done";
+
+fn restore(shell: &Shell, node: usize) -> Running {
+    let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --recover");
+    Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
+}
 
 fn in_shell(shell: &Shell, script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).current_dir(shell.path("")).status().unwrap().success());
@@ -55,6 +60,67 @@ fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened(
 }
 
 #[test]
+fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = Vec::from([0, 1, 2].map(&start));
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    nodes.clear();
+    in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup");
+    nodes.extend([0, 1, 2].map(&start));
+    shell.run("cluster status c --wait 30");
+    let ports = [(); 3].map(|()| reserve_port());
+    for (node, (_, address)) in (3..).zip(&ports) {
+        shell.run(&format!("cluster add-node c {address} --no-wait"));
+        nodes.push(start(node));
+        shell.run(&format!("cluster add-node c {address}"));
+    }
+    (0..3).for_each(|node| _ = shell.run(&format!("cluster remove-node c {node}")));
+    nodes.clear();
+
+    in_shell(&shell, "rm -r d?; cp -a backup/. .");
+    nodes.extend((0..6).map(|node| restore(&shell, node)));
+    let former = || shell.json("cluster status c --wait 30")["former_nodes"].clone();
+    wait_for("the removed nodes to call", || (former() == json!([0, 1, 2])).then_some(()));
+    shell.fails(1, "cluster open c", "which have left the map");
+    wait_for("the handover to end", || (former() == json!([])).then_some(()));
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+}
+
+#[test]
+fn a_space_that_comes_back_after_the_operator_has_looked_is_not_opened_unseen() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let _nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let device = instep_net::Client::new(generate_key(), read_cluster(&shell.path("c/cluster.toml")).unwrap());
+    let bring_back = |name: &str| {
+        let space = SpaceId::named(&admin.id(), name);
+        let (root, edit) = (Root::members(space, admin.id()), MemberEdit::Create { name: name.into() });
+        let change =
+            Change::sign(&admin, root.id(), Heads::one(root.id().as_change()), 1, Kind::Opaque, edit.payload());
+        let (record, mut records) =
+            (Record { ty: root.ty, nonce: Some(root.nonce), change: change.unwrap() }, Vec::new());
+        record.encode(&mut records);
+        wait_for("the space to come back", || {
+            _ = block_on(async {
+                let mut session = device.session(&device.map().nodes[0]);
+                session.send(&ToNode::Offer { space, standing: None, records: records.clone().into() });
+                session.receive().await
+            });
+            shell.run(&format!("space list {ACCESS}")).contains(name).then_some(())
+        });
+    };
+    bring_back("north");
+    assert_eq!(shell.json("cluster status c --wait 30")["closed_spaces"][0]["name"], "north");
+    bring_back("south");
+    shell.fails(1, "cluster open c", "\"south\" had not been listed");
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 2\n");
+}
+
+#[test]
 fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
@@ -81,6 +147,24 @@ fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     let nodes = Vec::from_iter(map.nodes.iter().map(|node| (node.index, &*node.zone)));
     assert_eq!((map.version, nodes), (5, vec![(0, ""), (2, ""), (4, ""), (5, "east")]));
+}
+
+#[test]
+fn a_command_that_accepts_a_loss_lets_an_earlier_proposal_go_first() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    drop(nodes);
+    // Both wait for the third, and so do not vote.
+    let _staying = [0, 1].map(&start);
+    let [(_first, first), (_second, second)] = [(); 2].map(|()| reserve_port());
+    let add = format!("cluster add-node c {first} --no-wait");
+    wait_for("the proposal", || shell.command(&add).output().unwrap().status.success().then_some(()));
+    let _added = start(3);
+    shell.run(&format!("cluster replace-node c 2 --address {second} --accept-loss --no-wait"));
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    assert_eq!((map.version, Vec::from_iter(map.nodes.iter().map(|node| node.index))), (3, vec![0, 1, 3, 4]));
 }
 
 #[test]
@@ -200,11 +284,7 @@ fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
     drop((nodes, new));
 
     in_shell(&shell, "rm -r d0 d1 d2 d3; cp -a backup/. .");
-    let restore = |node| {
-        let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --recover");
-        Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
-    };
-    let _nodes = [0, 1, 2].map(restore);
+    let _nodes = [0, 1, 2].map(|node| restore(&shell, node));
     shell.run("cluster status c --wait 30");
     shell.fails(1, "cluster open c", "node 1 had been replaced");
     shell.run(&format!("{replace} --no-wait"));

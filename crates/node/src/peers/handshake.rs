@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_model::{DeviceId, NodeIndex};
+use instep_model::{DeviceId, NodeIndex, NodeInfo};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Position};
 
@@ -26,6 +26,8 @@ pub(crate) enum Dial {
     Stream(LaneOf),
     /// With the copy's number.
     Copy(u64),
+    /// From a node that the map leaves out.
+    Former(NodeIndex),
 }
 
 impl Dial {
@@ -33,12 +35,14 @@ impl Dial {
         DialId(match self {
             Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
             Self::Copy(number) => number << 8 | LANES.len() as u64,
+            Self::Former(node) => serial << 24 | u64::from(node) << 8 | (LANES.len() + 1) as u64,
         })
     }
 
     pub fn of(DialId(id): DialId) -> Option<Self> {
         match usize::from(id as u8) {
             kind if kind == LANES.len() => Some(Self::Copy(id >> 8)),
+            kind if kind == LANES.len() + 1 => Some(Self::Former((id >> 8) as NodeIndex)),
             kind => Some(Self::Stream(((id >> 8) as NodeIndex, *LANES.get(kind)?))),
         }
     }
@@ -56,6 +60,10 @@ impl Peers {
         // An operator may have corrected an address in the cluster file.
         let file = Some(&shared.config.map).filter(|map| map.version >= shared.ledger.layout.map.version);
         let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
+        self.dial_node(shared, purpose, node);
+    }
+
+    pub fn dial_node(&mut self, shared: &mut Shared, purpose: Dial, node: NodeInfo) {
         self.dials += 1;
         shared.outputs.push_back(Output::Dial { dial: purpose.id(self.dials), node });
     }
@@ -154,6 +162,7 @@ impl Peers {
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow, trust));
         self.conns.insert(conn, (lane, false));
         self.has_news = true;
+        shared.send(conn, &Message::Barred(self.barred_boots()));
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
         shared.send(conn, &Message::Losses(Box::new(shared.ledger.losses.clone())));
     }

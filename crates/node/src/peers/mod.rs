@@ -34,6 +34,7 @@ use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 use pace::Pace;
 pub use pace::TICK;
+pub(crate) use parts::Parts;
 use pledges::Stopping;
 pub(crate) use pledges::{LINKS_UP, Pledges};
 use recency::Recency;

@@ -75,7 +75,7 @@ impl Peers {
     pub(super) fn pass_over_given_up(&mut self, shared: &mut Shared) {
         let mut given_up = std::mem::take(&mut shared.ledger.pledges.given_up);
         given_up.extend(shared.ledger.peers().filter_map(|it| self.exchange.at_stage(it)).flat_map(|it| &it.given_up));
-        given_up.retain(|node| shared.ledger.is_being_retired(*node));
+        given_up.retain(|node| shared.ledger.may_be_given_up(*node));
         shared.ledger.pledges.given_up.clone_from(&given_up);
         given_up.retain(|node| self.is_gone(shared, *node));
         for gone in &given_up {

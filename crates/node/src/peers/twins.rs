@@ -4,7 +4,8 @@
 //! nobody can find. A follower therefore counts only once its boot has answered this node's own dial.
 //!
 //! A boot is random and never comes again. So one that has been followed by another is barred for good: the other may
-//! have vouched for changes that it lacks. If it still speaks, there are two, and it is told to stop.
+//! have vouched for changes that it lacks. If it still speaks, there have been two. The one at the address then starts
+//! again, which makes it read its co-owners, and the other is told to stop.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,10 +13,12 @@ use instep_model::NodeIndex;
 use instep_wire::{BootId, ConnId, Now};
 
 use super::{LaneOf, Peers, SILENCE};
-use crate::{Output, layout::Lane, message::Message, shared::Shared};
+use crate::{layout::Lane, message::Message, shared::Shared};
 
 /// How many boots of one peer are remembered in each list.
 const BOOTS: usize = 64;
+/// How many of the last of those each new follower is told of, since it has forgotten them if it has restarted.
+const TOLD_BOOTS: usize = 4;
 /// For how long the status tells of a twin, which stops within seconds.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
 
@@ -58,17 +61,44 @@ impl Identity {
 impl Peers {
     /// Closes the connection of a boot that is barred, and returns whether it is.
     pub(super) fn turns_away(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, boot: BootId) -> bool {
+        let is_at_address = self.conns.get(&conn).is_some_and(|(_, following)| *following);
+        let has_rival_at_address = self.is_linked(peer);
         let Identity { barred, twin_seen_at, .. } = self.identities.entry(peer).or_default();
         let Some((_, since)) = barred.iter_mut().find(|(barred, _)| *barred == boot) else { return false };
         // The last frames of a process can arrive after its successor's first.
-        if shared.now >= *since.get_or_insert(shared.now) + SILENCE {
-            tracing::error!(peer, "a second process runs with this node's key; it is not counted, and is told to stop");
+        if shared.now >= *since.get_or_insert(shared.now) + SILENCE && (is_at_address || has_rival_at_address) {
+            tracing::error!(peer, "a second process has run with this node's key; only the one at its address goes on");
             *twin_seen_at = Some(shared.now);
-            shared.send(conn, &Message::Twin(boot));
+            shared.send(conn, &Message::Twin { boot, is_at_address });
         }
-        shared.outputs.push_back(Output::Close { conn });
-        self.closed(shared, conn);
+        self.close(shared, conn);
         true
+    }
+
+    /// The boots that have been barred last.
+    pub(super) fn barred_boots(&self) -> Vec<(NodeIndex, BootId)> {
+        let all = self.identities.iter();
+        all.flat_map(|(peer, it)| it.barred.iter().take(TOLD_BOOTS).map(|(boot, _)| (*peer, *boot))).collect()
+    }
+
+    /// Bars the boots that a peer has barred.
+    pub fn hear_of_barred(&mut self, shared: &mut Shared, boots: &[(NodeIndex, BootId)]) {
+        for &(peer, boot) in boots.iter().rev() {
+            let identity = self.identities.entry(peer).or_default();
+            if identity.barred.iter().all(|(barred, _)| *barred != boot) {
+                identity.at_address.take_if(|it| *it == boot);
+                identity.bar(boot);
+                self.close_links_of(shared, peer, |other| other == boot);
+            }
+        }
+    }
+
+    fn close_links_of(&mut self, shared: &mut Shared, peer: NodeIndex, is_chosen: impl Fn(BootId) -> bool) {
+        let lanes = || (peer, Lane::Kept)..=(peer, Lane::Moving);
+        let following = self.followers.range(lanes()).filter_map(|(_, it)| it.link.as_ref());
+        let following = following.filter(|it| it.boot.is_some_and(&is_chosen)).map(|it| it.conn);
+        let shipping = self.shippers.range(lanes()).filter(|(_, it)| is_chosen(it.need.boot)).map(|(_, it)| it.conn);
+        Vec::from_iter(following.chain(shipping)).into_iter().for_each(|conn| self.close(shared, conn));
     }
 
     /// Takes the boot in a `Follow`.
@@ -102,15 +132,8 @@ impl Peers {
                 identity.bar(claimant);
             }
         }
-        let links = self.followers.values().filter(|it| it.peer == peer).filter_map(|it| it.link.as_ref());
-        let mut others: Vec<_> = links.filter(|it| it.boot.is_some_and(|it| it != boot)).map(|it| it.conn).collect();
-        for shipper in self.shippers.values_mut().filter(|it| it.need.follower == peer) {
-            match shipper.need.boot == boot {
-                true => shipper.trust = Trust::Counted,
-                false => others.push(shipper.conn),
-            }
-        }
-        others.into_iter().for_each(|conn| self.close(shared, conn));
+        self.close_links_of(shared, peer, |other| other != boot);
+        self.shippers.values_mut().filter(|it| it.need.follower == peer).for_each(|it| it.trust = Trust::Counted);
         self.has_news = true;
     }
 

@@ -53,6 +53,11 @@ impl Closure {
         self.nodes.values().copied().collect()
     }
 
+    /// The spaces that devices have brought back.
+    pub fn returned(&self) -> impl Iterator<Item = SpaceId> {
+        self.spaces.values().copied()
+    }
+
     /// Whether it closes a space, which need not exist.
     pub fn closes(&self, space: &SpaceId) -> bool {
         self.closes_given(space, |map| map.owners(space))
@@ -116,6 +121,12 @@ impl Losses {
     /// Notes a loss of this node's. An empty disk does not make an earlier loss any less certain.
     pub fn lose(&mut self, id: LossId, is_certain: bool) {
         self.own = Some(OwnLoss { id, is_certain: is_certain || self.own.is_some_and(|own| own.is_certain) });
+    }
+
+    /// Forgets what was closed under the maps that had this node, which is leaving. If it may have the last copies of some
+    /// spaces, it keeps a `loss` for good, and so goes on asking the cluster what is closed there.
+    pub fn leave(&mut self, loss: Option<LossId>) {
+        (self.own, self.closure) = (loss.map(|id| OwnLoss { id, is_certain: true }), Closure::default());
     }
 
     /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.

@@ -19,10 +19,9 @@ use crate::{
     Output, Saver,
     clearance::Clearance,
     damage::is_damage,
-    layout::Lane,
     log::{BATCH_BYTES, record_of},
     message::{Batch, Message},
-    peers::{Peers, log_record},
+    peers::log_record,
     second_look::Urgency,
     share::TURN_CHANGES,
     shared::Shared,
@@ -80,7 +79,8 @@ impl Handover {
         self.begun_at.as_ref().is_some_and(is_same)
     }
 
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, files: &Files) {
+    /// Takes a turn's steps, on the `link` that there is to each owner.
+    pub fn advance(&mut self, shared: &mut Shared, link: impl Fn(NodeIndex) -> Option<ConnId>, files: &Files) {
         if !shared.ledger.losses.may_hold_last_copies() {
             shared.ledger.leftovers.clear();
         }
@@ -96,7 +96,7 @@ impl Handover {
         if self.unsaved.is_empty() && !self.spaces.is_empty() {
             self.read_on(shared);
         }
-        self.offer(shared, peers, files);
+        self.offer(shared, &link, files);
     }
 
     fn read_on(&mut self, shared: &mut Shared) {
@@ -130,8 +130,7 @@ impl Handover {
         }
     }
 
-    fn offer(&mut self, shared: &mut Shared, peers: &Peers, files: &Files) {
-        let link = |owner: NodeIndex| peers.shippers.get(&(owner, Lane::Kept)).map(|shipper| shipper.conn);
+    fn offer(&mut self, shared: &mut Shared, link: &impl Fn(NodeIndex) -> Option<ConnId>, files: &Files) {
         for unsaved in &mut self.unsaved {
             let links = || shared.peek_place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
             unsaved.asked.take_if(|asked| links().all(|conn| conn != *asked));
@@ -172,7 +171,7 @@ impl Handover {
 /// The closed spaces of which the log has records that no stream ships.
 fn closed_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
     let ledger = &shared.ledger;
-    if ledger.losses.closure().is_empty() || ledger.is_removed() {
+    if ledger.losses.closure().is_empty() {
         return BTreeMap::new();
     }
     let unowned = shared.log.spaces().into_iter().filter(|space| !shared.peek_place(*space).is_holder(ledger.index));

@@ -11,7 +11,8 @@ use instep_wire::Now;
 
 use super::{LossId, Losses, OwnLoss};
 use crate::{
-    Saver,
+    Output, Saver,
+    layout::Lane,
     message::Message,
     peers::{HEARTBEAT, Peers},
     shared::Shared,
@@ -96,6 +97,13 @@ impl Peers {
         self.change_losses(shared, |losses| losses.merge(theirs));
     }
 
+    /// Whether a node may have the only copy of a closed space that it no longer owns, which no change of map moves.
+    pub fn may_hand_over(&self, shared: &Shared, node: NodeIndex) -> bool {
+        let (losses, told) = (&shared.ledger.losses, self.heard_losses.may_hand_over.get(&node).copied());
+        let word = if node == shared.me() { Some(losses.may_hand_over()) } else { told };
+        !losses.closure().is_empty() && word.unwrap_or_else(|| losses.closure().nodes().contains(&node))
+    }
+
     /// Takes a peer's proof that this disk once had more.
     pub fn confirm_loss(&mut self, shared: &mut Shared) {
         let id = shared.ledger.losses.own.map_or(LossId(shared.boot().0), |own| own.id);
@@ -120,7 +128,7 @@ impl Peers {
         }
         // An empty node that finds itself being added has lost nothing, unless a peer turns out to remember it.
         let is_new = |own: OwnLoss| !own.is_certain && ledger.layout.origin().node(ledger.index).is_none();
-        if ledger.losses.own.is_some_and(|own| has_recovered || is_new(own)) {
+        if ledger.losses.own.is_some_and(|own| has_recovered && !ledger.is_removed() || is_new(own)) {
             self.change_losses(shared, |losses| losses.own = None);
             // Otherwise a restart would bring the loss back, and a later one of a peer's would close spaces.
             if let Err(error) = shared.try_save_ledger() {
@@ -133,14 +141,19 @@ impl Peers {
 impl Saver {
     /// Takes a turn's steps.
     pub(crate) fn watch_losses(&mut self) {
-        let Self { shared, peers, handover, payloads, .. } = self;
-        handover.advance(shared, peers, &payloads.files);
+        let Self { shared, peers, handover, former, payloads, .. } = self;
+        let link = |owner| peers.shippers.get(&(owner, Lane::Kept)).map(|it| it.conn).or_else(|| former.link_to(owner));
+        handover.advance(shared, link, &payloads.files);
         let is_handing_over = handover.spaces_left(shared) > 0;
         let has_news = std::mem::replace(&mut shared.ledger.losses.is_handing_over, is_handing_over) != is_handing_over;
         if peers.heard_losses.tell_births_at.take_if(|at| shared.now >= *at).is_some() || has_news {
             peers.tell_losses(shared);
         }
         peers.review_loss(shared);
+        for conn in former.advance(shared, peers, &payloads.files) {
+            self.shared.outputs.push_back(Output::Close { conn });
+            self.closed(conn, self.shared.now);
+        }
         self.enforce_closure();
     }
 

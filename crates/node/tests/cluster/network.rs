@@ -343,7 +343,7 @@ impl Cluster {
                 Output::Close { conn } => self.close(conn),
                 Output::Dial { dial, node } => self.dials.push((index, dial, node.index.into())),
                 Output::Job(job) => self.machines[index].jobs.push(job),
-                Output::Fatal(Error::Damaged) => {
+                Output::Fatal(Error::Damaged | Error::Superseded) => {
                     self.machines[index].jobs.clear();
                     self.reset_links(index);
                     drop(node);

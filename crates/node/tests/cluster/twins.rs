@@ -50,7 +50,7 @@ fn a_change_that_only_a_twin_has_acknowledged_is_not_saved() {
 }
 
 #[test]
-fn a_node_whose_address_was_taken_over_for_a_while_stops_instead_of_voting_without_what_was_saved() {
+fn a_node_whose_address_was_taken_over_for_a_while_reads_what_was_saved_before_it_votes() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let twin = start_twin(&mut cluster);
@@ -66,9 +66,9 @@ fn a_node_whose_address_was_taken_over_for_a_while_stops_instead_of_voting_witho
     cluster.isolate(1);
     cluster.run(seconds(2));
     assert_ne!(cluster.read(2, space), Ok(0));
-    cluster.until("the first stops", seconds(10), |it| it.stopped_twins == [0]);
+    cluster.until("the first starts again", seconds(10), |it| it.status(0).awaited.contains(&1));
+    assert!([0, 2].iter().all(|node| cluster.read(*node, space) != Ok(0)));
     cluster.blocked.clear();
-    cluster.start(0);
     cluster.until_ready();
     assert_eq!(cluster.agree(space), 1);
 }
@@ -85,4 +85,41 @@ fn a_node_starts_although_one_peer_cannot_dial_it() {
     cluster.cannot_dial.clear();
     cluster.run(seconds(5));
     assert!(cluster.stopped_twins.is_empty() && !tells_of_twin(&cluster, 1));
+}
+
+#[test]
+fn a_node_that_was_frozen_while_its_twin_started_goes_on_and_the_twin_stops() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.freeze(0);
+    let twin = start_twin(&mut cluster);
+    cluster.run(seconds(6));
+    cluster.write(1, space, 1, 100);
+    cluster.thaw(0);
+    cluster.until("one stops", seconds(15), |it| !it.stopped_twins.is_empty());
+    cluster.run(seconds(5));
+    assert_eq!(cluster.stopped_twins, [twin]);
+    cluster.stop(2);
+    cluster.write(0, space, 1, 100);
+    assert_eq!(cluster.agree(space), 2);
+}
+
+#[test]
+fn a_peer_that_restarts_does_not_count_a_process_that_a_twin_has_followed() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.freeze(0);
+    let twin = start_twin(&mut cluster);
+    cluster.routes.insert((2, 0), twin);
+    cluster.cut(0, 2);
+    cluster.until("the twin is ready", seconds(10), |it| it.status(twin).ready);
+    cluster.stop(1);
+    cluster.cut(1, twin);
+    cluster.thaw(0);
+    cluster.start(1);
+    cluster.run(seconds(1));
+    // Each of the two now has a peer of its own.
+    cluster.cut(1, 2);
+    cluster.write(2, space, 1, 100);
+    assert_ne!(cluster.read(1, space), Ok(0));
 }

@@ -1,5 +1,6 @@
 //! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
 
+mod listing;
 mod lost_payloads;
 mod open;
 mod proposing;

@@ -5,11 +5,12 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, NodeInfo, OWNERS};
+use instep_model::{ClusterMap, DeviceId, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
-use instep_node::{AdminReply, AdminRequest, Status};
+use instep_node::{AdminReply, AdminRequest, FormerNode, Status};
 
 use super::admin_client;
+use super::listing::Listing;
 use super::proposing::{LOOK_EVERY, Retirement, propose, watch};
 use crate::operate::survey::{Depth, SpaceSummary, Survey, ask};
 use crate::output::note;
@@ -21,13 +22,14 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
     let client = admin_client(folder)?;
     let first = Survey::take(&client, Depth::Spaces).await;
     first.require_newest()?;
-    let listed: BTreeSet<_> = closed_spaces(&first).map(|space| space.id).collect();
-    let survey = settled(&client).await?;
-    let (closure, closed) = (survey.closure(), Vec::from_iter(closed_spaces(&survey)));
-    let late = Vec::from_iter(closed.iter().filter(|space| !listed.contains(&space.id)).map(SpaceSummary::label));
+    let listed = Listing::of(&first).or_shown(folder);
+    let survey = settled(folder, &client).await?;
+    let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
+    let late = Vec::from_iter(listed.lacks(&survey).iter().map(SpaceSummary::label));
+    Listing::of(&survey).keep(folder);
     ensure!(
         late.is_empty(),
-        "nothing was opened: {} have come back only now; check their members, and run this again",
+        "nothing was opened: {} had not been listed as closed; check their members, and run this again",
         late.join(", ")
     );
     if !closure.is_empty() {
@@ -64,19 +66,40 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
     }
 }
 
-fn closed_spaces(survey: &Survey) -> impl Iterator<Item = SpaceSummary> {
-    survey.spaces().into_iter().filter(|space| space.closed)
-}
-
 /// A survey that shows every closed space, with all that the backups have of it.
-async fn settled(client: &Client) -> Result<Survey> {
-    let deadline = Instant::now() + SETTLING;
+async fn settled(folder: &ClusterFolder, client: &Client) -> Result<Survey> {
+    let (deadline, mut heard) = (Instant::now() + SETTLING, BTreeSet::new());
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;
-        match why_unsettled(&survey) {
-            None => return Ok(survey),
+        let is_replaced = |node: &&FormerNode| Retirement::of(folder, node.index) == Some(Retirement::Replaced);
+        let (replaced, sound): (Vec<&FormerNode>, Vec<_>) = survey.former_nodes().partition(is_replaced);
+        heard.extend(sound.iter().map(|node| node.index));
+        trust(client, &survey, sound.iter().filter(|node| !node.is_trusted).map(|node| node.id).collect()).await;
+        let busy = format!("nodes {heard:?}, which have left the map, are still handing over their spaces");
+        match why_unsettled(&survey).or((!sound.is_empty()).then_some(busy)) {
+            None if !heard.is_empty() => bail!(
+                "nothing was opened: the spaces of nodes {heard:?}, which have left the map, have come back only now; \
+                 check their members, and run this again"
+            ),
+            None => {
+                for index in BTreeSet::from_iter(replaced.iter().map(|node| node.index)) {
+                    note(format_args!(
+                        "Node {index} was replaced, so its key may have leaked, and its backup is not used."
+                    ));
+                }
+                return Ok(survey);
+            }
             Some(why) if Instant::now() >= deadline => bail!("nothing was opened: {why}"),
             Some(_) => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
+/// Has the nodes take what these former nodes offer. The next survey shows any that has not heard.
+async fn trust(client: &Client, survey: &Survey, former: BTreeSet<DeviceId>) {
+    for (node, _) in survey.nodes.values().filter(|(_, answer)| answer.is_ok()) {
+        for id in &former {
+            _ = ask(client, node, &AdminRequest::Trust(*id)).await;
         }
     }
 }

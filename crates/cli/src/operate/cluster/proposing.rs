@@ -31,21 +31,6 @@ pub fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
     Ok(())
 }
 
-/// After a restore, a node may have the only copy of a space that it no longer owns, which no change of map moves.
-pub fn ensure_handed_over(survey: &Survey, leaver: NodeIndex) -> Result<()> {
-    let closure = survey.closure();
-    let is_done = match survey.answer(leaver) {
-        Some(answer) => answer.status.handing_over == 0 && (closure.is_empty() || !answer.status.has_loss),
-        None => !closure.nodes().contains(&leaver),
-    };
-    ensure!(
-        is_done,
-        "node {leaver} has been restored, and may have the only copy of spaces that it has yet to hand over; keep it \
-         running until `instep cluster status` shows it ready, or give --accept-loss to go on without them"
-    );
-    Ok(())
-}
-
 /// The new node's key is on disk before any node hears of it, and is kept if any node may have.
 pub async fn propose(
     folder: &ClusterFolder,
@@ -164,12 +149,4 @@ pub async fn has_left(client: &Client, node: &NodeInfo) -> Option<bool> {
         Ok(AdminReply::Status(status)) => Some(status.removed),
         _ => None,
     }
-}
-
-#[test]
-fn a_node_is_not_retired_while_it_hands_spaces_over() {
-    let cluster = instep_server::testing::TestCluster::start(3);
-    let mut survey = instep_server::testing::block_on(Survey::take(&cluster.client(), Depth::Nodes));
-    survey.nodes.get_mut(&1).unwrap().1.as_mut().unwrap().status.handing_over = 1;
-    assert_eq!([0, 1].map(|leaver| super::reshape::ensure_may_leave(&survey, leaver).is_ok()), [true, false]);
 }

@@ -13,11 +13,11 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
 use instep_node::AdminRequest;
 
-use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_handed_over, ensure_spare, propose, watch};
+use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_spare, propose, watch};
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
 use crate::operate::signals::StopSignals;
-use crate::operate::survey::{Depth, Survey};
+use crate::operate::survey::{Depth, Survey, ask};
 use crate::output::note;
 
 /// How long a proposal has to be the only one before `--no-wait` leaves it to the nodes. Later commands wait behind it.
@@ -95,7 +95,7 @@ impl Command<'_> {
         let newest = first.require_newest()?;
         if self.reshape.is_done_in(newest) {
             self.go_on_with(&first, newest).await?;
-        } else if first.proposals().iter().any(|map| !self.reshape.is_done_in(map)) && !self.accept_loss {
+        } else if first.proposals().iter().any(|map| !self.reshape.is_done_in(map)) {
             note("Another change of the map has been proposed, and goes first.");
         }
         let mut later = None;
@@ -126,7 +126,15 @@ impl Command<'_> {
             Some(own) => (own.clone(), None),
             // A rival would take that one's place, or lose its own. But the nodes may be unable to choose at all until
             // the loss is accepted.
-            None if !proposals.is_empty() && !self.accept_loss => return Ok(None),
+            None if !proposals.is_empty() => {
+                if let Some(leaver) = self.reshape.leaver().filter(|_| self.accept_loss) {
+                    for (node, _) in survey.nodes.values().filter(|(_, answer)| answer.is_ok()) {
+                        // The next step asks again.
+                        _ = ask(self.client, node, &AdminRequest::GiveUp(leaver)).await;
+                    }
+                }
+                return Ok(None);
+            }
             None => self.successor(newest)?,
         };
         propose(self.folder, self.client, survey, &self.request(&target), self.reshape.retires(), newcomer).await?;
@@ -221,16 +229,12 @@ async fn survey_if_spare(client: &Client, leaver: NodeIndex) -> Result<Survey> {
     let deadline = Instant::now() + STARTING;
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
-        match ensure_may_leave(&survey, leaver) {
+        match ensure_others_answer(&survey, leaver).and_then(|()| ensure_spare(&survey, leaver)) {
             Ok(()) => return Ok(survey),
             Err(error) if Instant::now() >= deadline => return Err(error),
             Err(_) => tokio::time::sleep(LOOK_EVERY).await,
         }
     }
-}
-
-pub(super) fn ensure_may_leave(survey: &Survey, leaver: NodeIndex) -> Result<()> {
-    [ensure_others_answer, ensure_spare, ensure_handed_over].iter().try_for_each(|check| check(survey, leaver))
 }
 
 /// A node that is down may come back without a change that it shared with `leaver` alone.

@@ -1,5 +1,6 @@
 //! `instep cluster status`: every node's state, and the spaces that have fewer than three copies.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use instep_model::{NodeIndex, OWNERS};
 use instep_node::{Lack, Status, Transition};
 use serde::Serialize;
 
-use super::{Folder, admin_client, lost_payloads::Accepted, open::why_unsettled};
+use super::{Folder, admin_client, listing::Listing, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::survey::{Depth, SpaceSummary, Survey};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -51,6 +52,8 @@ struct Report {
     closed_spaces_recovering: Vec<SpaceSummary>,
     /// Why these may not be all, so that `cluster open` refuses.
     cannot_open: Option<String>,
+    /// The restored nodes that the map leaves out, and whose backups have closed spaces.
+    former_nodes: BTreeSet<NodeIndex>,
 }
 
 #[derive(Serialize, Default)]
@@ -84,12 +87,12 @@ pub async fn run(show: Show) -> Result<()> {
         if show.accept_lost_payloads {
             accepted.add(&survey.spaces())?;
         }
-        Report::of(&survey, &accepted)
+        Report::of(&survey, &accepted).map(|report| (report, Listing::of(&survey)))
     };
-    let report = loop {
+    let (report, listing) = loop {
         // The folder is read afresh, because `cluster up` may still be writing it.
         let report = look().await;
-        if report.as_ref().is_ok_and(|report| report.healthy) || Instant::now() >= deadline {
+        if report.as_ref().is_ok_and(|(report, _)| report.healthy) || Instant::now() >= deadline {
             break report?;
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -99,6 +102,7 @@ pub async fn run(show: Show) -> Result<()> {
     } else {
         report.print(&mut io::stdout().lock())?;
     }
+    listing.keep(&show.folder.files());
     ensure!(report.healthy || show.wait.is_none(), "the cluster is not healthy");
     Ok(())
 }
@@ -121,8 +125,7 @@ impl Report {
         let spaces = spaces_lacking_a_copy.len();
         spaces_lacking_a_copy.iter_mut().for_each(|space| accepted.excuse(space));
         spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
-        let (closed, closed_spaces) =
-            (!survey.closure().is_empty(), survey.spaces().into_iter().filter(|it| it.closed));
+        let (closed, closed_spaces) = (!survey.closure().is_empty(), survey.closed_spaces());
         let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(|space| space.servers >= OWNERS - 1);
         let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(NodeRow::is_sound);
         let moving_to_version = changing.then_some(newest.version);
@@ -138,6 +141,7 @@ impl Report {
             closed_spaces,
             closed_spaces_recovering,
             cannot_open: why_unsettled(survey).filter(|_| closed),
+            former_nodes: survey.former_nodes().map(|node| node.index).collect(),
         })
     }
 
@@ -188,6 +192,14 @@ impl Report {
             )?;
             list(out, &self.closed_spaces, |space| format!("has {} objects", space.objects))?;
             list(out, &self.closed_spaces_recovering, |_| "cannot be checked until its owners have recovered".into())?;
+            if !self.former_nodes.is_empty() {
+                writeln!(
+                    out,
+                    "Nodes {:?} have left the map, and their backups may have more. `instep cluster open` first takes\n\
+                     that in, unless the node was replaced and its node-N.removed is in the cluster's folder.",
+                    self.former_nodes
+                )?;
+            }
             if let Some(why) = &self.cannot_open {
                 writeln!(out, "There may be more, and none can be opened yet: {why}.")?;
             }

@@ -2,7 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
-use instep_node::AdminRequest;
+use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{End, Record, Refusal, Verdict};
 
 use crate::{
@@ -141,6 +141,30 @@ fn two_lost_disks_close_a_young_cluster_although_one_of_the_two_meets_nobody_who
     (0..2).for_each(|node| cluster.start(node));
     cluster.run(seconds(5));
     cluster.assert_closed(space);
+}
+
+#[test]
+fn no_node_takes_a_map_without_one_that_has_yet_to_hand_spaces_over() {
+    let mut cluster = Cluster::new(3);
+    cluster.fill(40, 2);
+    let mut backups = cluster.back_up();
+    cluster.grow_to(7);
+    backups[0] = cluster.back_up().remove(0);
+    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.machines[1].held_label = Some("read to hand over");
+    cluster.restore(&Vec::from_iter(0..7), &backups);
+    cluster.until("the others are ready", seconds(10), |it| (0..7).all(|node| it.status(node).ready == (node != 1)));
+    let without = cluster.map.successor(&admin(), [0, 2, 3, 4, 5, 6].map(info).into()).unwrap();
+    let takes = |cluster: &mut Cluster, node| match cluster.ask(node, &admin(), &AdminRequest::Propose(without.clone()))
+    {
+        AdminReply::Refused(why) => !why.contains("yet to hand over"),
+        _ => true,
+    };
+    assert!((0..7).all(|node| !takes(&mut cluster, node)));
+    cluster.machines[1].held_label = None;
+    cluster.until_ready();
+    cluster.run(seconds(1));
+    assert!(takes(&mut cluster, 0));
 }
 
 #[test]
@@ -317,12 +341,10 @@ fn the_nodes_of_one_zone_share_no_space_and_are_restored_together_with_nothing_c
     }
 }
 
-/// A known issue: nobody trusts a node that the map leaves out, so it hands nothing over.
 #[test]
-#[should_panic(expected = "a restored backup has a space that the cluster lacks")]
-fn the_backup_of_a_node_that_a_later_backups_map_has_removed_is_used() {
+fn the_backup_of_a_node_that_a_later_backups_map_has_removed_is_used_once_the_operator_trusts_it() {
     let mut cluster = Cluster::new(3);
-    let spaces = cluster.fill(16, 2);
+    let spaces = cluster.fill(16, 5);
     let mut backups = cluster.back_up();
     cluster.grow_to(7);
     for first in 1..4 {
@@ -330,12 +352,62 @@ fn the_backup_of_a_node_that_a_later_backups_map_has_removed_is_used() {
         cluster.until_changed();
     }
     backups.push(cluster.back_up().remove(3));
-    (3..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
     cluster.restore(&Vec::from_iter(0..7), &backups);
     cluster.until_ready();
     cluster.run(seconds(5));
-    let is_back = |space: &SpaceId| cluster.node(cluster.owners(*space)[0]).space(*space).is_some();
-    assert!(spaces.iter().all(is_back), "a restored backup has a space that the cluster lacks");
+    let is_back = |it: &Cluster, space: SpaceId| it.node(it.owners(space)[0]).space(space).is_some();
+    assert!(!spaces.iter().all(|space| is_back(&cluster, *space)));
+    assert_eq!(cluster.status(3).former_nodes.len(), 3);
+
+    (3..7).for_each(|node| _ = cluster.ask(node, &admin(), &AdminRequest::Trust(info(1).id)));
+    cluster.run(seconds(1));
+    cluster.stop(1);
+    cluster.start(1);
+    cluster.until("it has handed over", seconds(10), |it| (3..7).all(|node| it.status(node).former_nodes.len() == 2));
+    cluster.until_ready();
+    spaces.iter().for_each(|space| cluster.assert_closed(*space));
+    cluster.open();
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
+fn nodes_of_a_lost_map_that_return_before_the_cluster_is_opened_lose_nothing_of_either_side() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(40, 2);
+    let (backups, restored) = (cluster.back_up(), cluster.map.clone());
+    cluster.grow_to(6);
+    let is_apart = |it: &Cluster, space: &SpaceId| it.owners(*space).iter().any(|owner| *owner >= 3);
+    let later = Vec::from_iter(spaces.iter().copied().filter(|space| is_apart(&cluster, space)));
+    later.iter().for_each(|space| _ = cluster.write(cluster.owners(*space)[0], *space, 1, 10));
+    cluster.run(seconds(2));
+    (3..6).for_each(|node| cluster.stop(node));
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.until("they are ready", seconds(10), |it| (0..3).all(|node| it.status(node).ready));
+    assert_eq!(cluster.status(0).map, restored);
+    (3..6).for_each(|node| cluster.start(node));
+    cluster.until("they have the later map", seconds(10), Cluster::has_changed_map);
+    cluster.until_ready();
+    cluster.open();
+    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 2 + u64::from(later.contains(space))));
+}
+
+/// A known issue with no fix: to nodes that are cut off, the others are only down.
+#[test]
+#[should_panic(expected = "nodes of a lost map go on saving")]
+fn nodes_of_a_lost_map_that_are_cut_off_save_nothing_once_the_restored_cluster_is_open() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(40, 2);
+    let backups = cluster.back_up();
+    cluster.grow_to(6);
+    let apart = *spaces.iter().find(|space| cluster.owners(**space).iter().all(|owner| *owner >= 3)).unwrap();
+    (0..3).for_each(|old| (3..6).for_each(|new| cluster.cut(old, new)));
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.until("they are ready", seconds(10), |it| (0..3).all(|node| it.status(node).ready));
+    let open = AdminRequest::Open(cluster.status(0).closure.losses().collect());
+    cluster.ask(0, &admin(), &open);
+    let change = [cluster.client.create(&writer(), apart, 10)];
+    assert_ne!(cluster.decide(3, apart, &change), [Verdict::Saved], "nodes of a lost map go on saving");
 }
 
 /// A known issue with no fix: every bit on the three disks is as it would be after a power cut.

@@ -1,0 +1,195 @@
+//! The links over which a restored node that the newest map leaves out hands over its spaces.
+//!
+//! Its backup may have their only copy, but nobody dials it, and its key may have leaked. So it calls the cluster's nodes,
+//! and shows a signed map that had it. They tell it what is closed, and take nothing from it until an operator trusts it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
+use instep_payload::Files;
+use instep_wire::{ConnId, Now, PayloadMessage};
+use serde::{Deserialize, Serialize};
+
+use super::{LossId, Losses};
+use crate::{
+    FormerNode, Output, Saver,
+    message::{Message, View},
+    peers::{Dial, Parts, Peers},
+    shared::Shared,
+};
+
+/// How often a former node asks each of the cluster's.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A link that is silent for this long is closed. An answer may wait behind parcels.
+const SILENCE: Duration = Duration::from_secs(10);
+/// For how long one that has gone silent is still waited for, since it may be restarting.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// From the former node: a map that had it, and the losses of the closure whose spaces it has all handed over.
+    Ask {
+        map: ClusterMap,
+        done_with: Vec<LossId>,
+    },
+    Answer {
+        view: Box<View>,
+        losses: Losses,
+        is_trusted: bool,
+    },
+}
+
+/// The former node's end of a link.
+struct Call {
+    node: (NodeIndex, DeviceId),
+    heard: Now,
+    is_trusted: bool,
+    parts: Parts,
+}
+
+/// The other end.
+struct Caller {
+    index: NodeIndex,
+    conn: Option<ConnId>,
+    heard: Now,
+    is_trusted: bool,
+    done_with: Vec<LossId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Former {
+    calls: BTreeMap<ConnId, Call>,
+    ask_at: Now,
+    callers: BTreeMap<DeviceId, Caller>,
+}
+
+/// The map whose nodes this one has to call. If all its old peers have left too, only the cluster file knows of it.
+fn map_to_call(shared: &Shared) -> Option<&ClusterMap> {
+    let (ledger, file) = (&shared.ledger, &shared.config.map);
+    let is_left_out = file.version > ledger.layout.target().version && file.node_with_id(&ledger.id).is_none();
+    let map = if is_left_out { Some(file) } else { ledger.is_removed().then(|| ledger.layout.target()) };
+    map.filter(|_| ledger.losses.may_hold_last_copies() && ledger.last_own_map().is_some())
+}
+
+impl Former {
+    /// The link on which an owner takes this node's parcels.
+    pub fn link_to(&self, owner: NodeIndex) -> Option<ConnId> {
+        self.calls.iter().find(|(_, call)| call.node.0 == owner && call.is_trusted).map(|(conn, _)| *conn)
+    }
+
+    pub fn has(&self, conn: ConnId) -> bool {
+        self.calls.contains_key(&conn) || self.caller_on(conn).is_some()
+    }
+
+    fn caller_on(&self, conn: ConnId) -> Option<(&DeviceId, &Caller)> {
+        self.callers.iter().find(|(_, caller)| caller.conn == Some(conn))
+    }
+
+    /// Those that have closed spaces to hand over to this node's cluster.
+    pub fn waiting(&self, shared: &Shared) -> Vec<FormerNode> {
+        let closure = shared.ledger.losses.closure();
+        let callers =
+            self.callers.iter().filter(|(_, it)| !closure.is_empty() && !closure.losses().eq(it.done_with.clone()));
+        callers.map(|(id, it)| FormerNode { index: it.index, id: *id, is_trusted: it.is_trusted }).collect()
+    }
+
+    pub fn trust(&mut self, id: DeviceId) {
+        self.callers.entry(id).and_modify(|caller| caller.is_trusted = true);
+    }
+
+    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, node: (NodeIndex, DeviceId)) {
+        if self.calls.values().any(|call| call.node == node) {
+            return shared.outputs.push_back(Output::Close { conn });
+        }
+        self.calls.insert(conn, Call { node, heard: shared.now, is_trusted: false, parts: Parts::default() });
+    }
+
+    /// Returns whether it was one of these links.
+    pub fn closed(&mut self, conn: ConnId) -> bool {
+        let was_caller = self.callers.values_mut().any(|caller| caller.conn.take_if(|it| *it == conn).is_some());
+        self.calls.remove(&conn).is_some() || was_caller
+    }
+
+    /// Asks and dials. Returns the links that are to be closed.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, files: &Files) -> Vec<ConnId> {
+        self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(shared, *conn, files));
+        let (now, losses) = (shared.now, &shared.ledger.losses);
+        if now < self.ask_at {
+            return Vec::new();
+        }
+        self.ask_at = now + ASK_EVERY;
+        self.callers.retain(|_, caller| caller.conn.is_some() || now < caller.heard + REMEMBERED_FOR);
+        self.callers.values_mut().for_each(|caller| caller.is_trusted &= !losses.closure().is_empty());
+        let nodes = map_to_call(shared).map(|map| map.nodes.clone()).unwrap_or_default();
+        if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
+            let is_done = shared.ledger.is_removed() && !losses.is_handing_over;
+            let done_with = losses.closure().losses().filter(|_| is_done).collect();
+            let frame = Message::Former(Box::new(Note::Ask { map, done_with })).frame();
+            self.calls.keys().for_each(|conn| shared.send_frame(*conn, frame.clone()));
+        }
+        // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
+        let is_wanted =
+            |node: &NodeInfo| shared.ledger.is_removed() || shared.ledger.layout.index_of(&node.id).is_none();
+        let nodes = Vec::from_iter(nodes.into_iter().filter(is_wanted));
+        let is_over = |call: &Call| now >= call.heard + SILENCE || nodes.iter().all(|node| node.id != call.node.1);
+        let over = self.calls.iter().filter(|(_, call)| is_over(call)).map(|(conn, _)| *conn);
+        let silent = self.callers.values().filter(|caller| now >= caller.heard + SILENCE);
+        let ended = over.chain(silent.filter_map(|caller| caller.conn)).collect();
+        for node in nodes.into_iter().filter(|node| self.calls.values().all(|call| call.node.1 != node.id)) {
+            peers.dial_node(shared, Dial::Former(node.index), node);
+        }
+        ended
+    }
+}
+
+impl Saver {
+    /// Answers a former node. Returns false if the key is none.
+    pub(crate) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
+        let (shared, callers) = (&mut self.shared, &mut self.former.callers);
+        let Note::Ask { map, done_with } = note else { return false };
+        let (layout, known) = (&shared.ledger.layout, callers.get(&id));
+        let is_former = layout.index_of(&id).is_none() && (known.is_some() || map.is_signed_by(&layout.map.admin));
+        let Some(node) = map.node_with_id(&id).filter(|_| is_former) else { return false };
+        let (index, is_trusted) = known.map_or((node.index, false), |it| (it.index, it.is_trusted));
+        let earlier = callers.insert(id, Caller { index, conn: Some(conn), heard: shared.now, is_trusted, done_with });
+        let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone(), is_trusted };
+        shared.send(conn, &Message::Former(Box::new(answer)));
+        if let Some(earlier) = earlier.and_then(|it| it.conn).filter(|it| *it != conn) {
+            shared.outputs.push_back(Output::Close { conn: earlier });
+            self.forget_source(earlier, Vec::new());
+        }
+        true
+    }
+
+    /// Takes a message at either end of such a link. Returns false if it has no place there.
+    pub(crate) fn hear_on_former_link(&mut self, conn: ConnId, message: Message) -> bool {
+        let now = self.shared.now;
+        if let Some((&id, &Caller { is_trusted, .. })) = self.former.caller_on(conn) {
+            match message {
+                Message::Former(note) => return self.answer_former_node(conn, id, *note),
+                Message::HandOver(parcel) if is_trusted => return self.take_parcel(conn, *parcel),
+                Message::Payload(answer) if is_trusted => self.payloads.fetcher.received(conn, answer, now),
+                _ => return false,
+            }
+            return true;
+        }
+        let Some(call) = self.former.calls.get_mut(&conn) else { return false };
+        call.heard = now;
+        match message {
+            Message::Former(note) => {
+                let Note::Answer { view, losses, is_trusted } = *note else { return false };
+                let sender = call.node.1;
+                call.is_trusted = is_trusted;
+                self.compare_views(sender, &view);
+                if self.shared.ledger.is_removed() {
+                    self.peers.change_losses(&mut self.shared, |own| own.merge(&losses));
+                }
+            }
+            Message::HandedOver { name, is_saved } => self.handover.hear(&mut self.shared, conn, name, is_saved),
+            Message::Payload(PayloadMessage::Want { request, key, part }) => call.parts.want(request, key, part),
+            Message::Held(_) | Message::NoRoomFor(_) => {}
+            _ => return false,
+        }
+        true
+    }
+}
