@@ -5,7 +5,7 @@ Nothing marked a restore as a new history, maps were compared by number alone, a
 ## 1. A closure is a stored fact that only `cluster open` ends
 
 - A node that knows of a loss keeps a **loss** (its number and a random id) in its ledger until it is ready again. It knows from `--recover`, from any sign at its start, from a peer that was told more was durable,
-  or from the birth time of a file that each start makes anew, which `tar`, `cp` and `rsync` do not bring back. An empty disk is a loss once a peer remembers the node, or any peer has a loss. So a new cluster is not closed.
+  or from the birth time of a file, which `tar`, `cp` and `rsync` do not bring back. An empty disk is a loss once a peer remembers the node, or beside a peer's loss unless it is [a first start](bugs/one-lost-disk-closes-a-young-cluster.md). So a new cluster is not closed.
 - Nodes tell each other their loss first on every link, ahead of any `Pong`. A node that has a loss and hears of another makes a **closure**: the losses, and the maps of that moment. It is on disk before the node votes, and spreads to all nodes, new ones too.
 - A space is closed if two of its owners under one of *those* maps are in the closure. Closures merge. One ends only when all its ids have been opened, so an `open` never covers a loss that came after its look.
 - A space that the cluster lacks, and whose creation a device brings back, joins the closure by name. So it is listed before anybody gets in. `space revoke` also creates a missing space while that is closed.
@@ -35,7 +35,7 @@ its records and payloads to a present owner, which logs what is new. It is not r
 | only name the spaces | the data is there, so it should come back |
 | have `cluster open` carry the records | the members would arrive after the operator has checked them |
 
-Limit: a restored node that the newest map leaves out is trusted by nobody, since its key may have leaked. It keeps its data, and names its spaces in its log.
+A restored node that the newest map leaves out may have a key that has leaked, so it hands over only [on the operator's word](bugs/removed-nodes-backup-is-not-used.md).
 
 ## 3. `cluster open` begins a new era of maps
 
@@ -59,7 +59,7 @@ An empty node takes any confirmed layout that has it in it, even one older than 
 
 - A new edit says which of 0.6.0's edits it has seen, so a lost revocation of 0.6.0 outranks it.
 - A former admin's lost edit comes back only under a later edit by a present admin, whose hash vouches for it. Otherwise the device believes the refusal, and goes back to the cluster's members. Taking it from any writer would let a revoked admin with a second device grant anything.
-- A restored map can hold a node that was replaced since. Its backup may be needed, and nodes cannot tell it from a thief with its key, so `open` names such nodes, to be replaced again.
+- A restored map can hold a node that was replaced since. Its backup may be needed, and nodes cannot tell it from a thief with its key, so `open` refuses until such a node is replaced again.
 
 ## What went wrong on the way
 

@@ -8,8 +8,10 @@
 
 **Fix.** `cluster open` first moves to a version beyond every lost one, and nodes link only on equal maps. See [restoring.md](../restoring.md).
 
-**Left.** Lost nodes that are all three owners of a space under their map serve the devices that reach only them, until they meet the restored nodes.
+A node of a lost map that returns *before* `open` still takes the cluster to its map. That is right, since it has later changes, and nothing has been saved since the restore: the restored nodes hand over what they have, even if that map has removed them.
+
+**No fix** for lost nodes that are two owners of a space under their map, and stay cut off. They hear what they would hear if the others were only down, and must then go on saving. What they save stays in their folders and on its devices, which offer it again to the restored cluster.
 
 **Cost.** `open` takes a change of map that moves nothing, a minute if a node is down. Versions then have sixteen digits.
 
-**Test.** `the_nodes_of_a_lost_map_leave…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`; the planted bug "a new era does not pass the lost maps".
+**Test.** `the_nodes_of_a_lost_map_leave…`, `nodes_of_a_lost_map_that_return…` and, expected to fail, `nodes_of_a_lost_map_that_are_cut_off…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`; the planted bug "a new era does not pass the lost maps".

@@ -8,8 +8,10 @@
 
 **Fix.** Status has the proposals. A command takes up one that does what was asked, waits behind any other, and proposes again if its own loses. A review found that `--accept-loss` gave up the node of an earlier command too, which it no longer does.
 
-**Left.** Writing `cluster.toml` only after the choice would not do: the new node needs the file while the others may be unable to choose. A command with `--accept-loss` does not wait, since no choice may be possible before it, so it can displace a proposal that was left with `--no-wait`.
+A command with `--accept-loss` at first did not wait, since no choice may be possible before it, and so displaced a proposal that was left with `--no-wait`. It now gives the node up by a request of its own, which holds while any proposal does, and waits like the others.
+
+**Left.** Writing `cluster.toml` only after the choice would not do: the new node needs the file while the others may be unable to choose.
 
 **Cost.** `--no-wait` can wait.
 
-**Test.** `a_map_command_waits_behind_another…` in `crates/cli/tests/restoring`.
+**Test.** `a_map_command_waits_behind_another…` and `a_command_that_accepts_a_loss…` in `crates/cli/tests/restoring`.

@@ -8,7 +8,7 @@
 
 **Fix.** A former owner keeps each closed space, and hands it to a present owner before it is ready. [restoring.md](../restoring.md) has the options.
 
-**Left.** A restored node that the newest map leaves out only names its spaces in its log.
+A node that the newest map leaves out [does so too](removed-nodes-backup-is-not-used.md).
 
 **Cost.** Such a node reads its log once more, a mebibyte for each save, and begins again after a restart. A node that was recovering as a change of map ended keeps its former spaces until the next.
 

@@ -11,3 +11,7 @@
 **Cost.** A space that the backups lack can need a second `open`.
 
 **Test.** `opening_does_not_cover…` and `a_space_that_a_device_brings_back…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`.
+
+**Again.** A model testing the operator's tools had a device bring a space back while the operator was checking the list. `open` compared only with its own first look, a moment earlier, and opened it.
+`cluster status` now notes what it has listed in `closed-spaces.json` in the cluster's folder, and `open` refuses once if there is more. A monitor that runs `status` from the same folder counts as the operator.
+The test is `a_space_that_comes_back_after_the_operator_has_looked…` in `crates/cli/tests/restoring`.

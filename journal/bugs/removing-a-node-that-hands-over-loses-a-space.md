@@ -6,6 +6,7 @@
 
 **Cause.** A change of map moves only what the leaver owns, and a removed node stops handing over. Nothing waited for the rest.
 
-**Fix.** Without `--accept-loss`, a map command refuses to retire a node that is handing over, or that a standing closure names and that is recovering or silent. The check is in the command, not in the nodes that choose the map.
+**Fix.** Each node tells its peers whether it is handing over. Without `--accept-loss`, a node refuses a map that retires one which is, or is still recovering, or that a standing closure names and that it has not heard from.
+The check was first in the command alone, which left out every other program that proposes a map.
 
-**Test.** `a_node_is_not_retired_while_it_hands_spaces_over` in `crates/cli/src/operate/cluster/proposing.rs`.
+**Test.** `no_node_takes_a_map_without_one…` in `crates/node/tests/cluster/recovery/closures.rs`.

@@ -12,7 +12,7 @@ Noticing two boots that take turns says nothing of which is the node.
 **Fix.** A follower counts only once its boot has answered the node's own dial. A boot that another has followed there is barred for good, since the other may have vouched for what it lacks: that covers an address which moves to a twin and back.
 A follower whose address is silent for 3 s may read, uncounted, and that bars its predecessor too. A barred boot that still speaks 3 s later is told to stop, and the peer logs it and shows it in its status, a metric and an alert (`node/src/peers/twins.rs`).
 
-**Left.** Peers do not compare boots with each other; the twin's own dials give it away. Two twins that each reach one peer only, with those two cut off from each other, are two clusters, and no message crosses that could tell. A node forgets barred boots when it restarts.
+**Left.** See [twins across a partition](twins-each-count-across-a-partition.md), and [which of the two stops](genuine-node-exits-as-a-twin.md).
 
 **Cost.** A restarted node's acknowledgements count one dial later. A peer that cannot dial it at all delays its start by 3 s, and saves through the third owner.
 
