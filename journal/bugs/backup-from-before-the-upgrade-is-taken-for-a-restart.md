@@ -8,7 +8,7 @@
 
 **Fix.** Where there is no mark, a ledger that was last written before it was born shows a copy, since `tar`, `cp -a` and `rsync -a` bring back the time of the last write.
 
-**Left.** A copy of such a folder that keeps no times, or is under two seconds younger than its original, still needs the flag.
+**Left.** A copy of such a folder that keeps no times still needs the flag.
 
 **Cost.** Folders that are copied to new disks at the upgrade need `cluster open`, as they do at any later time.
 

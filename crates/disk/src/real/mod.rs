@@ -212,8 +212,8 @@ impl Disk for RealDisk {
     }
 
     fn is_backdated(&self, path: &str) -> io::Result<bool> {
-        // FAT rounds the time of a write down to two seconds.
-        const ROUNDING: std::time::Duration = std::time::Duration::from_secs(2);
+        // exFAT rounds both times to hundredths of a second.
+        const ROUNDING: std::time::Duration = std::time::Duration::from_millis(20);
         let times = fs::metadata(self.root.join(path))?;
         Ok(times.created().ok().zip(times.modified().ok()).is_some_and(|(born, written)| written + ROUNDING < born))
     }

@@ -162,7 +162,7 @@ impl Peers {
         self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow, trust));
         self.conns.insert(conn, (lane, false));
         self.has_news = true;
-        shared.send(conn, &Message::Barred(self.barred_boots()));
+        self.tell_of_barred(shared, conn);
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
         shared.send(conn, &Message::Losses(Box::new(shared.ledger.losses.clone())));
     }

@@ -75,10 +75,16 @@ impl Peers {
         true
     }
 
-    /// The boots that have been barred last.
-    pub(super) fn barred_boots(&self) -> Vec<(NodeIndex, BootId)> {
-        let all = self.identities.iter();
-        all.flat_map(|(peer, it)| it.barred.iter().take(TOLD_BOOTS).map(|(boot, _)| (*peer, *boot))).collect()
+    /// Tells a new follower of the boots that have been barred last, if there are any.
+    pub(super) fn tell_of_barred(&self, shared: &mut Shared, conn: ConnId) {
+        let last = self
+            .identities
+            .iter()
+            .flat_map(|(peer, it)| it.barred.iter().take(TOLD_BOOTS).map(|(boot, _)| (*peer, *boot)));
+        let boots = Vec::from_iter(last);
+        if !boots.is_empty() {
+            shared.send(conn, &Message::Barred(boots));
+        }
     }
 
     /// Bars the boots that a peer has barred.
