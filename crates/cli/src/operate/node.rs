@@ -44,7 +44,7 @@ pub struct Run {
     /// Serve health checks, metrics and the status page here, without authentication
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
-    /// The data was restored from a backup: if all owners of a space were, it admits no device until `instep cluster open`
+    /// The data was restored from a backup. A space of which two owners lost data together admits no device until `instep cluster open`
     #[arg(long)]
     recover: bool,
     /// Reach the peer that the cluster file lists at ADVERTISED through ADDR; may be repeated
