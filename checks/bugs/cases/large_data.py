@@ -34,7 +34,7 @@ def _add_types_together(rig: Rig) -> tuple[list[Device], Device]:
     """One writer at each owner adds 3,000 types. Gives the writers, and a tablet that has synced since.
 
     In the control they take turns."""
-    nodes, link = rig.init(), Link(rtt=0.04, buffer=1 << 20)
+    nodes, link = rig.init(), Link(rtt=0.2, buffer=1 << 20)
     for node in nodes:
         link.carry(node, nodes)
     rig.start()
