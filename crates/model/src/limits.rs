@@ -14,7 +14,7 @@ pub const PAYLOAD_BYTES: u64 = 8 << 30;
 pub const PATCH_BYTES: u64 = 4 << 20;
 /// The most arrays and objects that lie within each other in a patch.
 pub const JSON_DEPTH: usize = 127;
-/// The most types in a space. Applied at intake only.
+/// An owner that knows of this many types in a space refuses more. Owners decide side by side, so a space can have a multiple.
 pub const TYPES_PER_SPACE: usize = 4096;
 /// The most nodes in a cluster.
 pub const NODES: usize = 1024;

@@ -192,7 +192,7 @@ fn an_idle_node_finds_out_that_its_store_is_gone_and_recovers_at_its_next_start(
 }
 
 #[test]
-fn a_members_long_offer_passes_strangers_whose_frames_never_end() {
+fn a_members_long_offer_passes_strangers_whose_frames_never_end_and_another_strangers_does_not() {
     let cluster = TestCluster::start(3);
     let (space, node, writer) = (cluster.create_space("north"), &cluster.map().nodes[0], generate_key());
     cluster.grant(space, &[writer.id()], Role::Writer);
@@ -225,9 +225,23 @@ fn a_members_long_offer_passes_strangers_whose_frames_never_end() {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
+        let (other, mut records) = (generate_key(), Vec::new());
+        chain(&other, space, 500).iter().for_each(|record| record.encode(&mut records));
+        let mut others = Client::new(other, cluster.map().clone()).session(node);
+        let mut is_answered = async |patience| {
+            others.send(&ToNode::Offer { space, standing: None, records: records.clone().into() });
+            let verdicts = async { while !matches!(others.receive().await.unwrap(), ToDevice::Verdicts { .. }) {} };
+            tokio::time::timeout(patience, verdicts).await.is_ok()
+        };
+        let both = async {
+            save(500).await;
+            assert!(!is_answered(Duration::from_secs(2)).await, "a stranger's frame was read beyond their share");
+        };
         tokio::select! {
-            () = save(500) => {}
+            () = both => {}
             () = dribble => {}
         }
+        drop(strangers);
+        assert!(is_answered(Duration::from_secs(60)).await);
     });
 }

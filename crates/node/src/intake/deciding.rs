@@ -1,6 +1,6 @@
 //! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
 
-use instep_model::{Payload, SpaceId};
+use instep_model::{OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
 
@@ -117,6 +117,9 @@ impl Intake {
         if !records().all(is_permitted) {
             return refuse(Refusal::NotPermitted);
         }
+        let is_brought_back = sender.is_some_and(|sender| {
+            records().all(|Record { ty, change, .. }| change.author != sender && members.may_write(&sender, ty))
+        });
         // A change of the members stands alone, so that all of a batch is judged by the same members.
         let is_misplaced = |Record { change, .. }: &Record| {
             change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
@@ -141,7 +144,10 @@ impl Intake {
                 shared.close_returning_space(space)?;
             }
         }
-        if !shared.log.has_room_for(space, records().filter(|it| it.nonce.is_some()).map(|record| &record.ty)) {
+        // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
+        let most_types = if is_brought_back { OWNERS * TYPES_PER_SPACE } else { TYPES_PER_SPACE };
+        let types = records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
+        if !shared.log.has_room_for(space, types, most_types) {
             return refuse(Refusal::TooManyTypes);
         }
         if self.paused {

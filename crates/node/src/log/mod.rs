@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
-use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName, limits};
+use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{
     self as store, Built, Fit, Foreseen, Installed, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
 };
@@ -350,13 +350,13 @@ impl Log {
         self.store.types(space).any(|(_, summary)| summary.trees > 0)
     }
 
-    /// Whether trees of these `types` would keep the space within its limit on types.
-    pub fn has_room_for<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>) -> bool {
+    /// Whether trees of these `types` would leave the space no more than the `most` types.
+    pub fn has_room_for<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>, most: usize) -> bool {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
         let is_known = |ty| self.store.summary(space, ty).trees > 0 || new_types.is_some_and(|it| it.contains(ty));
         let more = types.filter(|ty| !is_known(*ty) && !ty.is_members()).collect::<BTreeSet<_>>().len();
         let known = || self.store.types(space).map(|(ty, _)| ty).chain(new_types.into_iter().flatten());
-        more == 0 || known().filter(|ty| !ty.is_members()).count() + more <= limits::TYPES_PER_SPACE
+        more == 0 || known().filter(|ty| !ty.is_members()).count() + more <= most
     }
 
     /// The space's members.

@@ -145,6 +145,15 @@ fn a_space_has_a_limit_on_types() {
     let mut verdicts = cluster.decide(0, space, &records);
     assert_eq!(verdicts.pop(), Some(Verdict::Refused(Refusal::TooManyTypes)));
     assert!(verdicts.iter().all(|verdict| *verdict == Verdict::Saved));
+
+    // A writer has another's changes only if they were saved, so it is bringing back what a restore has taken.
+    let grant = cluster.client.set_role(space, &key(77), Some(Role::Writer));
+    cluster.save(0, space, &[grant]);
+    let last = &records[records.len() - 1..];
+    for (sender, verdict) in [(writer(), Verdict::Refused(Refusal::TooManyTypes)), (key(77), Verdict::Saved)] {
+        let conn = cluster.offer_as(&sender, 0, space, last);
+        cluster.until("the verdict", seconds(5), |it| it.verdict(conn, &last[0]) == Some(verdict));
+    }
 }
 
 /// Owners admit types side by side, so a space can pass its limit, and a device has a cursor for each type.
