@@ -11,7 +11,7 @@ use instep_model::chunk_hash;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Frame, Malformed, ToDevice, ToNode, limits::FRAME_BYTES};
+use crate::{Frame, Malformed, ToDevice, ToNode, limits::MESSAGE_BYTES};
 
 /// The most beginnings that a device keeps, and how long they may be beside the latest.
 const BEGINNINGS: usize = 64;
@@ -129,6 +129,11 @@ pub struct Fragments {
 }
 
 impl Fragments {
+    /// Whether some of a frame has come, and more is to.
+    pub fn is_midway(&self) -> bool {
+        !self.so_far.is_empty()
+    }
+
     /// The message in a frame that is not empty, and that message's length, unless more of it is to come.
     pub fn read(&mut self, frame: &Bytes) -> Result<Option<(ToDevice, usize)>, Malformed> {
         let (mut bytes, is_last, bulk) = match crate::frame::read(frame)? {
@@ -145,7 +150,7 @@ impl Fragments {
                 self.used.push(name);
             }
         }
-        if self.so_far.len() + bytes.len() > FRAME_BYTES {
+        if self.so_far.len() + bytes.len() > MESSAGE_BYTES {
             return Err(Malformed("the fragments of a frame are too long"));
         }
         self.so_far.extend_from_slice(&bytes);

@@ -228,3 +228,13 @@ proptest! {
         prop_assert_eq!(Fetch::page(Prefix(last.0.wrapping_add(1)), trees).0, Prefix(last.0.wrapping_add(1)));
     }
 }
+
+#[test]
+fn a_batch_takes_more_heads_of_one_tree_than_a_frame_does() {
+    let (root, count) = (tree(1).0, instep_wire::limits::FRAME_BYTES as u32 / 32 + 1);
+    let head = |number: u32| instep_model::ChangeId(std::array::from_fn(|at| number.to_be_bytes()[at % 4]));
+    let (heads, mut batch) = (Heads::from_iter((0..count).map(head)), BatchWriter::default());
+    batch.root(&root.author, &root.nonce, &heads);
+    let item = BatchReader::new(&batch.finish(), root.space, &root.ty).unwrap().next().unwrap().unwrap();
+    assert!(item.told == Told::Heads(heads));
+}

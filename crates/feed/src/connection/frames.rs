@@ -46,12 +46,13 @@ impl Connection {
         if self.sessions.is_empty() || !self.answers.is_empty() || !has_room {
             return None;
         }
-        let due = self.sessions.values().filter(|session| session.has_selected_due() || session.has_round_due(now));
+        let busy = || self.sessions.busy_after(self.last_channel).map(|(_, session)| session);
+        let due = busy().filter(|session| session.has_selected_due() || session.has_round_due(now));
         let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
         let request = self
             .next_request()
             .map(|at| if self.requests[at].rank() < Rank::Content { Class::CatchUp } else { Class::Bulk });
-        let trailing = self.sessions.values().any(Session::has_content_due).then_some(Class::CatchUp);
+        let trailing = busy().any(Session::has_content_due).then_some(Class::CatchUp);
         streams.chain(request).chain(trailing).min()
     }
 
@@ -118,8 +119,7 @@ impl Connection {
     }
 
     fn next_session(&self, is_due: impl Fn(&Session) -> bool) -> Option<Channel> {
-        let later = self.sessions.range(self.last_channel.saturating_add(1)..);
-        later.chain(&self.sessions).find(|(_, session)| is_due(session)).map(|(channel, _)| *channel)
+        self.sessions.busy_after(self.last_channel).find(|(_, session)| is_due(session)).map(|(channel, _)| channel)
     }
 
     fn take_step(

@@ -7,6 +7,7 @@ mod depth;
 mod frames;
 mod riding;
 mod scheduler;
+mod sessions;
 mod state;
 
 pub(crate) use frames::Means;

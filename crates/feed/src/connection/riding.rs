@@ -12,16 +12,17 @@ impl Connection {
             return false;
         }
         let seats = rings.seats();
-        for (channel, session) in self.sessions.iter_mut().filter(|(_, session)| session.ring().is_none()) {
+        self.sessions.edit_each(|channel, session| {
             let mut asking = self.requests.iter().map(|it| it.channel).chain(self.answers.iter().map(|it| it.0));
-            if let Some(space) = spaces.get(session.space)
+            if session.ring().is_none()
+                && let Some(space) = spaces.get(session.space)
                 && let Some(rider) = session.rider(space, now)
-                && !asking.any(|asking| asking == *channel)
+                && !asking.any(|asking| asking == channel)
                 && let Some(ring) = rings.board((self.id, self.device, &self.port), &rider, space, now)
             {
                 session.board(ring);
             }
-        }
+        });
         rings.seats() > seats
     }
 

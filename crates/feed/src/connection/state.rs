@@ -1,14 +1,11 @@
 //! A connection's sessions and requests.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_wire::{Channel, ConnId, Now, PayloadMessage, ToDevice, ToNode};
 
-use super::depth::Depth;
+use super::{depth::Depth, sessions::Sessions};
 use crate::{
     config::Config,
     port::{Gauge, Port},
@@ -27,7 +24,7 @@ pub(crate) struct Connection {
     depth: Depth,
     /// The latest map that it is known to have.
     map_version: u64,
-    pub sessions: BTreeMap<Channel, Session>,
+    pub sessions: Sessions,
     /// In order of rank.
     pub requests: VecDeque<Request>,
     /// The steps of comparisons that jobs are answering. While there are any, it makes no frames.
@@ -57,7 +54,7 @@ impl Connection {
             gauge: Gauge::default(),
             depth: Depth::default(),
             map_version: 1,
-            sessions: BTreeMap::new(),
+            sessions: Sessions::default(),
             requests: VecDeque::new(),
             answers: Vec::new(),
             is_in_line: false,
@@ -72,7 +69,9 @@ impl Connection {
     }
 
     pub fn push(&mut self, message: &ToDevice) {
-        self.port.known_keys().note(self.device, message);
+        if self.port.known_keys().note(self.device, message) {
+            self.port.note_member();
+        }
         self.port.push(message);
     }
 

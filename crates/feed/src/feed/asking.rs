@@ -72,7 +72,7 @@ impl Feed {
                     session.hold();
                 }
                 connection.sessions.insert(channel, session);
-                self.waiting.add(space, barrier, conn);
+                self.waiting.add(space, barrier, (conn, channel));
                 return Ok(());
             }
             ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
@@ -97,7 +97,7 @@ impl Feed {
                 if let Some(session) = connection.sessions.get_mut(&channel) {
                     let barrier = origin.barrier(session.space);
                     session.sync(token, barrier);
-                    self.waiting.add(session.space, barrier, conn);
+                    self.waiting.add(session.space, barrier, (conn, channel));
                 }
                 return Ok(());
             }
@@ -112,7 +112,7 @@ impl Feed {
                 return Ok(());
             }
             ToNode::Pause { channel, is_paused } => {
-                connection.sessions.entry(channel).and_modify(|session| session.pause(is_paused, self.now));
+                connection.sessions.get_mut(&channel).into_iter().for_each(|it| it.pause(is_paused, self.now));
                 self.flush_by(self.now);
                 return Ok(());
             }

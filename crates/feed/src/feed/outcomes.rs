@@ -100,7 +100,7 @@ impl Feed {
             && let Some(barrier) = session.preparation_ended()
         {
             let space = session.space;
-            self.waiting.add(space, barrier, conn);
+            self.waiting.add(space, barrier, (conn, channel));
             self.waiting.has_more = true;
         }
     }

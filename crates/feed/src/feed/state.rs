@@ -187,8 +187,11 @@ impl Feed {
     pub(crate) fn send(&mut self, conn: ConnId, message: &ToDevice) {
         if let Some(connection) = self.connections.get_mut(&conn) {
             if let ToDevice::Verdicts { space, .. } = message {
-                let sessions = connection.sessions.values_mut().filter(|session| session.space == *space);
-                sessions.for_each(|session| session.note_verdict(self.now));
+                connection.sessions.edit_each(|_, session| {
+                    if session.space == *space {
+                        session.note_verdict(self.now);
+                    }
+                });
             }
             connection.push(message);
             self.schedule(conn);

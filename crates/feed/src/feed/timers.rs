@@ -61,13 +61,16 @@ impl Feed {
                 self.outputs.push_back(Output::Ready(conn));
             }
             let (mut is_flushed, mut is_awake) = (false, false);
-            for session in connection.sessions.values_mut().filter(|it| it.is_started() && it.ring().is_none()) {
+            connection.sessions.edit_each(|_, session| {
+                if !session.is_started() || session.ring().is_some() {
+                    return;
+                }
                 if let Some(space) = self.spaces.get(session.space) {
                     session.flush(space, &self.config, now);
                 }
                 next = next.into_iter().chain([session.next_flush(now)]).min();
                 (is_flushed, is_awake) = (true, is_awake || !session.is_under_way(now));
-            }
+            });
             if is_flushed {
                 self.schedule(conn);
             }

@@ -3,7 +3,7 @@
 //! Before a visit the feed hears every notice, so its histories end where the index does. Between visits it works on its own
 //! memory alone, exactly as if it had done that just after the last notice that it has heard.
 
-use instep_wire::{ConnId, Now, ToDevice};
+use instep_wire::{Channel, ConnId, Now, ToDevice};
 
 use super::state::{Errand, Feed};
 use crate::{
@@ -65,8 +65,8 @@ impl Feed {
         self.spaces.begin_large(|space| source.last_changes(space), now);
         let origin = &mut Origin { node: source, relays: &mut self.relays };
         let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
-        for conn in self.waiting.take_decided(is_decided) {
-            self.pass_barriers(source, conn);
+        for (conn, channel) in self.waiting.take_decided(is_decided) {
+            self.pass_barriers(source, conn, channel);
         }
         let is_flush = self.next_flush.take_if(|time| *time <= now).is_some();
         if is_flush {
@@ -79,29 +79,22 @@ impl Feed {
         self.tend_relays(source, is_flush);
     }
 
-    fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId) {
+    fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId, channel: Channel) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let origin = &mut Origin { node: source, relays: &mut self.relays };
-        let waiting = connection.sessions.iter_mut().filter(|(_, session)| session.awaits_barrier());
-        let passed = waiting.map(|(channel, session)| {
-            (*channel, session.pass_barriers(origin, (&mut self.spaces, &mut self.extending, &self.config), self.now))
-        });
-        for (channel, outcome) in passed.collect::<Vec<_>>() {
-            let Some(connection) = self.connections.get_mut(&conn) else { return };
-            match outcome {
-                Ok(messages) => {
-                    // A device on a relay offers its writes to the owners, so it must know them.
-                    let session = connection.sessions.get(&channel).filter(|_| !messages.is_empty());
-                    if session.is_some_and(|session| self.relays.get(session.space).is_some()) {
-                        connection.push(&ToDevice::Map(self.map.clone()));
-                    }
-                    if !messages.is_empty() && std::mem::take(&mut connection.is_stranger) {
-                        source.set_stranger(conn, false);
-                    }
-                    messages.iter().for_each(|message| connection.push(message));
+        let Some(session) = connection.sessions.get_mut(&channel).filter(|it| it.awaits_barrier()) else { return };
+        let (space, origin) = (session.space, &mut Origin { node: source, relays: &mut self.relays });
+        match session.pass_barriers(origin, (&mut self.spaces, &mut self.extending, &self.config), self.now) {
+            Ok(messages) => {
+                // A device on a relay offers its writes to the owners, so it must know them.
+                if !messages.is_empty() && self.relays.get(space).is_some() {
+                    connection.push(&ToDevice::Map(self.map.clone()));
                 }
-                Err(why) => self.turn_away(conn, channel, why),
+                if !messages.is_empty() && std::mem::take(&mut connection.is_stranger) {
+                    source.set_stranger(conn, false);
+                }
+                messages.iter().for_each(|message| connection.push(message));
             }
+            Err(why) => self.turn_away(conn, channel, why),
         }
         self.schedule(conn);
     }

@@ -24,8 +24,8 @@ impl KnownKeys {
         self.sets.read().unwrap_or_else(PoisonError::into_inner).iter().any(|set| set.contains(device))
     }
 
-    /// Notes the key of a device, if it is being told what only a member is.
-    pub(crate) fn note(&self, device: DeviceId, message: &ToDevice) {
+    /// Notes the key of a device, if it is being told what only a member is. Says whether it is.
+    pub(crate) fn note(&self, device: DeviceId, message: &ToDevice) -> bool {
         let is_member = match message {
             ToDevice::Verdicts { verdicts, .. } => verdicts.iter().any(|(_, verdict)| *verdict == Verdict::Saved),
             other => matches!(other, ToDevice::Started { .. } | ToDevice::Payload(PayloadMessage::Want { .. })),
@@ -37,5 +37,6 @@ impl KnownKeys {
             }
             newer.insert(device);
         }
+        is_member
     }
 }

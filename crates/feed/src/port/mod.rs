@@ -33,8 +33,14 @@ pub(crate) use slot::{Audience, Piece, Slot};
 
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
 const MOST_QUEUED_BYTES: usize = 32 << 20;
-/// A device that asks for shorter frames gets these.
+/// Any key may connect. So once the ports that are not known to be members' hold this much together, each may keep only a little.
+const STRANGERS_BYTES: usize = 64 << 20;
+const STRANGER_BYTES: usize = 16 << 10;
+/// What a queued frame takes besides its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 128;
+/// A device that asks for shorter or longer frames gets these.
 const LEAST_FRAME_BYTES: usize = 1 << 10;
+const MOST_FRAME_BYTES: usize = FRAME_BYTES / 4;
 /// A link that asks for frames shorter than a TLS record would take too long over a full one.
 const THIN_FRAME_BYTES: usize = 16 << 10;
 /// A verdict waits for the write before it, so no further frame joins one of this length.
@@ -54,8 +60,10 @@ const RETRY: Duration = Duration::from_millis(100);
 pub struct Ports {
     /// How much may be on its way to one socket.
     window_bytes: usize,
-    /// The frames of all ports that their sockets have not taken.
+    /// The frames of members' ports that their sockets have not taken.
     held_bytes: AtomicUsize,
+    /// What all other ports hold, which must not hold up members.
+    strangers_bytes: AtomicUsize,
     pulse_at_ms: AtomicU64,
     known: KnownKeys,
 }
@@ -65,6 +73,7 @@ impl Ports {
         Arc::new(Self {
             window_bytes,
             held_bytes: AtomicUsize::new(0),
+            strangers_bytes: AtomicUsize::new(0),
             pulse_at_ms: AtomicU64::new(0),
             known: KnownKeys::default(),
         })
@@ -72,13 +81,17 @@ impl Ports {
 
     /// A port for a new connection. Give it to [`crate::Feed::open`].
     pub fn open(self: &Arc<Self>, now: Now) -> Arc<Port> {
-        let flow = Flow { credit_bytes: u64::MAX, frame_bytes: FRAME_BYTES, ..Flow::default() };
+        let flow = Flow { credit_bytes: u64::MAX, frame_bytes: MOST_FRAME_BYTES, ..Flow::default() };
         let state = State { flow, opened_at: now, heard_at: now, sent_at: now, ..State::default() };
         Arc::new(Port { all: self.clone(), state: Mutex::new(state) })
     }
 
     pub(crate) fn held_bytes(&self) -> usize {
         self.held_bytes.load(Relaxed)
+    }
+
+    fn sum_for(&self, state: &State) -> &AtomicUsize {
+        if state.is_member { &self.held_bytes } else { &self.strangers_bytes }
     }
 
     pub(crate) fn pulse(&self, now: Now) {
@@ -140,7 +153,9 @@ struct State {
     /// The size of those three, and how much of that the feed has not been told of.
     queued_bytes: usize,
     new_bytes: usize,
-    /// Its part of [`Ports::held_bytes`].
+    /// Whether the device has been told anything that only a member is.
+    is_member: bool,
+    /// Its part of the sum over all such ports.
     counted_bytes: usize,
     opened_at: Now,
     /// When it next gives a sounding.
@@ -193,7 +208,8 @@ impl Port {
         match *message {
             ToNode::Credit { until, frame_bytes } => {
                 let flow = &mut self.lock().flow;
-                (flow.credit_bytes, flow.frame_bytes) = (until, LEAST_FRAME_BYTES.max(frame_bytes as usize));
+                flow.credit_bytes = until;
+                flow.frame_bytes = (frame_bytes as usize).clamp(LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
             }
             ToNode::Mark => self.lock().marks.push_back(now),
             ToNode::Sound if now < self.lock().sounding_at => {}
@@ -273,7 +289,7 @@ impl Port {
         let calls = !state.has_called
             && !state.is_closed
             && (state.awaits_room && state.has_room(self.all.window_bytes)
-                || state.complaint(now).is_some()
+                || state.complaint(&self.all, now).is_some()
                 || state.stranded(self.all.window_bytes, now).next().is_some());
         state.has_called |= calls;
         calls
@@ -312,6 +328,14 @@ impl Port {
         }
     }
 
+    pub(crate) fn note_member(&self) {
+        let state = &mut *self.lock();
+        if !std::mem::replace(&mut state.is_member, true) {
+            self.all.strangers_bytes.fetch_sub(std::mem::take(&mut state.counted_bytes), Relaxed);
+            self.recount(state);
+        }
+    }
+
     pub(crate) fn gauge(&self, depth_bytes: usize) -> Gauge {
         let state = &mut *self.lock();
         let has_room = state.has_room(self.all.window_bytes);
@@ -328,7 +352,7 @@ impl Port {
         let state = &mut *self.lock();
         state.has_called = false;
         state
-            .complaint(now)
+            .complaint(&self.all, now)
             .map_or_else(|| Call::Unseat(state.stranded(self.all.window_bytes, now).collect()), Call::Close)
     }
 
@@ -348,14 +372,15 @@ impl Port {
     /// Drops all that waits. Nothing is sent after this.
     pub(crate) fn close(&self) {
         let closed = std::mem::replace(&mut *self.lock(), State { is_closed: true, ..State::default() });
-        self.all.held_bytes.fetch_sub(closed.counted_bytes, Relaxed);
+        self.all.sum_for(&closed).fetch_sub(closed.counted_bytes, Relaxed);
     }
 
     /// Brings its part of the sum over all ports up to date. A write that the socket takes at once never shows there.
     fn recount(&self, state: &mut State) {
-        let bytes = state.queued_bytes + state.flow.unflushed_bytes;
+        let overhead_bytes = if state.is_member { 0 } else { state.overhead_bytes() };
+        let bytes = state.queued_bytes + state.flow.unflushed_bytes + overhead_bytes;
         if bytes != state.counted_bytes {
-            self.all.held_bytes.fetch_add(bytes.wrapping_sub(state.counted_bytes), Relaxed);
+            self.all.sum_for(state).fetch_add(bytes.wrapping_sub(state.counted_bytes), Relaxed);
             state.counted_bytes = bytes;
         }
     }
@@ -399,10 +424,24 @@ impl State {
         self.sent_at + pause + if self.seats.is_empty() && self.hush.is_none() { Duration::ZERO } else { BEAT_SLACK }
     }
 
-    fn complaint(&self, now: Now) -> Option<&'static str> {
+    fn overhead_bytes(&self) -> usize {
+        (self.urgent.len() + self.queued.len()) * FRAME_OVERHEAD_BYTES + self.marks.len() * size_of::<Now>()
+    }
+
+    fn is_deaf(&self, all: &Ports) -> bool {
+        let bytes = self.queued_bytes + self.overhead_bytes();
+        if !self.is_member {
+            return bytes > STRANGER_BYTES && all.strangers_bytes.load(Relaxed) > STRANGERS_BYTES;
+        }
+        // One tree's heads can be longer than any limit. Such a message is made only while the link has room.
+        let excess = |frame: &Frame| frame.len().saturating_sub(MOST_FRAME_BYTES);
+        let long_bytes = || self.unfinished.bytes_left() + self.queued.iter().map(excess).sum::<usize>();
+        bytes > MOST_QUEUED_BYTES && bytes - long_bytes() > MOST_QUEUED_BYTES
+    }
+
+    fn complaint(&self, all: &Ports, now: Now) -> Option<&'static str> {
         let is_silent = now >= self.heard_at + DEVICE_SILENCE;
-        let is_deaf = self.queued_bytes + self.marks.len() * size_of::<Now>() > MOST_QUEUED_BYTES;
-        is_silent.then_some("the device is silent").or(is_deaf.then_some("the device does not read"))
+        is_silent.then_some("the device is silent").or(self.is_deaf(all).then_some("the device does not read"))
     }
 
     /// The sessions that their cursors would serve better than their rings.

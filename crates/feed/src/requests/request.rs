@@ -1,6 +1,6 @@
 //! A device's request, while it waits for its turn.
 
-use instep_model::{Since, TypeName};
+use instep_model::TypeName;
 use instep_wire::{Channel, Fetch, PayloadKey, PayloadPart, RequestId, ToDevice};
 
 use crate::relay::answer_bytes;
@@ -35,10 +35,7 @@ impl Request {
     pub fn bytes(&self) -> usize {
         256 + match &self.want {
             Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
-            Want::Fetch(_, Fetch::Pull { trees, .. }) => {
-                let named = |since: &Since| if let Since::Heads(held) = since { held.len() } else { 0 };
-                trees.iter().map(|(_, since)| 48 + 32 * named(since)).sum()
-            }
+            Want::Fetch(_, Fetch::Pull { trees, .. }) => trees.iter().map(|(_, since)| 48 + 32 * since.named()).sum(),
             Want::Answered(answer) => answer_bytes(answer),
             _ => 0,
         }

@@ -15,6 +15,11 @@ impl Session {
         self.ring
     }
 
+    /// Whether it has no frame of its own to make, however much time passes.
+    pub fn is_at_rest(&self) -> bool {
+        !self.is_flowing() || self.flushing.is_none() && self.round.is_none() && self.is_routine()
+    }
+
     /// What a ring needs to know of it, if it has nothing to do but to follow the space.
     pub fn rider(&self, space: &Space, now: Now) -> Option<Rider<'_>> {
         let members = space.types.get(MEMBERS)?;

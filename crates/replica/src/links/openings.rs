@@ -23,6 +23,8 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(4);
 const ONE_CUT: Duration = Duration::from_millis(250);
 /// A space that waits on a connection as old as this holds the next cut against no node.
 const PROVEN_AFTER: Duration = Duration::from_secs(2);
+/// On any link, thousands of spaces at once would keep each other from starting in time, and all begin again elsewhere.
+const MOST_TURNS: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 struct Turn {
@@ -33,7 +35,7 @@ struct Turn {
 
 #[derive(Debug, Default)]
 pub(crate) struct Openings {
-    /// How many turns there may be at a time. Mostly there is no limit.
+    /// How many turns there may be at a time, if cuts have lowered that.
     room: Option<usize>,
     /// When a cut first met a turn, since all spaces were last through.
     first_cut_at: Option<Now>,
@@ -89,7 +91,8 @@ impl Openings {
     }
 
     fn free(&self) -> usize {
-        self.room.map_or(usize::MAX, |room| (room + self.overdue.len()).saturating_sub(self.turns.len()))
+        let room = self.room.map_or(MOST_TURNS, |room| room.min(MOST_TURNS));
+        (room + self.overdue.len()).saturating_sub(self.turns.len())
     }
 
     fn begin_turn(&mut self, place: (Now, SpaceId), now: Now) {
@@ -117,7 +120,7 @@ impl Links {
     pub fn give_turns(&mut self, now: Now) -> BTreeSet<SpaceId> {
         let Self { openings, open, .. } = self;
         let ready = openings.waiting.iter().filter(|(_, conn)| open.get(conn).is_some_and(|link| link.up));
-        let places = Vec::from_iter(ready.map(|(place, _)| *place).take(openings.room.map_or(0, |_| openings.free())));
+        let places = Vec::from_iter(ready.map(|(place, _)| *place).take(openings.free()));
         places.into_iter().inspect(|place| openings.begin_turn(*place, now)).map(|(_, space)| space).collect()
     }
 }
@@ -146,4 +149,15 @@ impl Space {
             core.clock.again();
         }
     }
+}
+
+#[test]
+fn thousands_of_spaces_do_not_subscribe_all_at_once() {
+    let mut openings = Openings::default();
+    let spaces = (0..4096_u32).map(|number| SpaceId(std::array::from_fn(|at| number.to_le_bytes()[at % 4])));
+    let admitted = spaces.filter(|space| {
+        openings.wait(*space, ConnId(0));
+        openings.admits(*space, Now::ZERO)
+    });
+    assert_eq!(admitted.count(), MOST_TURNS);
 }

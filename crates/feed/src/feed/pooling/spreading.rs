@@ -59,9 +59,11 @@ impl Feed {
     pub(crate) fn measure_loads(&mut self, me: NodeIndex, elapsed: Duration) {
         self.relays.arrivals.clear();
         let mut meters: BTreeMap<_, _> = self.relays.pools.keys().map(|space| (*space, Meter::default())).collect();
-        for session in self.connections.values_mut().flat_map(|connection| connection.sessions.values_mut()) {
-            let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
-            meters.entry(session.space).or_default().add(session.behind, live, late);
+        for connection in self.connections.values_mut() {
+            connection.sessions.edit_each(|_, session| {
+                let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
+                meters.entry(session.space).or_default().add(session.behind, live, late);
+            });
         }
         for (space, bytes) in std::mem::take(&mut self.rings.sent_bytes) {
             meters.entry(space).and_modify(|meter| meter.add_ring(bytes));

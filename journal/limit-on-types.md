@@ -1,0 +1,36 @@
+# The limit on types is a quota at each owner
+
+A space was said to have at most 4,096 types. Three writers at three owners each added 3,000 at once, and all were saved.
+This is why the limit was not made exact, and what holds in its place.
+
+## No exact limit fits the other promises
+
+Whether a change is valid follows from it and its ancestors alone, and what is logged is finished. So a type cannot be taken back once
+any owner has logged it, and a limit can act only before that. Two histories show that it cannot act exactly there.
+
+1. **A restore.** A backup has 4,000 types. Then 96 more are saved, the cluster is restored, and another writer saves 96 others.
+   The devices with the first 96 return. Either saved changes are refused, or the space has 4,192 types. Nothing that the nodes
+   could have agreed on helps, since the restore has taken that too.
+2. **An owner that falls silent.** A is about to log 3,000 new types, and is cut off. B and C are offered 3,000 others. They cannot tell whether A has logged
+   its own, whatever A has told them beforehand. If they accept, and A has, the limit is passed when it returns. If they refuse, and A has not, a space with no types
+   has refused 3,000. If they wait, two sound owners do not save.
+
+The second has one way out: A hands its whole batch to a co-owner first, and the owners agree on an order of all batches with new types, so that B can finish A's.
+That is a consensus protocol beside the leaderless log, and the first history would still pass the limit.
+
+## Options
+
+| option | why not |
+|---|---|
+| Each owner may use a third of the room | A lone writer gets 1,365 types in a batch, and the last type can never be added |
+| Only the first owner admits types while it is up | A device that reaches only another owner waits for good |
+| Owners announce new types in their pings, and count those that they have heard of | One answer is not enough: A asks B, B asks C and C asks A, and each sees two of three. With all answers, it is the second history again. And three writers with 3,000 each all see 9,000, so all are refused |
+| No limit | Each type costs every node and device memory, and time in each round. A program that names a type for each object should be stopped early |
+
+## What holds
+
+An owner refuses a new type once it knows of 4,096. Each of three can admit that many unseen by the others, so a space can have up to 12,288, and all of it works.
+A writer that brings back another's changes after a restore is held only to that number. An author's own cannot be told from new ones: past 4,096 types they go to its refused list.
+
+The case that asked for an exact limit was replaced by `large_data/space_past_the_limit_on_types_fails_or_keeps_growing`. It passes the limit in the same way, and then requires that each owner refuses further types,
+that the saved ones can be written to, that a wiped owner refills, and that a new device gets them all.
