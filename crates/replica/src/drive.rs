@@ -287,6 +287,7 @@ impl Replica {
         let channel = match &message {
             ToDevice::Started { channel, .. }
             | ToDevice::WantSamples { channel, .. }
+            | ToDevice::WantCursors { channel, .. }
             | ToDevice::Goal { channel, .. }
             | ToDevice::Feed { channel, .. }
             | ToDevice::Beat { channel, .. }

@@ -13,7 +13,8 @@ use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDevice {
     /// The barrier has passed and the stream begins. Each type here gets a `Feed` with a state before the first
-    /// `Beat`. A type that the device has and that is not listed has no trees on the node.
+    /// `Beat`. A type that the device has and that is not listed has no trees on the node, unless it is in a
+    /// [group](crate::Groups) that `WantCursors` has not named: the node then has it just as the subscription stated it.
     Started {
         /// The subscription.
         channel: Channel,
@@ -187,6 +188,13 @@ pub enum ToDevice {
         node: instep_model::NodeIndex,
         /// Names its list of them. A device that has had all of that list, and holds none, need not connect.
         list: u64,
+    },
+    /// The stream has not begun, since some of the subscription's groups differ. Answer with `Cursors`.
+    WantCursors {
+        /// The subscription.
+        channel: Channel,
+        /// The groups.
+        groups: crate::Differing,
     },
     /// Comes each second while a [`crate::ToNode::Pause`] keeps changes back. It holds until the next `Feed` or `Beat`.
     Withheld {

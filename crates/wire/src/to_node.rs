@@ -160,6 +160,13 @@ pub enum ToNode {
     },
     /// Names what the device has of frames whose fragments were cut off. The node need not send that again.
     Begun(Vec<crate::Beginning>),
+    /// Answers `WantCursors`.
+    Cursors {
+        /// The subscription.
+        channel: Channel,
+        /// As in `Subscribe`, for the types in those groups.
+        cursors: Vec<(TypeName, Cursor)>,
+    },
 }
 
 /// How a subscription's first round begins.
@@ -174,6 +181,8 @@ pub struct Opening {
     pub goal: Option<Goal>,
     /// Whether `Samples` follow unasked, since the device has trees and no cursor for them.
     pub has_samples: bool,
+    /// If the device has many types: these, in place of their cursors.
+    pub groups: crate::Groups,
     /// The relays that the device was sent to in vain. It is sent to none of them, and with
     /// [`FAILED_RELAYS`](crate::limits::FAILED_RELAYS) to no relay at all.
     pub failed_relays: Vec<NodeIndex>,

@@ -2,20 +2,32 @@
 
 use std::time::Duration;
 
-use instep_model::{OWNERS, limits::TYPES_PER_SPACE};
+use instep_model::{OWNERS, TypeName, limits::TYPES_PER_SPACE};
 use instep_wire::{
-    ConnId, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
+    Channel, ConnId, Cursor, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
     limits::{ASKED_MEMBERS, CHANNELS, OPEN_REQUESTS, PULL_TREES},
 };
 
 use super::{pooling::Welcome, state::Feed};
 use crate::{
+    connection::Connection,
     origin::Origin,
     relay::Guest,
     requests::{Request, Want},
     seam::Source,
     session::{Session, Subscription},
 };
+
+/// Owners admit types side by side, so a space can have several times its limit. A type whose cursor is left out is compared.
+fn within_limit(mut cursors: Vec<(TypeName, Cursor)>) -> Vec<(TypeName, Cursor)> {
+    cursors.truncate(2 * OWNERS * TYPES_PER_SPACE);
+    cursors.shrink_to_fit();
+    cursors
+}
+
+fn is_doubted(connection: &Connection, channel: Channel) -> bool {
+    connection.sessions.get(&channel).is_some_and(|session| session.doubt.is_some())
+}
 
 impl Feed {
     pub(crate) fn handle(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) {
@@ -52,27 +64,42 @@ impl Feed {
                 connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
                 return Ok(());
             }
-            ToNode::Subscribe { channel, space, selection, beat_ms, mut cursors, opening } => {
+            ToNode::Subscribe { channel, space, selection, beat_ms, cursors, opening } => {
                 if connection.sessions.len() >= CHANNELS || connection.sessions.contains_key(&channel) {
                     return Err("too many subscriptions, or one channel used twice");
                 }
-                // Owners admit types side by side, so a space can have several times its limit. A type whose cursor is
-                // left out is compared.
-                cursors.truncate(2 * OWNERS * TYPES_PER_SPACE);
-                cursors.shrink_to_fit();
+                if !opening.groups.is_within_limit() {
+                    return Err("too many groups of types");
+                }
+                let cursors = within_limit(cursors);
                 if let Welcome::Redirect(relay) = welcome {
                     self.turn_away(conn, channel, End::Redirect(vec![relay]));
                     return Ok(());
                 }
-                origin.relays.carry(space, &selection);
-                let (beat, barrier) = (Duration::from_millis(beat_ms.into()), origin.barrier(space));
-                let subscription = Subscription { conn, device, channel, space, selection, beat, cursors, opening };
+                let beat = Duration::from_millis(beat_ms.into());
+                let mut subscription = Subscription { conn, device, channel, space, selection, beat, cursors, opening };
+                let is_known =
+                    connection.port.known_keys().has(&device) || origin.is_member(space, &device) == Ok(true);
+                let doubt = (!is_known).then(|| self.doubts.admit(&mut subscription));
+                if let Some(None) = doubt {
+                    connection.push(&ToDevice::Ended { channel, why: End::Unavailable });
+                    return Ok(());
+                }
+                origin.relays.carry(space, &subscription.selection);
+                let barrier = origin.barrier(space);
                 let mut session = Session::new(subscription, barrier, &self.config);
+                session.doubt = doubt.flatten();
                 if welcome == Welcome::Hold {
                     session.hold();
                 }
                 connection.sessions.insert(channel, session);
                 self.waiting.add(space, barrier, (conn, channel));
+                return Ok(());
+            }
+            ToNode::Cursors { channel, cursors } => {
+                if connection.sessions.get_mut(&channel).is_some_and(|it| it.take_cursors(within_limit(cursors))) {
+                    self.wake(conn, channel);
+                }
                 return Ok(());
             }
             ToNode::Samples { samples, .. } if samples.len() > Sample::TYPES => return Err("too many samples"),
@@ -84,6 +111,10 @@ impl Feed {
                     samples.retain(|it| is_member && origin.is_worth_sampling(session.space, &it.ty, &self.config));
                     self.placing.wait((session.space, conn, channel), samples);
                 }
+                return Ok(());
+            }
+            ToNode::Select { channel, .. } if is_doubted(connection, channel) => {
+                self.turn_away(conn, channel, End::Unavailable);
                 return Ok(());
             }
             ToNode::Select { channel, selection } => {
@@ -138,7 +169,7 @@ impl Feed {
         // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
         let fits = self.desk.request_bytes + request.bytes() <= self.config.request_bytes
             || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
-        if fits && connection.open_requests() < OPEN_REQUESTS {
+        if fits && connection.open_requests() < OPEN_REQUESTS && !is_doubted(connection, request.channel) {
             connection.add_request(&mut self.desk, request);
             return Ok(());
         }

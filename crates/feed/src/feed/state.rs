@@ -21,6 +21,7 @@ use crate::{
     ring::Rings,
     runs::Runs,
     seam::Notice,
+    session::Doubts,
     space::{Extending, Placing, Spaces},
     stats::Totals,
 };
@@ -75,6 +76,7 @@ pub struct Feed {
     /// Whether a barrier, a job or a timer is to be looked at.
     pub(super) is_stirred: bool,
     pub(super) waiting: Waiting,
+    pub(super) doubts: Doubts,
     pub(super) outputs: VecDeque<Output>,
     /// The time of the last input that told it.
     pub(super) now: Now,
@@ -111,6 +113,7 @@ impl Feed {
             errands,
             is_stirred,
             waiting,
+            doubts: Doubts::default(),
             outputs,
             awake,
             leavers,

@@ -4,10 +4,13 @@
 //! fast the space changes, and one that takes long simply delays the next. A catch-up is the first round. Between rounds, and
 //! during those that are short or that nobody waits for, the selected types go on to the newest cut at each flush.
 
+mod doubt;
 mod frames;
+mod grouping;
 mod overtaking;
 mod riding;
 mod starting;
 mod state;
 
+pub(crate) use doubt::Doubts;
 pub(crate) use state::{Session, Subscription};

@@ -3,7 +3,10 @@
 use instep_model::TypeName;
 use instep_wire::{Cut, End, Goal, Now, Sample, ToDevice};
 
-use super::state::{Sampling, Session};
+use super::{
+    grouping::Agreed,
+    state::{Sampling, Session},
+};
 use crate::{
     config::Config,
     history::{History, Reach},
@@ -68,6 +71,7 @@ impl Session {
                 self.hurry_round(origin, spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
             } else {
                 self.admit(origin)?;
+                self.doubt = None;
                 started = self.start(origin, (spaces, extending, config), now)?;
                 if !self.is_started() {
                     break;
@@ -96,7 +100,7 @@ impl Session {
         if origin.is_member(self.space, &self.device)? { Ok(()) } else { Err(End::NotAMember) }
     }
 
-    /// Gives `Started`, unless it has to wait for samples, or for histories to be rebuilt.
+    /// Gives `Started`, unless it has to wait for cursors or samples, or for histories to be rebuilt.
     fn start(
         &mut self,
         origin: &mut Origin<'_>,
@@ -104,6 +108,15 @@ impl Session {
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let space = spaces.follow(|space| origin.node.last_changes(space), self.space, now);
+        let groups = self.opening.as_mut().map(|(_, opening)| std::mem::take(&mut opening.groups));
+        if let Some(groups) = groups.filter(|groups| !groups.is_empty()) {
+            let newest = origin.take_cut(space, now)?;
+            let (agreed, groups) = Agreed::find(space, newest, &groups);
+            if self.agreed.insert(agreed).awaits_cursors {
+                self.hold();
+                return Ok(vec![ToDevice::WantCursors { channel: self.channel, groups }]);
+            }
+        }
         let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
         let mut reaches = Vec::new();
         for (place, cursor) in cursors.filter_map(|(ty, cursor)| Some((space.place(ty)?, cursor))) {
@@ -144,15 +157,17 @@ impl Session {
         let goal = self.place_tracks(origin, space);
         self.round = goal.and_then(|goal| self.resumed_round(space, &goal, now));
         let trees = |history: &History| Some((history.ty.clone(), history.state_at(newest.offset)?.trees));
-        let started =
-            ToDevice::Started { channel: self.channel, types: space.types.iter().filter_map(trees).collect() };
+        let agreed = self.agreed.take();
+        let listed = space.types.iter().filter(|history| !agreed.as_ref().is_some_and(|it| it.has(&history.ty)));
+        let started = ToDevice::Started { channel: self.channel, types: listed.filter_map(trees).collect() };
         Ok(std::iter::once(started).chain(self.found_cursors(space)).collect())
     }
 
     /// Frames that give a device the cursors which its samples have led to, so that the next node need not ask again.
     fn found_cursors(&self, space: &Space) -> impl Iterator<Item = ToDevice> {
         let found = self.tracks.iter().zip(&space.types).skip(MEMBERS + 1);
-        found.filter(|(track, _)| track.shared && self.sampling == Sampling::Answered).map(|(track, history)| {
+        let is_found = |track: &Track| track.shared && !track.is_at_rest() && self.sampling == Sampling::Answered;
+        found.filter(move |(track, _)| is_found(track)).map(|(track, history)| {
             let (channel, ty, cursor) = (self.channel, history.ty.clone(), track.cursor.clone());
             ToDevice::Feed { channel, ty, batch: Default::default(), cursor, behind: 0, state: None, is_for_goal: true }
         })
@@ -167,6 +182,11 @@ impl Session {
             let Some(place) = space.place(&ty) else { continue };
             let end = space.types[place].changed.min(newest);
             self.tracks[place].resume(cursor, |cut| Some(origin.locate(space, cut)?.min(end)));
+        }
+        for (track, history) in self.tracks.iter_mut().zip(&space.types) {
+            if let Some(agreed) = self.agreed.as_ref().and_then(|agreed| agreed.track(history, track.selected)) {
+                *track = agreed;
+            }
         }
         if self.tracks.iter().any(|track| track.trailing.is_some()) {
             self.content_owed_since = Some(space.cuts.newest()?.taken_at);

@@ -9,6 +9,7 @@ use instep_wire::{
     limits::{FAILED_RELAYS, SHORTEST_BEAT},
 };
 
+use super::{doubt::Doubt, grouping::Agreed};
 use crate::{
     config::Config,
     history::History,
@@ -54,6 +55,9 @@ pub(crate) struct Session {
     /// What the device came with, until the stream starts.
     pub(super) opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
     failed_relays: Vec<NodeIndex>,
+    pub(super) agreed: Option<Agreed>,
+    /// Set until a barrier has shown the device to be a member, unless it was known for one.
+    pub doubt: Option<Doubt>,
     /// For how many jobs it is waiting before it can start, and how often it has waited.
     pub(super) preparing: (usize, u8),
     pub(super) sampling: Sampling,
@@ -140,6 +144,8 @@ impl Session {
             is_awaited: opening.is_awaited,
             opening: Some((cursors, opening)),
             failed_relays,
+            agreed: None,
+            doubt: None,
             echo_until: None,
             echoed: 0,
             paused_at: None,

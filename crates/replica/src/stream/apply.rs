@@ -294,6 +294,7 @@ impl Space {
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
             ToDevice::WantSamples { types, .. } if !session.started => self.send_samples(core, types),
+            ToDevice::WantCursors { groups, .. } if !session.started => self.send_cursors(core, &groups),
             ToDevice::Goal { goal, .. } if session.started => self.goal = Some(goal),
             ToDevice::Feed { ty, cursor, behind, state, is_for_goal, .. } => {
                 if session.beat.is_none() {

@@ -6,6 +6,7 @@
 
 mod apply;
 mod brief;
+mod claims;
 mod compare;
 mod cover;
 mod fill;
@@ -28,14 +29,16 @@ pub use inbox::{HEADS_JOB, PREPARE_JOB};
 use instep_compare::AskId;
 use instep_model::{ChangeId, NodeIndex, Prefix, Selection, TreeId, TypeName};
 use instep_payload::{Flight, Window};
-use instep_wire::{
-    Channel, ConnId, Cursor, Cut, End, Fetch, Now, PayloadKey, RequestId, Sample, ToNode, TypeState, Verdict, encode,
-    limits::DEVICE_FRAME_BYTES,
-};
+use instep_wire::{Channel, ConnId, Cut, End, Fetch, Now, PayloadKey, RequestId, Sample, ToNode, TypeState, Verdict};
 pub(crate) use lacking::Lacking;
 pub(crate) use stash::Stash;
 
-use self::{compare::Comparing, fill::Filler, inbox::Inbox};
+use self::{
+    claims::{Claims, fitting},
+    compare::Comparing,
+    fill::Filler,
+    inbox::Inbox,
+};
 use crate::{
     Result,
     core::{Core, Level},
@@ -48,8 +51,6 @@ use crate::{
 const START_PATIENCE: Duration = Duration::from_secs(8);
 /// A stream that lasts this long has worked, whatever ends it.
 const PROVEN_AFTER: Duration = Duration::from_secs(2);
-/// The rest of a subscription's frame is left for its selection.
-const CURSORS_BYTES: usize = DEVICE_FRAME_BYTES * 3 / 4;
 /// The most content that is asked for at once.
 const WINDOW_BYTES: u64 = 4 << 20;
 /// The longest wait for a node to take in the membership that it was offered after a denial.
@@ -127,6 +128,7 @@ pub(crate) struct Session {
     pub started: bool,
     /// The selection that the node has been told.
     selection: Selection,
+    claims: Claims,
     pub types: BTreeMap<TypeName, Followed>,
     /// The highest token that a beat has covered, and when the last beat's cut stopped being the node's newest.
     pub beat: Option<(u64, Now)>,
@@ -158,6 +160,13 @@ impl Session {
     fn start_by(&self, core: &Core) -> Now {
         let crossed = core.links.open.get(&self.conn).map_or(Now::ZERO, |link| link.due_at(self.subscribed_place));
         self.since.max(crossed) + START_PATIENCE + 2 * core.links.lag()
+    }
+
+    /// Gives the node its time to begin the stream, from when all that has been sent so far has reached it.
+    fn await_start(&mut self, core: &mut Core) {
+        self.subscribed_place = core.links.open.get(&self.conn).map_or(0, |link| link.place());
+        self.since = core.clock.now;
+        core.clock.wake(self.start_by(core));
     }
 
     /// Sends a fetch, and says how many bytes it took.
@@ -192,16 +201,6 @@ fn followed<'a>(selection: &'a Selection, core: &Core) -> &'a Selection {
     if core.room.level() == Level::Content { selection } else { &HEADS_ONLY }
 }
 
-/// As many cursors as a subscription has room for. A type whose cursor is left out is compared.
-fn fitting(cursors: BTreeMap<TypeName, Cursor>) -> Vec<(TypeName, Cursor)> {
-    let mut bytes = 0;
-    let fits = |entry: &(TypeName, Cursor)| {
-        bytes += encode(entry).len();
-        bytes <= CURSORS_BYTES
-    };
-    cursors.into_iter().take_while(fits).collect()
-}
-
 impl Space {
     /// Dials, subscribes, and moves on to another node when this one fails.
     pub fn keep_session(&mut self, core: &mut Core) {
@@ -227,7 +226,11 @@ impl Space {
                 self.subscribe(core);
             }
         } else if !session.started && session.inbox.is_empty() && core.clock.due(session.start_by(core)) {
-            self.fail_session(core, "the stream did not start");
+            // The list of thousands of types is long on its way over a thin link.
+            match core.links.open.get(&session.conn).is_some_and(|link| link.fragments.is_midway()) {
+                true => self.session.iter_mut().for_each(|session| session.await_start(core)),
+                false => self.fail_session(core, "the stream did not start"),
+            }
         } else if session.covers(session.token)
             && session.requests.is_empty()
             && !core.is_blocked()
@@ -265,6 +268,7 @@ impl Space {
             since: core.clock.now,
             started: false,
             selection: Selection::from_iter([]),
+            claims: Claims::new(),
             types: BTreeMap::new(),
             beat: None,
             is_level: false,
@@ -282,22 +286,18 @@ impl Space {
     }
 
     fn subscribe(&mut self, core: &mut Core) {
+        let (mut cursors, (groups, claims)) = (self.all_cursors(core), self.claims(core));
+        cursors.retain(|ty, _| groups.is_empty() || ty.is_members());
         let Some(session) = &mut self.session else { return };
         // Changes to trees that are not listed yet would be thrown away, so a new device begins with heads alone.
         if self.joined.index_complete || self.members.name().is_some() {
             session.selection = followed(&self.joined.selection, core).clone();
         }
-        (session.subscribed, session.since) = (true, core.clock.now);
-        core.clock.wake(session.start_by(core));
-        let mut cursors = self.cursors.clone();
-        // The node finds the place of a type that has been listed, so that it need not be compared.
-        for (ty, _) in core.store.types(self.id).filter(|_| self.joined.index_complete) {
-            cursors.entry(ty.clone()).or_default();
-        }
+        (session.subscribed, session.claims) = (true, claims);
         let unplaced =
             Vec::from_iter(cursors.keys().filter(|ty| !self.cursors.contains_key(ty) && !ty.is_members()).cloned());
         let mut opening = self.syncs.open(self.goal.clone(), !unplaced.is_empty());
-        opening.failed_relays = self.route.failed_relays(core.clock.now);
+        (opening.failed_relays, opening.groups) = (self.route.failed_relays(core.clock.now), groups);
         (session.first_token, session.token) = (opening.token, opening.token);
         let subscribe = ToNode::Subscribe {
             channel: session.channel,
@@ -314,8 +314,7 @@ impl Space {
         if !unplaced.is_empty() {
             self.send_samples(core, unplaced);
         }
-        let place = core.links.open.get(&conn).map_or(0, |link| link.place());
-        self.session.iter_mut().for_each(|session| session.subscribed_place = place);
+        self.session.iter_mut().for_each(|session| session.await_start(core));
         // A device that is shut out asks again and again, and would offer all that is saved each time.
         if !self.is_denied() {
             self.offers.restart();
@@ -353,11 +352,12 @@ impl Space {
         session
             .types
             .extend(listed.into_iter().map(|(ty, _)| (ty, Followed { is_listed: true, ..Followed::default() })));
-        let local = core.store.types(self.id).map(|(ty, _)| ty.clone());
-        let unlisted: Vec<_> = local.filter(|ty| !session.types.contains_key(ty)).collect();
-        self.route.served_by(session.node);
         let nothing = TypeState { digest: instep_model::SetHash::default().digest(), trees: 0 };
-        unlisted.iter().for_each(|ty| self.check_state(core, ty, nothing));
+        let mut unlisted: Claims = core.store.types(self.id).map(|(ty, _)| (ty.clone(), nothing)).collect();
+        unlisted.append(&mut session.claims);
+        unlisted.retain(|ty, _| !session.types.contains_key(ty));
+        self.route.served_by(session.node);
+        unlisted.iter().for_each(|(ty, state)| self.check_state(core, ty, *state));
         if self.denied.take().is_some_and(|denial| denial.is_final) {
             self.offers.restart();
         }

@@ -2,12 +2,12 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use instep_model::{ChangeId, Heads, TreeId};
+use instep_model::{ChangeId, Heads, Selection, TreeId};
 use instep_replica::{Target, Written};
-use instep_sim::{Crash, Options, Tablet, Traffic, World, secs};
+use instep_sim::{Crash, Host, Options, Tablet, Traffic, World, ms, secs};
 use instep_wire::ToDevice;
 
-use crate::cluster;
+use crate::{cluster, link};
 
 /// Gives `object` a child of each of these `parents`.
 fn extend(world: &mut World, writer: Tablet, object: TreeId, parents: &[ChangeId]) -> Vec<ChangeId> {
@@ -138,4 +138,85 @@ fn a_restored_cluster_gets_back_what_it_has_lost_of_an_object_with_many_heads() 
     world.sync(other);
     world.settle();
     assert_eq!(world.heads(other, first.object).difference(&heads.into_iter().collect()).count(), 301);
+}
+
+/// A space with an object in each of 400 types, its owners, a writer of all, a tablet that selects one, and the objects.
+fn with_many_types(seed: u64) -> (World, [Host; 3], Tablet, Tablet, Vec<TreeId>) {
+    let (mut world, space, owners) = cluster(Options::large(seed));
+    let (writer, tablet) = (world.join(space, &[]), world.join(space, &["type0"]));
+    world.try_select(writer, Selection::All).unwrap();
+    let create = |number| (Target::Create(format!("type{number}").parse().unwrap()), None);
+    let written = world.write_batch(writer, (0..400).map(create).collect()).unwrap();
+    world.sync(writer);
+    (world, owners, writer, tablet, written.iter().map(|written| written.object).collect())
+}
+
+#[test]
+fn among_many_types_a_return_to_any_owner_costs_only_those_near_a_change() {
+    let (mut world, owners, writer, tablet, objects) = with_many_types(5);
+    for (turn, owner) in owners.into_iter().enumerate() {
+        let cost = cost_of_missing(&mut world, tablet, |world| {
+            world.reach_only(tablet, owner);
+            match turn {
+                0 => drop(world.edit(writer, objects[0])),
+                1 => drop(world.create(writer, "another")),
+                _ => {}
+            }
+            world.sync(writer);
+        });
+        assert!(cost.bytes_down + cost.bytes_up < 5000, "{cost:?}");
+        assert_eq!(cost.comparisons + cost.pulls, usize::from(turn == 1), "only a new type is listed");
+        // A type that had no frame is still followed.
+        let change = world.edit(writer, objects[100 + turn]);
+        world.wait_until("it arrives", secs(3), |world| world.heads(tablet, objects[100 + turn]).has(&change));
+    }
+    world.settle();
+}
+
+#[test]
+fn a_type_that_changes_while_the_cursors_of_others_are_on_their_way_is_not_passed_over() {
+    let (mut world, _, writer, tablet, objects) = with_many_types(6);
+    world.sync(tablet);
+    world.crash(tablet, Crash::Kill);
+    world.edit(writer, objects[0]);
+    world.sync(writer);
+    world.set_link(tablet, link(1.0, 600));
+    let comparisons = world.traffic(tablet).comparisons;
+    world.start(tablet);
+    for object in &objects[..100] {
+        world.edit(writer, *object);
+        world.run_for(ms(50));
+    }
+    world.settle();
+    assert_eq!(world.traffic(tablet).comparisons, comparisons);
+}
+
+#[test]
+fn among_many_types_a_device_notices_those_that_a_restore_has_taken() {
+    let (mut world, _, writer, tablet, objects) = with_many_types(7);
+    world.settle();
+    let backups = world.back_up_cluster();
+    let lost = [world.create(writer, "another").object, objects[7]];
+    world.edit(writer, objects[7]);
+    world.settle();
+    let heads = lost.map(|object| world.heads(tablet, object));
+    world.isolate(writer);
+    world.restore_cluster(&backups);
+    world.sync(tablet);
+    assert!(lost.iter().zip(&heads).all(|(object, heads)| world.heads(tablet, *object) != *heads));
+    world.settle();
+    assert_eq!(lost.map(|object| world.heads(tablet, object)), heads);
+}
+
+#[test]
+fn a_new_device_on_the_thinnest_link_waits_for_a_long_list_of_types() {
+    let (mut world, space, _) = cluster(Options::large(8));
+    let writer = world.join(space, &[]);
+    world.try_select(writer, Selection::All).unwrap();
+    let create = |number| (Target::Create(format!("{number:x>64}").parse().unwrap()), None);
+    world.write_batch(writer, (0..700).map(create).collect()).unwrap();
+    world.sync(writer);
+    let tablet = world.join(space, &[]);
+    world.set_link(tablet, link(0.02, 100));
+    assert!(world.try_sync(tablet, secs(300)).is_some());
 }
