@@ -8,6 +8,8 @@
 
 **Fix.** Cursors are only hints. A node ignores those past six times the limit, and a device sends as many as fit its frame; the other types are compared. The membership is not counted.
 
-**Left.** Writers on different owners can still pass the limit together: no owner sees all that is being admitted. A restored cluster still refuses returning types past the limit, and their changes go to the refused list.
+A restored cluster takes back types past the limit from any writer but their author.
 
-**Tests.** `a_device_with_cursors_for_more_types…` and `a_space_has_a_limit_on_types` in `crates/node/tests`. The whole story passed in the simulator too, but took over ten minutes there, so it is not kept.
+**Left.** Writers at different owners can pass the limit together, and [no exact limit is possible](../limit-on-types.md).
+
+**Tests.** `a_device_with_cursors_for_more_types…` and `a_space_has_a_limit_on_types` in `crates/node/tests`, which both fail with their fixes out. The whole story passed in the simulator too, but took over ten minutes there, so it is not kept.
