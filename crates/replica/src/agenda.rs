@@ -17,6 +17,9 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// A turn looks at each type. With more than a few, turns are this far apart for each, so that they take a bounded share.
 const REST_PER_TYPE: Duration = Duration::from_micros(4);
 const FEW_TYPES: usize = 250;
+/// The same for restless spaces, which would otherwise all take a turn for each frame that any of them gets.
+const REST_PER_SPACE: Duration = Duration::from_micros(100);
+const FEW_SPACES: usize = 64;
 
 /// What any space may depend on. When it changes, all take a turn.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -37,6 +40,9 @@ pub(crate) struct Agenda {
     stirred: BTreeSet<SpaceId>,
     /// Spaces that wait for something that all share, such as an fsync or room on a link, each until when at the least.
     restless: BTreeMap<SpaceId, Now>,
+    /// If those are many: when they next share in a turn, and whether they have missed one.
+    restless_at: Now,
+    owes_restless: bool,
     timers: BTreeSet<(Now, SpaceId)>,
     timer_of: BTreeMap<SpaceId, Now>,
     /// For spaces with many types: when the next turn may be, and the beat that the last one saw.
@@ -74,12 +80,15 @@ impl Agenda {
     pub fn take_due(&mut self, setting: Setting, now: Now) -> Option<BTreeSet<SpaceId>> {
         let mut due = std::mem::take(&mut self.stirred);
         if std::mem::replace(&mut self.setting, setting) != setting || now >= self.sweep_at {
-            self.sweep_at = now + SWEEP;
+            (self.sweep_at, self.owes_restless) = (now + SWEEP, false);
             return None;
         }
-        due.extend(
-            self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, space)| space).chain(self.restless.keys()),
-        );
+        due.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, space)| space));
+        self.owes_restless = self.restless.len() > FEW_SPACES && now < self.restless_at;
+        if !self.owes_restless {
+            self.restless_at = now + REST_PER_SPACE * self.restless.len() as u32;
+            due.extend(self.restless.keys());
+        }
         Some(due)
     }
 
@@ -120,6 +129,21 @@ impl Agenda {
 
     pub fn next_wake(&self, now: Now) -> Now {
         let first = if self.stirred.is_empty() { self.timers.first().map(|(at, _)| *at) } else { Some(now) };
-        first.map_or(self.sweep_at, |at| at.min(self.sweep_at))
+        first.into_iter().chain(self.owes_restless.then_some(self.restless_at)).fold(self.sweep_at, Now::min)
     }
+}
+
+#[test]
+fn thousands_of_restless_spaces_do_not_share_in_every_turn_and_miss_none_for_good() {
+    let (mut agenda, setting) = (Agenda::default(), Setting::default());
+    assert_eq!(agenda.take_due(setting, Now::ZERO), None);
+    for number in 0..4096_u32 {
+        agenda.plan(SpaceId(std::array::from_fn(|at| number.to_le_bytes()[at % 4])), None, true, Now::ZERO);
+    }
+    let mut turns = |now| agenda.take_due(setting, now).map_or(0, |due| due.len());
+    assert_eq!((0..100).map(|ms| turns(Now::from_millis(ms))).sum::<usize>(), 4096);
+    let wake = agenda.next_wake(Now::from_millis(100));
+    assert!(wake < Now::from_secs(1));
+    assert_eq!(agenda.take_due(setting, wake).map(|due| due.len()), Some(4096));
+    assert_eq!(agenda.next_wake(wake), SWEEP);
 }
