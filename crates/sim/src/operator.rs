@@ -148,8 +148,10 @@ impl World {
 
     /// Has the operator go by the memberships as they were after the edit `last`, as a restored cluster shows them.
     pub fn forget_member_edits_after(&mut self, last: ChangeId) {
-        self.instruct_operator(|Operator { edits, .. }| {
-            edits.truncate(edits.iter().position(|(_, record)| record.change.id() == last).expect("a known edit") + 1)
+        self.instruct_operator(|Operator { edits, unsaved, .. }| {
+            edits.truncate(edits.iter().position(|(_, record)| record.change.id() == last).expect("a known edit") + 1);
+            // An edit whose verdict was still on its way would be offered to the restored cluster, and so not be lost.
+            unsaved.retain(|edit| edits.contains(edit));
         });
     }
 
