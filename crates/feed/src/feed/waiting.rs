@@ -11,16 +11,18 @@ use instep_wire::{Channel, ConnId};
 /// The most sessions let through in one turn.
 const AT_ONCE: usize = 32;
 
+type Waiter = (ConnId, Channel);
+
 #[derive(Debug, Default)]
 pub(crate) struct Waiting {
     /// A session that has ended keeps its place until its barrier is decided.
-    spaces: BTreeMap<SpaceId, BTreeSet<(u64, (ConnId, Channel))>>,
+    spaces: BTreeMap<SpaceId, BTreeSet<(u64, Waiter)>>,
     /// Whether the last call of [`Waiting::take_decided`] may have left some.
     pub has_more: bool,
 }
 
 impl Waiting {
-    pub fn add(&mut self, space: SpaceId, barrier: u64, session: (ConnId, Channel)) {
+    pub fn add(&mut self, space: SpaceId, barrier: u64, session: Waiter) {
         self.spaces.entry(space).or_default().insert((barrier, session));
     }
 
@@ -29,7 +31,7 @@ impl Waiting {
     }
 
     /// A few of the sessions whose barriers have passed or failed. Each space gets at least one.
-    pub fn take_decided(&mut self, mut is_decided: impl FnMut(SpaceId, u64) -> bool) -> Vec<(ConnId, Channel)> {
+    pub fn take_decided(&mut self, mut is_decided: impl FnMut(SpaceId, u64) -> bool) -> Vec<Waiter> {
         let (mut decided, share) = (Vec::new(), AT_ONCE.div_ceil(self.spaces.len().max(1)));
         self.has_more = false;
         self.spaces.retain(|space, line| {
