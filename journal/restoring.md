@@ -63,6 +63,6 @@ An empty node takes any confirmed layout that has it in it, even one older than 
 
 ## What went wrong on the way
 
-- Two losses were first taken to close spaces whenever they overlapped. The seeds that damage logs closed a space after *one* loss beside a node that was being added, and a tester's script closed nothing but still needed `open` after one zone was restored. New nodes and nodes of one zone are now left out.
+- Two losses were first taken to close spaces whenever they overlapped. The seeds that damage logs closed a space after *one* loss beside a node that was being added, and a script on real processes closed nothing but still needed `open` after one zone was restored. New nodes and nodes of one zone are now left out.
 - A peer's memory of an unknown boot is no proof for a node that was once wiped: a restored peer remembers boots from before that. It still makes the node recover, but closes nothing.
 - A restored node that regains a space in a change under way drops its old copy, as any node does. It now keeps the records' place in the log, and the payloads, to hand them over.

@@ -1,6 +1,6 @@
 # Where a device keeps its unsaved writes
 
-The outbox is the one thing on a device that cannot be fetched again. It lived in a log and tables whose answer to damage was to pass over it and drop. Testers got a dozen
+The outbox is the one thing on a device that cannot be fetched again. It lived in a log and tables whose answer to damage was to pass over it and drop. Models testing it got a dozen
 different failures from single flipped bits. They had three roots: a lost record loses its write; a lost *removal* brings an old record back; and nothing recorded how long the log was.
 
 ## Options

@@ -10,4 +10,4 @@
 
 **Cost.** None beyond the second copy.
 
-**Test.** `damage::no_number_of_the_outbox…` and `an_old_commit_that_is_lost…` in `crates/replica`. The overlap was tried only by hand, on a folder of 0.7.0.
+**Test.** `damage::no_number_of_the_outbox…` and `an_old_commit_that_is_lost…` in `crates/replica`. The overlap has no test, and was tried only on a folder of 0.7.0.

@@ -10,7 +10,7 @@
 
 **Options.** Letting the leader win after a time-out can choose two maps. Ballots that the command drives would end the rule that a command may die once one node has its map.
 
-A command whose map has lost proposes again. At first it made a new key for that, and the tester's script, like an operator, had already started the node with the old one. It now keeps the node.
+A command whose map has lost proposes again. At first it made a new key for that, and the script that showed the bug, like an operator, had already started the node with the old one. It now keeps the node.
 
 **Cost.** One more write of the ledger on each node for each change of map.
 

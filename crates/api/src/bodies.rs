@@ -135,7 +135,7 @@ pub struct Status {
     pub by_type: BTreeMap<String, Counts>,
     /// Local changes not yet saved.
     pub unsaved: u64,
-    /// Local changes refused for good.
+    /// Local changes on the refused list.
     pub refused: u64,
     /// Bytes from the network since the process started.
     pub bytes_received: u64,

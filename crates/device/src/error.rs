@@ -51,7 +51,7 @@ pub enum Error {
     /// The disk is full. Everything resumes once there is room.
     #[error("the device's disk is full")]
     StorageFull,
-    /// The cluster refused a change for good. It is listed by [`Space::refused`](crate::Space::refused).
+    /// The cluster refused a change. It is listed by [`Space::refused`](crate::Space::refused), and can be retried.
     #[error("the cluster refused the change: {0}")]
     Refused(String),
     /// A wait ran out. What it waited for goes on in the background.

@@ -45,7 +45,7 @@ pub enum Event {
         /// The change.
         change: ChangeId,
     },
-    /// The cluster refused a local change for good.
+    /// The cluster refused a local change, which is now on the refused list.
     Refused {
         /// Its object.
         object: TreeId,

@@ -53,7 +53,7 @@ pub struct Status {
     pub by_type: Vec<(TypeName, Counts)>,
     /// Local changes not yet saved.
     pub unsaved: u64,
-    /// Local changes refused for good.
+    /// Local changes on the refused list.
     pub refused: u64,
     /// Bytes on the wire, TLS included, since the device was opened, over all its spaces.
     pub bytes_received: u64,

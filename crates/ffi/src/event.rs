@@ -21,7 +21,7 @@ pub enum Event {
         /// The change.
         change: String,
     },
-    /// The cluster refused a local change for good.
+    /// The cluster refused a local change, which is now on the refused list.
     Refused {
         /// Its object.
         id: String,

@@ -400,7 +400,7 @@ pub struct Status {
     pub skipped: u64,
     /// Local changes not yet saved.
     pub unsaved: u64,
-    /// Local changes refused for good.
+    /// Local changes on the refused list.
     pub refused: u64,
     /// Bytes from the network since the device was opened.
     pub bytes_received: u64,

@@ -75,7 +75,7 @@ pub enum Event {
         /// The change.
         change: ChangeId,
     },
-    /// A local change was refused for good, and is now on the refused list.
+    /// A local change was refused, and is now on the refused list.
     Refused {
         /// Its space.
         space: SpaceId,

@@ -120,7 +120,7 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
     vec![
         ("offered_changes_total", "Changes that devices offered, repeats included.", counters.offered),
         ("saved_changes_total", "Offers answered as saved.", counters.saved),
-        ("refused_changes_total", "Offers refused for good.", counters.refused),
+        ("refused_changes_total", "Offers answered as refused.", counters.refused),
         ("deferred_changes_total", "Offers that have to be made again.", counters.deferred),
         ("visible_changes_total", "Changes made visible, whichever owner took them in.", counters.visible),
         ("device_bytes_total", "Bytes of feeds, pages and answers sent to devices.", counters.device_bytes),
@@ -129,7 +129,7 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
         ("deferred_fetches_total", "Fetches told to come back later.", counters.fetches_deferred),
         ("shipped_bytes_total", "Bytes of changes sent to peers.", counters.shipped_bytes),
         ("log_syncs_total", "Group commits.", counters.log_syncs),
-        ("repaired_trees_total", "Trees found short by a comparison of digests.", counters.repaired_trees),
+        ("repaired_trees_total", "Trees found short or with a damaged payload.", counters.repaired_trees),
         ("salvaged_total", "Changes taken back from a log that was set apart.", counters.salvaged),
         ("mended_blocks_total", "Blocks of the log mended from its parity.", counters.mended_blocks),
         ("scrub_passes_total", "Full passes of the background scrub.", counters.scrub_passes),
