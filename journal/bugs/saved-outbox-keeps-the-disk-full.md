@@ -6,10 +6,10 @@
 
 **Cause.** Saved writes became content whatever the room, and so took what the flush and the merge needed to drop their records. Removals were too small to bring on that flush. And a merge that had failed was tried again only after thousands of turns.
 
-**Fix.** Under half the headroom, a backlog's changes leave without becoming content, and are fetched once there is room. On a tight disk, a backlog that has drained asks for a flush. After a flush that was asked for, as by narrowing, a failed merge is tried at once.
+**Fix.** Under half the headroom, a backlog's new objects leave without becoming content, and are fetched once there is room. On a tight disk, a backlog that has drained asks for a flush. After a flush that was asked for, as by narrowing, a failed merge is tried at once.
 
 **Cost.** On such a disk some of the device's own objects are pending for a while, and are downloaded.
 
-**Left.** A quota gives no warning, so under one it can still take narrowing.
+**Left.** A quota gives no warning, and edits of held objects [have to be kept](own-edit-is-undone-on-a-tight-disk.md). So in those cases it can still take narrowing.
 
 **Test.** `full_disk::a_backlog_that_takes_most_of_the_disk…` in `crates/replica`.

@@ -273,11 +273,13 @@ impl Space {
             (*drained, *drained_bytes) = (*drained + 1, *drained_bytes + *bytes as usize);
             // Records give their room back only in a merge, which needs some. Content can be fetched after that.
             let has_room = *drained_bytes < BULK_BYTES || large.is_some() || core.room.level() == Level::Content;
+            // An object that is held in part would go back, and its next edit would not follow this one.
+            let is_kept = has_room || stub.held.last.is_some();
             if !self.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
             } else if stub.held.heads.has(&id) || stub.is_present() {
                 is_dropped = false;
-            } else if *overlaid && has_room && large.as_ref().is_none_or(|key| core.files.has(key)) {
+            } else if *overlaid && is_kept && large.as_ref().is_none_or(|key| core.files.has(key)) {
                 let Record { change, .. } = read_record(&core.store, self.id, seq)?;
                 let fit = undamaged(core.store.fit(self.id, ty, &stub.held, &change))?;
                 is_dropped = !matches!(fit, Some(Fit::New | Fit::Held));

@@ -70,3 +70,27 @@ fn a_backlog_that_takes_most_of_the_disk_gives_its_room_to_its_content() {
         world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
     }
 }
+
+#[test]
+fn a_backlog_that_is_saved_from_a_tight_disk_sets_no_object_back() {
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let tablet = world.join(space, &["order"]);
+    let orders = Vec::from_iter((0..40).map(|_| world.create(tablet, "order").object));
+    world.sync(tablet);
+    world.isolate(tablet);
+    let mut edits = Vec::new();
+    for order in &orders {
+        world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(8000)); 8]).unwrap();
+        edits.push(world.edit(tablet, *order));
+    }
+    world.run_for(secs(5));
+    world.set_free_bytes(tablet, Some(5 << 20));
+    world.run_for(secs(2));
+    world.heal();
+    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    world.run_for(secs(10));
+    for (order, edit) in orders.into_iter().zip(edits) {
+        assert!(world.replica(tablet).entry(space, order).unwrap().held_heads.has(&edit), "an own edit is undone");
+    }
+}
