@@ -209,6 +209,7 @@ impl World {
                 config.stream_after *= u32::from(!self.options.always_streams);
                 config.pledge_after = self.options.pledge_after.unwrap_or(config.pledge_after);
                 config.far_behind_bytes = self.options.far_behind_bytes.unwrap_or(config.far_behind_bytes);
+                config.reserve_bytes = self.options.reserve_bytes.unwrap_or(config.reserve_bytes);
                 config.recent_bytes = self.options.recent_bytes;
                 config.parity_after.take_if(|_| !self.options.has_parity);
                 config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);

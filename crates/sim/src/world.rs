@@ -38,7 +38,7 @@ pub struct Options {
     pub overlay_bytes: Option<usize>,
     /// The devices' room for changes that cannot be stored yet. A small one overflows.
     pub stash_bytes: Option<usize>,
-    /// The devices' reserve on their disks. Each check of a disk reads all of it, so it is mostly small.
+    /// The reserve that devices and nodes keep on their disks. Each check of a disk reads all of it, so it is mostly small.
     pub reserve_bytes: Option<u64>,
     /// How much of its log a node ships from memory. With little, streams read the disk and meet its damage.
     pub shipment_bytes: Option<usize>,

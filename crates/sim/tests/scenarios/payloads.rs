@@ -433,7 +433,6 @@ fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
 }
 
 #[test]
-#[should_panic(expected = "payloads have left no room for small writes")]
 fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
     let (mut world, space, owners) = cluster(Options { reserve_bytes: Some(3 * MB as u64), ..Options::large(13) });
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
