@@ -61,7 +61,7 @@ impl Config {
             lacks_bbr: false,
             copy_bytes_per_s: 1 << 30,
             far_behind_bytes: 64 << 20,
-            reserve_bytes: 0,
+            reserve_bytes: 12 << 20,
             scrub_trees_per_s: 1000,
             scrub_cycle: Duration::from_secs(24 * 3600),
             parity_after: Some(Duration::from_secs(2)),
