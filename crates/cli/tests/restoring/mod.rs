@@ -3,9 +3,9 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use instep_model::{Change, Heads, Kind, MemberEdit, Root, SpaceId};
+use instep_model::{Change, Heads, Kind, MemberEdit, NodeInfo, Root, SecretKey, SpaceId};
 use instep_net::{generate_key, read_cluster};
-use instep_node::{AdminReply, AdminRequest};
+use instep_node::{AdminReply, AdminRequest, Status};
 use instep_server::testing::{block_on, reserve_port, wait_for};
 use instep_wire::{Record, ToDevice, ToNode};
 use serde_json::json;
@@ -18,6 +18,17 @@ const UNTIL_STOPPED: &str = "while grep -h ^State /proc/$node/task/*/status | gr
 fn restore(shell: &Shell, node: usize) -> Running {
     let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --recover");
     Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
+}
+
+fn ask(client: &instep_net::Client, node: &NodeInfo, request: &AdminRequest) -> Option<Box<Status>> {
+    let ask = async {
+        let mut session = client.session(node);
+        session.send(&ToNode::Admin(instep_wire::encode(request)));
+        session.receive().await
+    };
+    let ToDevice::Admin(reply) = block_on(ask).ok()? else { return None };
+    let AdminReply::Status(status) = instep_wire::decode(&reply).ok()? else { return None };
+    Some(status)
 }
 
 fn in_shell(shell: &Shell, script: &str) {
@@ -159,8 +170,18 @@ fn a_command_that_accepts_a_loss_lets_an_earlier_proposal_go_first() {
     // Both wait for the third, and so do not vote.
     let _staying = [0, 1].map(&start);
     let [(_first, first), (_second, second)] = [(); 2].map(|()| reserve_port());
-    let add = format!("cluster add-node c {first} --no-wait");
-    wait_for("the proposal", || shell.command(&add).output().unwrap().status.success().then_some(()));
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let grown = |key: SecretKey| {
+        let node = NodeInfo { index: 3, id: key.id(), address: first.to_string(), zone: String::new() };
+        (key, map.successor(&admin, map.nodes.iter().cloned().chain([node]).collect()).unwrap())
+    };
+    // Of two rivals, the nodes prefer the one with the higher hash.
+    let (key, next) = std::iter::repeat_with(generate_key).map(grown).find(|(_, next)| next.hash().0[0] == 0).unwrap();
+    instep_net::write_key(&shell.path("c/node-3.key"), &key).unwrap();
+    instep_net::write_cluster(&shell.path("c/cluster.toml"), &next).unwrap();
+    let (client, request) = (instep_net::Client::new(admin, map.clone()), AdminRequest::Propose(next));
+    wait_for("the proposal", || ask(&client, &map.nodes[0], &request));
     let _added = start(3);
     shell.run(&format!("cluster replace-node c 2 --address {second} --accept-loss --no-wait"));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
@@ -216,16 +237,8 @@ fn a_node_that_leaves_during_the_next_change_reports_none() {
     shell.run(&format!("cluster add-node c {second} --no-wait"));
     let _back = start(0);
     let client = instep_net::Client::new(admin, map.clone());
-    let status = wait_for("the node to leave", || {
-        let ask = async {
-            let mut session = client.session(&map.nodes[0]);
-            session.send(&ToNode::Admin(instep_wire::encode(&AdminRequest::Status)));
-            session.receive().await
-        };
-        let ToDevice::Admin(reply) = block_on(ask).ok()? else { return None };
-        let AdminReply::Status(status) = instep_wire::decode(&reply).ok()? else { return None };
-        status.removed.then_some(status)
-    });
+    let has_left = || ask(&client, &map.nodes[0], &AdminRequest::Status).filter(|status| status.removed);
+    let status = wait_for("the node to leave", has_left);
     assert!(status.transition.is_none());
 }
 
