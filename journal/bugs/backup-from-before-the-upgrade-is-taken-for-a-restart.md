@@ -8,8 +8,10 @@
 
 **Fix.** Where there is no mark, a ledger that was last written before it was born shows a copy, since `tar`, `cp -a` and `rsync -a` bring back the time of the last write.
 
-**Left.** A copy of such a folder that keeps no times still needs the flag.
+A second tester then unpacked the backup over the upgraded folder, whose own mark vouched for it. A ledger in an earlier format beside a mark now shows a copy too.
+
+**Left.** A copy of such a folder into an empty one that keeps no times still needs the flag.
 
 **Cost.** Folders that are copied to new disks at the upgrade need `cluster open`, as they do at any later time.
 
-**Test.** `backups_of_a_release_that_left_no_mark…` in `crates/cli/tests/restoring`.
+**Test.** `backups_of_a_release_that_left_no_mark…` in `crates/cli/tests/restoring`; `a_ledger_of_an_earlier_release…` in `crates/node/src/restore/birthmark.rs`.

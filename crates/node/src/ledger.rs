@@ -28,6 +28,8 @@ use crate::{
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
 const FORMAT: u8 = 4;
+/// Where a [`frame`] has that.
+const FORMAT_AT: usize = size_of::<u64>() + size_of::<u32>();
 /// Files grow in steps of this size, so that most writes need no new disk space.
 const ROOM_BYTES: usize = 16 << 10;
 /// A position from a boot older than this many is no longer understood, which costs its holder a fresh start.
@@ -260,6 +262,8 @@ impl Boots {
 pub(crate) struct LedgerFile {
     copies: Arc<Mutex<Copies>>,
     generation: u64,
+    /// Whether an earlier release had written what was read at opening.
+    pub was_old: bool,
 }
 
 #[derive(Debug)]
@@ -287,8 +291,9 @@ impl LedgerFile {
         let newest = found.into_iter().flatten().max_by_key(|(generation, _)| *generation);
         let generation = generations[0].max(generations[1]);
         let unproven = newest.is_some().then(|| std::mem::take(&mut stored[1]));
+        let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) != Some(&FORMAT));
         let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
-        Ok((Self { copies, generation }, newest.map(|(_, ledger)| ledger)))
+        Ok((Self { copies, generation, was_old }, newest.map(|(_, ledger)| ledger)))
     }
 
     /// Counts the writes of either copy.

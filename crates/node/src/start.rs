@@ -53,7 +53,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         lost = true;
     }
     let birthmark = Birthmark::new(disk.clone());
-    if birthmark.shows_a_copy().map_err(Error::Ledger)? {
+    if birthmark.shows_a_copy(ledger_file.was_old).map_err(Error::Ledger)? {
         tracing::warn!("this folder is a copy, so it may be from a backup");
         lost = true;
     }

@@ -27,10 +27,13 @@ impl Birthmark {
         Self { disk, moved_for: 0 }
     }
 
-    /// Whether any mark was not born when its name says. A folder of 0.7.0 has none, so there the ledger's times have to do.
-    pub fn shows_a_copy(&self) -> io::Result<bool> {
-        let marks = marks(&*self.disk)?;
-        if marks.is_empty() { self.disk.is_backdated(COPIES[0]) } else { Ok(marks.iter().any(|it| it.1.is_none())) }
+    /// Whether any mark was not born when its name says. Releases up to 0.7.0 made none, so if the ledger `is_old`, it has
+    /// been put back beside any that is there. With no mark, the ledger's times have to do.
+    pub fn shows_a_copy(&self, is_old: bool) -> io::Result<bool> {
+        match &marks(&*self.disk)?[..] {
+            [] => self.disk.is_backdated(COPIES[0]),
+            marks => Ok(is_old || marks.iter().any(|(_, born)| born.is_none())),
+        }
     }
 
     /// Leaves one mark, under a new name. Call it once the ledger has noted a copy durably.
@@ -77,4 +80,26 @@ fn leave_one(disk: &dyn Disk, boot: BootId, edited: Offset) {
     if let Err(error) = attempt() {
         tracing::warn!(%error, "cannot renew the mark by which a copy of this folder is known");
     }
+}
+
+#[test]
+fn a_ledger_of_an_earlier_release_beside_a_mark_shows_a_copy() {
+    use crate::ledger::LedgerFile;
+    let folder = tempfile::tempdir().unwrap();
+    let disk: Arc<dyn Disk> = Arc::new(instep_disk::RealDisk::open(folder.path()).unwrap());
+    if disk.born("").unwrap().is_none() {
+        return eprintln!("this file system keeps no birth times");
+    }
+    let mark = Birthmark::new(disk.clone());
+    let shows_a_copy = || mark.shows_a_copy(LedgerFile::open(&*disk).unwrap().0.was_old).unwrap();
+    let old = include_bytes!("../../tests/fixtures/ledger-format-2");
+    let put_back = || COPIES.iter().for_each(|name| std::fs::write(folder.path().join(name), old).unwrap());
+    put_back();
+    assert!(!shows_a_copy());
+    let (mut file, ledger) = LedgerFile::open(&*disk).unwrap();
+    file.save(&ledger.unwrap()).unwrap();
+    mark.renew(BootId(1));
+    assert!(!shows_a_copy());
+    put_back();
+    assert!(shows_a_copy());
 }
