@@ -446,6 +446,11 @@ impl Payloads {
         (self.lacks.len() + self.roll.unknown_count()) as u64
     }
 
+    /// See [`Witness::mark`].
+    pub fn lost_mark(&self, space: SpaceId) -> u64 {
+        self.witness.mark(space)
+    }
+
     /// How many of a space's no holder has.
     pub fn lost_count(&self, space: SpaceId) -> u64 {
         self.lacks.count(space, Finding::Lost) as u64

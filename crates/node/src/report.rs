@@ -149,7 +149,7 @@ impl Report<'_> {
     fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
         let (shared, place) = (&self.saver.shared, self.saver.shared.peek_place(space));
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
-        let lost_payloads = self.saver.payloads.lost_count(space);
+        let (lost_payloads, lost_mark) = (self.saver.payloads.lost_count(space), self.saver.payloads.lost_mark(space));
         if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
             let name = shared.log.has_saved(space).then(|| shared.log.name(space)).flatten();
             return Some(SpaceStatus {
@@ -161,6 +161,7 @@ impl Report<'_> {
                 serving: false,
                 lack: Some(Lack::Content),
                 lost_payloads,
+                lost_mark,
                 closed: shared.is_closed(space),
             });
         }
@@ -175,6 +176,7 @@ impl Report<'_> {
             serving: self.saver.peers.is_clear(shared, &place),
             lack: self.lack(&place),
             lost_payloads,
+            lost_mark,
         })
     }
 

@@ -189,6 +189,8 @@ pub struct SpaceStatus {
     pub lack: Option<Lack>,
     /// How many of its large payloads no owner has.
     pub lost_payloads: u64,
+    /// Tells that set of payloads from any other.
+    pub lost_mark: u64,
     /// Whether two of its owners have lost data together, so that it admits no device until it is opened.
     pub closed: bool,
 }

@@ -61,6 +61,9 @@ pub struct SpaceSummary {
     /// Its large payloads that no owner has.
     #[serde(skip_serializing_if = "is_zero")]
     pub lost_payloads: u64,
+    /// Which those are, by the word of each owner.
+    #[serde(skip)]
+    pub lost_marks: BTreeMap<NodeIndex, u64>,
     /// How many owners serve it, current or not.
     #[serde(skip)]
     pub servers: usize,
@@ -173,6 +176,7 @@ impl Survey {
                         missing_on: owners.into(),
                         lacks: BTreeMap::new(),
                         lost_payloads: 0,
+                        lost_marks: BTreeMap::new(),
                         servers: 0,
                         closed: false,
                     }
@@ -183,6 +187,7 @@ impl Survey {
                 summary.closed |= space.closed && !status.removed;
                 if summary.owners.contains(&status.index) {
                     summary.lost_payloads = summary.lost_payloads.max(space.lost_payloads);
+                    summary.lost_marks.extend((space.lost_payloads > 0).then_some((status.index, space.lost_mark)));
                     summary.servers += usize::from(space.serving);
                     summary.lacks.extend(space.lack.map(|lack| (status.index, lack)));
                     summary.missing_on.retain(|&owner| owner != status.index || space.lack.is_some());

@@ -131,6 +131,7 @@ mod tests {
                 serving,
                 lack: None,
                 lost_payloads: 0,
+                lost_mark: 0,
                 closed: false,
             };
             BTreeMap::from([(space, status)])

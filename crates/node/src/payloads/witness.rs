@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{PayloadHash, TreeId};
+use instep_model::{PayloadHash, SpaceId, TreeId};
 use instep_wire::PayloadKey;
 
 use crate::layout::Layout;
@@ -13,16 +13,31 @@ use crate::layout::Layout;
 pub(super) struct Witness {
     /// Each with the version of the map that was in force when it was last found lost.
     lost: BTreeMap<(TreeId, PayloadHash), u64>,
+    /// For each space, a short name for the set of those.
+    marks: BTreeMap<SpaceId, u64>,
 }
 
 impl Witness {
     pub fn note_lost(&mut self, key: &PayloadKey, layout: &Layout) {
-        self.lost.insert((key.tree, key.hash), layout.map.version);
+        if self.lost.insert((key.tree, key.hash), layout.map.version).is_none() {
+            self.toggle_mark(key);
+        }
     }
 
     /// Takes a payload that is here, or that some holder has.
     pub fn forget(&mut self, key: &PayloadKey) {
-        self.lost.remove(&(key.tree, key.hash));
+        if self.lost.remove(&(key.tree, key.hash)).is_some() {
+            self.toggle_mark(key);
+        }
+    }
+
+    fn toggle_mark(&mut self, key: &PayloadKey) {
+        *self.marks.entry(key.space).or_default() ^= xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(key));
+    }
+
+    /// It is the same on all nodes that have found the same payloads lost, and 0 for none.
+    pub fn mark(&self, space: SpaceId) -> u64 {
+        self.marks.get(&space).copied().unwrap_or(0)
     }
 
     /// A finding from before the map that is being left says nothing of what the owners in between have saved.

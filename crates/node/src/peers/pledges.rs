@@ -17,6 +17,10 @@ use crate::{layout::Lane, payloads::Lacking, shared::Shared, standing::Pair};
 /// How long it takes for a link to come up, if it can.
 pub(crate) const LINKS_UP: Duration = Duration::from_secs(2);
 
+/// A node that stops does not pledge against a peer that has been away for less than this. Each stage of the map closes all
+/// links for a moment, and a pledge that outlives the node leaves its partner unable to work with that sound peer.
+const RELINK: Duration = Duration::from_millis(500);
+
 /// What the ledger keeps. No peer hears of a change to it before that is durable.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pledges {
@@ -105,8 +109,9 @@ impl Peers {
         let left_out: BTreeSet<_> = self.votes.pacts.iter().filter_map(stands).collect();
         for (partner, third, _) in self.openings(shared).into_iter().filter(|(.., misses_it)| *misses_it) {
             let theirs = self.exchange.current(partner).and_then(|said| said.word(third).pledge);
-            let is_due = self.stopping.is_some()
-                || self.absence(third, shared.now) >= shared.config.pledge_after
+            let absence = self.absence(third, shared.now);
+            let is_due = self.stopping.is_some() && absence >= RELINK
+                || absence >= shared.config.pledge_after
                 || theirs == Some(instep_rules::Pledged::Whole)
                 || left_out.contains(&third);
             let pair = Pair::new(partner, third);

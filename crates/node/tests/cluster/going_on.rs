@@ -46,6 +46,21 @@ fn a_clean_stop_among_sound_peers_takes_a_round_trip_and_pledges_nothing() {
 }
 
 #[test]
+fn a_clean_stop_pledges_nothing_against_a_peer_whose_links_are_being_made_again() {
+    let (mut cluster, space) = with_space();
+    cluster.freeze(2);
+    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+    let has_stopped = cluster.within(seconds(1) / 5, |it| it.node(0).may_stop()).is_some();
+    cluster.thaw(2);
+    if !has_stopped {
+        cluster.until("it may stop", seconds(1), |it| it.node(0).may_stop());
+    }
+    cluster.stop(0);
+    cluster.run(seconds(1));
+    assert_saves(&mut cluster, 2, space);
+}
+
+#[test]
 fn a_partner_whose_disk_is_full_lets_the_other_go_on_with_the_third() {
     for restarts in [&[][..], &[0], &[1]] {
         let (mut cluster, space) = with_space();

@@ -2,7 +2,11 @@
 //!
 //! That is kept in the operator's folder and not on the nodes, so it outlasts a lost disk and holds for a new node too.
 
-use std::{collections::BTreeMap, fs, io, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use instep_disk::durable;
@@ -13,45 +17,45 @@ use crate::operate::survey::SpaceSummary;
 
 pub struct Accepted {
     path: PathBuf,
-    /// By the ids of their spaces.
-    counts: BTreeMap<String, u64>,
+    /// What names each set of them, by the id of its space. A count would let new losses stand in for ones that came back.
+    marks: BTreeMap<String, BTreeSet<u64>>,
 }
 
 impl Accepted {
     pub fn read(folder: &ClusterFolder) -> Result<Self> {
         let path = folder.0.join("lost-payloads.json");
-        let counts = match fs::read(&path) {
+        let marks = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
-        Ok(Self { counts: counts.with_context(|| format!("cannot read {}", path.display()))?, path })
+        Ok(Self { marks: marks.with_context(|| format!("cannot read {}", path.display()))?, path })
     }
 
     /// Accepts all that these spaces have lost.
     pub fn add(&mut self, spaces: &[SpaceSummary]) -> Result<()> {
         let lost = spaces.iter().filter(|space| space.lost_payloads > 0);
-        self.counts.extend(lost.map(|space| (space.id.to_string(), space.lost_payloads)));
+        self.marks.extend(lost.map(|space| (space.id.to_string(), space.lost_marks.values().copied().collect())));
         let write = || {
             let mut draft = durable::draft_of(&self.path)?;
-            serde_json::to_writer_pretty(&mut draft, &self.counts)?;
+            serde_json::to_writer_pretty(&mut draft, &self.marks)?;
             durable::keep(draft, &self.path)
         };
         write().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    /// Counts the copies that lack nothing else as current, unless the space has lost more than was accepted.
+    /// Counts the copies as current that lack just what was accepted.
     pub fn excuse(&self, space: &mut SpaceSummary) {
-        if self.counts.get(&space.id.to_string()).is_some_and(|count| *count >= space.lost_payloads) {
-            for (node, _) in space.lacks.extract_if(.., |_, lack| *lack == Lack::LostPayloads) {
-                space.missing_on.retain(|owner| *owner != node);
-            }
+        let Some(accepted) = self.marks.get(&space.id.to_string()) else { return };
+        let is_accepted = |node: &_| space.lost_marks.get(node).is_some_and(|mark| accepted.contains(mark));
+        for (node, _) in space.lacks.extract_if(.., |node, lack| *lack == Lack::LostPayloads && is_accepted(node)) {
+            space.missing_on.retain(|owner| *owner != node);
         }
     }
 }
 
 #[test]
 fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
-    let space = |lost_payloads| SpaceSummary {
+    let space = |mark| SpaceSummary {
         id: Default::default(),
         name: None,
         objects: 9,
@@ -59,7 +63,8 @@ fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
         owners: [0, 1, 2],
         missing_on: vec![0, 1, 2],
         lacks: [(0, Lack::LostPayloads), (1, Lack::Payloads)].into(),
-        lost_payloads,
+        lost_payloads: 2,
+        lost_marks: [(0, mark), (1, mark)].into(),
         servers: 2,
         closed: false,
     };
@@ -71,5 +76,5 @@ fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
     };
     assert_eq!(missing_on(space(2)), [0, 1, 2]);
     Accepted::read(&folder).unwrap().add(&[space(2)]).unwrap();
-    assert_eq!([1, 2, 3].map(|lost| missing_on(space(lost))), [vec![1, 2], vec![1, 2], vec![0, 1, 2]]);
+    assert_eq!([2, 3].map(|mark| missing_on(space(mark))), [vec![1, 2], vec![0, 1, 2]]);
 }
