@@ -8,7 +8,7 @@
 
 **Fix.** Where there is no mark, a ledger that was last written before it was born shows a copy, since `tar`, `cp -a` and `rsync -a` bring back the time of the last write.
 
-A second tester then unpacked the backup over the upgraded folder, whose own mark vouched for it. A ledger in an earlier format beside a mark now shows a copy too.
+A second model then unpacked the backup over the upgraded folder, whose own mark vouched for it. A ledger in an earlier format beside a mark now shows a copy too.
 
 **Left.** A copy of such a folder into an empty one that keeps no times still needs the flag.
 
