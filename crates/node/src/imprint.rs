@@ -64,12 +64,16 @@ impl Shared {
         let bytes =
             instep_wire::encode(&Imprint { boot, generation, dropped: self.ledger.dropped.clone(), indexed: 0 });
         let store = &mut self.log.store;
+        // The ledger may have forgotten the boot of the last one. A power cut that brought that back would look like a loss.
+        let is_stale = Imprint::load(store).is_some_and(|last| !last.is_of_a_boot_of(&self.ledger));
         // On a full disk it waits in memory, with the other commits.
         let stored = (store.put_meta(KEY, &bytes).and_then(|()| store.commit_written()))
             .or_else(|_| store.put_meta(KEY, &bytes).and_then(|()| store.commit()));
         if let Err(error) = stored {
             tracing::warn!(%error, "cannot note the ledger's progress in the index");
             store.rollback();
+        } else if is_stale && let Err(error) = store.sync() {
+            tracing::warn!(%error, "cannot fsync the index");
         }
     }
 }

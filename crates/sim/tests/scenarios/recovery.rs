@@ -212,3 +212,17 @@ fn verify_finds_a_half_written_pair_and_the_next_sync_refills_it() {
         assert_eq!(world.verify_disk(tablet), [""; 0]);
     }
 }
+
+/// A restored node with an empty log forgets its earlier boots, among them the one that its index names.
+#[test]
+fn a_power_cut_just_after_an_empty_node_has_recovered_is_no_further_loss() {
+    let (mut world, _, owners) = cluster(Options { nodes: 4, ..Options::small(1) });
+    let node = *world.nodes().iter().find(|node| !owners.contains(node)).unwrap();
+    world.run_for(secs(5));
+    let backup = world.disk(node).snapshot();
+    world.restore(node, &backup, true);
+    world.start(node);
+    world.wait_until("it has recovered", secs(5), |world| world.node(node).status().ready);
+    world.crash(node, Crash::WorstPowerLoss);
+    assert_eq!(world.verify_disk(node), [""; 0]);
+}
