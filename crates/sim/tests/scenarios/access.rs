@@ -129,3 +129,22 @@ fn a_sync_that_is_called_after_the_grant_is_not_ended_by_an_older_refusal() {
     world.sync(tablet);
     assert!(world.status(tablet).in_step);
 }
+
+/// It has no room for the subscription that would let it believe the refusals.
+#[test]
+fn a_revoked_device_with_a_full_disk_waits_quietly() {
+    let (mut world, space, _) = cluster(Options::small(1));
+    let writer = world.join(space, &["order"]);
+    world.sync(writer);
+    world.isolate(writer);
+    let revocation = world.grant(&[writer], None);
+    world.wait_saved(revocation);
+    world.set_free_bytes(writer, Some(500_000));
+    (0..100).for_each(|_| drop(world.try_create(writer, "order", Some(8000))));
+    world.run_for(secs(5));
+    world.heal();
+    assert_eq!(world.check_waiting(), 1);
+    world.settle();
+    let status = world.status(writer);
+    assert!(status.unsaved == 0 && status.refused > 50, "{status:?}");
+}

@@ -54,6 +54,10 @@ impl Space {
                 _ => {}
             }
             match (verdict, sent) {
+                // That decides nothing, and without room for a subscription it never will.
+                (Verdict::Refused(Refusal::NotPermitted), Some(sent)) if !sent.membership_agreed => {
+                    offers.probing.note_failed(sent)
+                }
                 (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => offers.probing.note_decided(),
                 (Verdict::ParentMissing, Some(sent)) => offers.probing.note_parent_missing(sent),
                 (Verdict::Unavailable, Some(sent)) => offers.probing.note_failed(sent),
