@@ -262,10 +262,7 @@ impl Route {
 
     /// Moves on from `node`, unless the route has moved on already.
     pub fn failed(&mut self, core: &mut Core, node: NodeIndex) {
-        if self.sent_to.take_if(|relay| *relay == node).is_some() {
-            self.failed_relays.push_front((node, core.clock.now));
-            self.failed_relays.truncate(FAILED_RELAYS);
-        }
+        self.note_vain_trip(node, core.clock.now);
         // On a thin link or a new network, the link is the likelier cause, and the same node can go on where it was.
         let is_shaky = core.links.is_thin() || core.links.doubts.is_moving(core.clock.now);
         let is_cut = is_shaky && core.links.to(node).is_none_or(|(_, link)| !link.up) && self.host == Some(node);
@@ -289,8 +286,13 @@ impl Route {
         if detour.is_empty() {
             return self.failed(core, from);
         }
+        let is_no_relay = self.owners.iter().all(|owner| detour.contains(owner));
+        // A relay can stop while a device is on its way over a thin link, and begin again before the device is back.
+        if is_no_relay && core.links.is_thin() {
+            self.note_vain_trip(from, core.clock.now);
+        }
         // A scout has no news. Drawing an owner each time could pass over the one that works, again and again.
-        if self.has_tried_all() && self.owners.iter().all(|owner| detour.contains(owner)) {
+        if self.has_tried_all() && is_no_relay {
             self.detour.clear();
             return self.count_attempt(core);
         }
@@ -303,6 +305,14 @@ impl Route {
         }
         self.sent_to = self.detour.last().copied();
         self.count_attempt(core);
+    }
+
+    /// Holds it against `node` if it is the relay that the device was sent to.
+    fn note_vain_trip(&mut self, node: NodeIndex, now: Now) {
+        if self.sent_to.take_if(|relay| *relay == node).is_some() {
+            self.failed_relays.push_front((node, now));
+            self.failed_relays.truncate(FAILED_RELAYS);
+        }
     }
 
     fn count_attempt(&mut self, core: &mut Core) {

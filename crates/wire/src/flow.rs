@@ -103,7 +103,12 @@ impl Downlink {
         self.bytes_per_s
     }
 
-    /// The highest that this has been since [`Downlink::forget_best`], if that was not thin.
+    /// That, or until then a first window in a second. It is little unless a quick handshake has ruled out the thinnest links.
+    pub fn assumed_bytes_per_s(&self) -> f64 {
+        self.bytes_per_s.unwrap_or(self.first_window_bytes() as f64)
+    }
+
+    /// The highest that the measured rate has been since [`Downlink::forget_best`], if that was not thin.
     pub fn best_bytes_per_s(&self) -> Option<f64> {
         Some(self.best_bytes_per_s).filter(|rate| *rate >= BROAD_BYTES_PER_S)
     }

@@ -247,9 +247,10 @@ impl Links {
         self.uplink.frame_bytes()
     }
 
-    /// The longest answer to ask for, if the link is so thin that a usual one takes seconds. A cut loses all of it.
+    /// The longest answer to ask for, if the link is so thin that a usual one takes seconds, or may yet turn out so. Heads
+    /// wait behind an answer that has begun.
     pub fn most_answer_bytes(&self) -> Option<usize> {
-        self.downlink.bytes_per_s().filter(|rate| *rate < 64e3).map(|rate| rate as usize)
+        Some(self.downlink.assumed_bytes_per_s()).filter(|rate| *rate < 64e3).map(|rate| rate as usize)
     }
 
     /// How much may be asked for at a time on such a link. The requests for more would only delay the first answer.
@@ -387,6 +388,8 @@ impl Core {
 
     pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
         self.stir_link(conn, self.clock.now);
+        // A path that has been emptied for a probe would be in use again.
+        self.probe(conn, false);
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let needs_mark = link.path.send(frame.len(), &self.links.uplink, self.clock.now);
         self.put_frame(conn, frame);

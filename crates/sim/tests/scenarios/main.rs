@@ -23,6 +23,7 @@ mod salvage;
 mod seeds;
 mod stalls;
 mod syncing;
+mod thin_links;
 mod traps;
 mod turns_to_save;
 

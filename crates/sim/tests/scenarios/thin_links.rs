@@ -1,0 +1,86 @@
+//! Links of 20 to 250 kbit/s with round trips of seconds, on which one wrong step costs a minute.
+
+use std::{cell::RefCell, rc::Rc};
+
+use instep_model::Role;
+use instep_sim::{Options, secs};
+use instep_wire::{End, ToDevice};
+
+use crate::{cluster, fill, link};
+
+/// A few heads say nothing of a link's rate, and their content can still be a page that takes minutes to cross it.
+#[test]
+fn heads_do_not_wait_behind_content_that_was_asked_for_before_the_link_was_measured() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let writer = world.join(space, &["order", "log"]);
+    fill(&mut world, writer, "order", 30, Some(8000));
+    let reader = world.add_device(space);
+    world.set_link(reader, link(0.02, 4800));
+    let grant = world.grant(&[reader], Some(Role::Reader));
+    world.wait_saved(grant);
+    world.select(reader, &["order"]);
+    world.wait_until("the heads are here", secs(60), |world| world.status(reader).counts.pending == 30);
+    for heads in 1..=4 {
+        world.run_for(secs(5));
+        fill(&mut world, writer, "log", 1, None);
+        world.wait_until("a new head is here", secs(20), |world| world.status(reader).counts.skipped == heads);
+    }
+    world.settle();
+}
+
+/// When the rate falls, the device empties the link to measure its round trip. The trap: each time that the link is empty,
+/// the upload takes its turn first, and so it goes on at one piece in a round trip.
+#[test]
+fn an_upload_has_its_pace_again_after_a_dip_in_the_links_rate() {
+    let time_to_save = |megabits_in_dip| {
+        let (mut world, space, _) = cluster(Options::large(1));
+        let writer = world.join(space, &["photo"]);
+        world.set_link(writer, link(0.25, 5000));
+        world.drop_connections(writer, None);
+        world.sync(writer);
+        let photo = world.try_create(writer, "photo", Some(1_500_000)).unwrap();
+        world.run_for(secs(20));
+        world.set_link(writer, link(megabits_in_dip, 5000));
+        world.run_for(secs(16));
+        world.set_link(writer, link(0.25, 5000));
+        world.wait_until("the photo is saved", secs(3000), |world| world.is_saved(photo.change))
+    };
+    let (usual, after_dip) = (time_to_save(0.25), time_to_save(0.02));
+    assert!(after_dip < usual + secs(60), "{after_dip:?}, not {usual:?}");
+}
+
+/// The way to a relay takes so long that the relay may have stopped by then, and be back by the time that the device is.
+#[test]
+fn a_device_is_not_sent_to_and_fro_between_its_owner_and_a_relay() {
+    let feed = instep_node::FeedConfig { serve_bytes_per_s: 200, ..Default::default() };
+    let (mut world, space, owners) = cluster(Options { nodes: 4, feed, ..Options::large(1) });
+    let relay = *world.nodes().iter().find(|node| !owners.contains(node)).unwrap();
+    let [writer, other, reader] = [(); 3].map(|()| world.join(space, &["order"]));
+    // These two stay, so the owner always has a device too many.
+    [writer, other].into_iter().for_each(|tablet| world.reach_only(tablet, owners[0]));
+    world.set_link(reader, link(0.02, 4800));
+    world.drop_connections(reader, None);
+    let redirects = Rc::new(RefCell::new(Vec::new()));
+    let heard = redirects.clone();
+    world.intercept(reader, move |message| {
+        if let ToDevice::Ended { why: End::Redirect(nodes), .. } = message {
+            heard.borrow_mut().push(nodes.clone());
+        }
+    });
+    world.separate(reader, &owners[1..]);
+    let mut trips = 0;
+    for _ in 0..1500 {
+        world.create(writer, "order");
+        world.run_for(secs(1) / 5);
+        for nodes in redirects.take() {
+            let is_to_relay = world.nodes()[usize::from(nodes[0])] == relay;
+            trips += u32::from(is_to_relay);
+            for owner in owners {
+                world.set_cut(owner, relay, is_to_relay);
+                world.set_cut(relay, owner, is_to_relay);
+            }
+        }
+    }
+    assert_eq!(trips, 1);
+    world.settle();
+}
