@@ -40,12 +40,19 @@ impl World {
             };
             !world.record.changes.iter().any(is_going_up)
         });
-        // What a restored cluster has lost has to go up again before there are heads to agree on.
-        let for_heads = if self.record.cluster_restored { limit } else { CONVERGENCE + self.time_for_missed_heads() };
-        let left = for_heads.min(limit.saturating_sub(self.now - began));
-        self.wait_until("all digests agree and all writes are decided", left, |world| {
-            world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree()
-        });
+        let agree =
+            |world: &mut Self| world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree();
+        loop {
+            let left = |world: &Self| limit.saturating_sub(world.now - began);
+            let for_heads = left(self).min(CONVERGENCE + self.time_for_missed_heads());
+            self.wait_until("all digests agree and all writes are decided", for_heads, |world| {
+                agree(world) || world.is_bringing_back()
+            });
+            if !self.is_bringing_back() {
+                break;
+            }
+            self.wait_until("thin links have brought back what was lost", left(self), |it| !it.is_bringing_back());
+        }
         let took = self.now - began;
         self.wait_until("all replicas have their content", limit, |world| world.is_at_rest());
         self.wait_for_repairs(limit);
@@ -57,6 +64,15 @@ impl World {
 
     pub(crate) fn is_on_thin_link(&self, host: Host) -> bool {
         self.machines[host.0].link.bits_per_second < THIN_BITS_PER_SECOND
+    }
+
+    /// Whether a device on a thin link is uploading what a restored cluster has lost. Those are writes that have not stopped.
+    fn is_bringing_back(&self) -> bool {
+        let is_uploading = |tablet: &Tablet| {
+            let status = self.try_replica(tablet.host).map(|replica| replica.status(tablet.space, self.clock(*tablet)));
+            self.is_on_thin_link(tablet.host) && matches!(status, Some(Ok(status)) if status.unsaved > 0)
+        };
+        self.record.cluster_restored && self.apps.keys().any(is_uploading)
     }
 
     /// What the slowest thin link takes for the heads that its device lacks, and for the round trips of finding them.
