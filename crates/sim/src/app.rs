@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Selection, SpaceId, TreeId, TypeName};
 use instep_replica::{
-    Commit, Content, Edit, Entry, Event, Filter, LongWrite, Replica, Result, Status, Stored, SyncToken, Target, Written,
+    Commit, Content, Edit, Entry, Event, Filter, Replica, Result, Status, SyncToken, Target, Written,
 };
 use rand::{Rng, RngCore};
 
@@ -59,16 +59,6 @@ impl App {
     pub(crate) fn selection(&self) -> Option<&Selection> {
         self.selections.last().map(|(_, selection)| selection)
     }
-}
-
-/// A write that is stored, and not yet finished.
-pub(crate) struct Begun {
-    tablet: Tablet,
-    life: u64,
-    ty: TypeName,
-    write: LongWrite,
-    written: Written,
-    payload: Bytes,
 }
 
 /// What to write.
@@ -207,34 +197,6 @@ impl World {
             Ok((commit, written.pop().expect("one change for one edit"), payload))
         });
         self.note_write(tablet, &ty, result)
-    }
-
-    /// Stores a new object unseen, as a part of a long batch is stored.
-    pub(crate) fn begin_write(&mut self, tablet: Tablet, ty: TypeName, body: Body) -> Option<Begun> {
-        let (time_ms, life) = (self.time_ms(tablet), self.machines[tablet.host.0].life);
-        self.trace(tablet.host, format_args!("BEGIN WRITE {ty:?} in {:?}", tablet.space));
-        self.call(tablet, |replica, now| {
-            let (content, payload) = body.stage(replica).ok()?;
-            let mut write = replica.begin_write(tablet.space, now).ok()?;
-            let written = write.add(vec![Edit { target: Target::Create(ty.clone()), content }], time_ms).ok()?.pop()?;
-            let is_stored = replica.store_slice(&mut write, now).ok()? == Stored::All;
-            is_stored.then_some(Begun { tablet, life, ty, write, written, payload })
-        })
-    }
-
-    /// Begins a long write of one object, and returns what finishes it.
-    pub fn begin_long_write(&mut self, tablet: Tablet, ty: &str) -> impl FnOnce(&mut World) + use<> {
-        let body = self.invent(None);
-        let begun = self.begin_write(tablet, type_name(ty), body).expect("the write is begun");
-        |world| world.finish_write(begun)
-    }
-
-    /// Finishes a write, unless its process has ended since.
-    pub(crate) fn finish_write(&mut self, Begun { tablet, life, ty, write, written, payload }: Begun) {
-        if self.is_up(tablet) && self.machines[tablet.host.0].life == life {
-            let result = self.call(tablet, |replica, now| replica.finish_write(write, Vec::new(), 0, now));
-            drop(self.note_write(tablet, &ty, result.map(|(commit, _)| (commit, written, payload))));
-        }
     }
 
     pub(crate) fn time_ms(&self, tablet: Tablet) -> u64 {

@@ -2,34 +2,51 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{ChangeId, Heads, SpaceId, TreeId};
-use instep_replica::{Edit, Result, Target, Written};
+use bytes::Bytes;
+use instep_model::{ChangeId, Heads, SpaceId, TreeId, TypeName};
+use instep_replica::{Commit, Edit, Result, Target, Written};
 use instep_wire::limits::BATCH_CHANGES;
 
-use crate::{Host, Tablet, World};
+use crate::{Host, Tablet, World, app::Body};
+
+/// The type and the payload of each edit.
+pub(crate) type Contents = Vec<(TypeName, Bytes)>;
 
 impl World {
     /// Writes one batch. Each change has so many opaque bytes, or else a little JSON.
     pub fn write_batch(&mut self, tablet: Tablet, writes: Vec<(Target, Option<usize>)>) -> Result<Vec<Written>> {
-        let (mut types, mut bodies, time_ms) = (Vec::new(), Vec::new(), self.time_ms(tablet));
-        for (target, bytes) in writes {
-            types.push(match &target {
+        let writes = writes.into_iter().map(|(target, bytes)| (target, self.invent(bytes))).collect();
+        let ((edits, contents), time_ms) = (self.stage(tablet, writes)?, self.time_ms(tablet));
+        let (commit, written) = self.call(tablet, |replica, now| replica.write(tablet.space, edits, time_ms, now))?;
+        self.note_batch(tablet, commit, written, contents)
+    }
+
+    pub(crate) fn stage(&mut self, tablet: Tablet, writes: Vec<(Target, Body)>) -> Result<(Vec<Edit>, Contents)> {
+        let (mut edits, mut contents) = (Vec::new(), Contents::new());
+        for (target, body) in writes {
+            let ty = match &target {
                 Target::Create(ty) => ty.clone(),
                 Target::Append { object, .. } => self.record.trees[object].ty.clone(),
-                Target::After(index) => Clone::clone(&types[*index]),
-            });
-            bodies.push((target, self.invent(bytes)));
-        }
-        let (commit, written, payloads) = self.call(tablet, |replica, now| {
-            let stage = |(target, body): (Target, crate::app::Body)| {
-                body.stage(replica).map(|(content, payload)| (Edit { target, content }, payload))
+                Target::After(index) => contents[*index].0.clone(),
             };
-            let (edits, payloads): (Vec<_>, Vec<_>) = bodies.into_iter().map(stage).collect::<Result<_>>()?;
-            replica.write(tablet.space, edits, time_ms, now).map(|(commit, written)| (commit, written, payloads))
-        })?;
-        for ((written, ty), payload) in written.iter().zip(&types).zip(payloads) {
+            // The disk can reach its point of crash here, which the machine's next turn finds.
+            let (content, payload) = body.stage(self.replica(tablet)).inspect_err(|_| self.wake_soon(tablet.host))?;
+            edits.push(Edit { target, content });
+            contents.push((ty, payload));
+        }
+        Ok((edits, contents))
+    }
+
+    pub(crate) fn note_batch(
+        &mut self,
+        tablet: Tablet,
+        commit: Commit,
+        written: Vec<Written>,
+        contents: Contents,
+    ) -> Result<Vec<Written>> {
+        for (written, (ty, payload)) in written.iter().zip(contents) {
             self.note_joins(tablet, written);
-            self.note_write(tablet, ty, Ok((commit, written.clone(), payload)))?;
+            self.note_write(tablet, &ty, Ok((commit, written.clone(), payload)))?;
         }
         for batch in written.chunks(BATCH_CHANGES).filter(|batch| batch.len() > 1) {
             let ids: Vec<_> = batch.iter().map(|written| written.change).collect();

@@ -13,6 +13,12 @@ use crate::{Host, Tablet, World};
 /// How the files of a log that a node has set apart are named.
 pub(crate) const SET_APART: &str = "store/set-apart-";
 
+/// The name of the file that continues this one, if it is a segment.
+fn next_segment(path: &str) -> Option<String> {
+    let (folder, number) = path.rsplit_once('/')?;
+    Some(format!("{folder}/{:08}", number.parse::<u64>().ok()? + 1))
+}
+
 impl World {
     /// Whether a node has the files of a damaged log that it has given up.
     pub fn has_set_apart(&self, node: Host) -> bool {
@@ -27,8 +33,18 @@ impl World {
     fn has_record(&self, change: ChangeId, host: Host) -> bool {
         let Some(signature) = self.record.changes[&change].signature else { return false };
         let is_in_use = |path: &str| !path.starts_with("payloads/") && !path.starts_with(SET_APART);
-        let signature = memmem::Finder::new(&signature.0);
-        self.disk(host).any_durable(|path, bytes| is_in_use(path) && signature.find(bytes).is_some())
+        let (reach, signature) = (signature.0.len() - 1, memmem::Finder::new(&signature.0));
+        // A record can span two segments. Files come in the order of their names, so each follows the one that it continues.
+        let (mut seam, mut continuation) = (Vec::new(), None);
+        self.disk(host).any_durable(|path, bytes| {
+            if continuation.as_ref().is_none_or(|name| name != path) {
+                seam.clear();
+            }
+            seam.extend(&bytes[..reach.min(bytes.len())]);
+            let is_here = is_in_use(path) && [bytes, &seam].into_iter().any(|bytes| signature.find(bytes).is_some());
+            (seam, continuation) = (bytes[bytes.len().saturating_sub(reach)..].to_vec(), next_segment(path));
+            is_here
+        })
     }
 
     pub(crate) fn has_large_payload(&self, change: ChangeId, host: Host) -> bool {
@@ -274,15 +290,10 @@ impl World {
         assert_eq!(listed, self.record.history(entry.id, &entry.held_heads), "{name} has a partial tree: {entry:?}");
         let sampled = listed.iter().step_by(listed.len() / 64 + 1);
         for id in sampled {
-            let mut bytes = Vec::new();
-            let read =
-                replica.payload(tablet.space, entry.id, *id).and_then(|mut from| Ok(from.read_to_end(&mut bytes)?));
-            let whole = self.tolerate(tablet, &format!("read the payload of {id:?} in {entry:?}"), read).is_some();
-            let written = self.record.changes[id].payload.as_deref().unwrap_or_default();
-            assert!(
-                if whole { written == bytes } else { written.starts_with(&bytes) },
-                "{name} has wrong bytes for {id:?}"
-            );
+            self.check_payload(tablet, *id, |bytes| {
+                let read = replica.payload(tablet.space, entry.id, *id).and_then(|mut it| Ok(it.read_to_end(bytes)?));
+                self.tolerate(tablet, &format!("read the payload of {id:?} in {entry:?}"), read).is_some()
+            });
         }
         let Some(object) = self.tolerate(tablet, "read a value", replica.object(tablet.space, entry.id)) else {
             return;
@@ -290,6 +301,13 @@ impl World {
         let shown = (object.deleted, object.value);
         let first = self.record.values.entry(object.entry.held_heads.to_vec()).or_insert_with(|| shown.clone());
         assert_eq!(*first, shown, "two devices show different values for {entry:?}");
+    }
+
+    /// Checks the bytes that `read` gives. It says whether it got to their end.
+    pub(crate) fn check_payload(&self, tablet: Tablet, id: ChangeId, read: impl FnOnce(&mut Vec<u8>) -> bool) {
+        let (written, mut bytes) = (self.record.changes[&id].payload.as_deref().unwrap_or_default(), Vec::new());
+        let is_right = if read(&mut bytes) { written == bytes } else { written.starts_with(&bytes) };
+        assert!(is_right, "{} has wrong bytes for {id:?}", self.name(tablet));
     }
 
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.

@@ -13,6 +13,7 @@ mod logs;
 mod machine;
 mod network;
 mod operator;
+mod overlaps;
 mod payloads;
 mod process;
 mod progress;

@@ -27,6 +27,12 @@ impl Run {
         match (self.world.random.random_range(0..100), self.some_object(tablet)) {
             (0..8, _) => self.select(tablet),
             (8..18, _) => drop(self.world.start_sync(tablet)),
+            (18, Some(object)) => {
+                self.world.check_device(tablet);
+                if let Some(read_on) = self.world.begin_read(tablet, object) {
+                    self.later(read_on);
+                }
+            }
             (18..21, _) => self.world.check_device(tablet),
             (21..23, _) => self.look_at_a_node(tablet),
             (23..26, Some(object)) => {
@@ -45,9 +51,24 @@ impl Run {
                 let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());
                 if !self.world.record.changes.len().is_multiple_of(5) {
                     drop(self.world.write(tablet, Target::Create(ty), body));
-                } else if let Some(begun) = self.world.begin_write(tablet, ty, body) {
-                    self.later(|world| world.finish_write(begun));
+                } else {
+                    self.overlap(tablet, vec![(Target::Create(ty), body)], Vec::new());
                 }
+            }
+        }
+    }
+
+    /// Begins a write that is finished later. Half the time the app's next call is one that may remove its payloads.
+    fn overlap(&mut self, tablet: Tablet, long: Vec<(Target, Body)>, rest: Vec<(Target, Body)>) {
+        let Ok(begun) = self.world.begin_write(tablet, long, rest) else { return };
+        self.later(|world| world.finish_write(begun));
+        let selection = self.world.apps[&tablet].selection().cloned();
+        if let Some(selection) = selection.filter(|_| self.chance(50) && self.world.is_up(tablet)) {
+            self.select(tablet);
+            let pause = self.up_to(&[0, 10, 200]);
+            self.world.run_for(pause);
+            if self.chance(70) && self.world.is_up(tablet) {
+                drop(self.world.try_select(tablet, selection));
             }
         }
     }
@@ -77,9 +98,16 @@ impl Run {
             };
             writes.push((target, (at < 5 && self.chance(20)).then(|| self.pick(&[10, 15_000, 20_000, 200_000]))));
         }
-        if !writes.is_empty() {
-            drop(self.world.write_batch(tablet, writes));
+        if writes.is_empty() {
+            return;
+        } else if !self.chance(25) {
+            return drop(self.world.write_batch(tablet, writes));
         }
+        let created = writes.iter().filter(|(target, _)| matches!(target, Target::Create(_)));
+        let long =
+            created.take(self.pick(&[0, 1, 100])).map(|(target, _)| (target.clone(), self.some_body())).collect();
+        let rest = writes.into_iter().map(|(target, bytes)| (target, self.world.invent(bytes))).collect();
+        self.overlap(tablet, long, rest);
     }
 
     fn look_at_a_node(&mut self, tablet: Tablet) {
@@ -119,6 +147,9 @@ impl Run {
         let earlier = self.pick(&self.world.record.trees[&object].changes.clone());
         let parents = self.chance(10).then(|| Heads::one(earlier));
         let body = if self.chance(3) { Body::Tombstone } else { self.some_body() };
+        if self.chance(10) && self.bursts == 0 {
+            return self.overlap(tablet, Vec::new(), vec![(Target::Append { object, parents }, body)]);
+        }
         drop(self.world.write(tablet, Target::Append { object, parents }, body));
     }
 }
