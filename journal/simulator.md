@@ -139,6 +139,15 @@ A seed takes 0.4 core-seconds, and the profile is flat: copying, hashing and sig
 
 ## Seeds that failed in 0.7.0
 
-At 307c998, one of 24,000 seeds failed, and none of 4,000 with `--logs`. After the last fault, digests agreed in about 0.6 simulated seconds at the median.
-In seed 804906, heads wait behind long frames on a thin link, and digests agree too late.
-In 911203, a revoked device with a full disk offers the same changes again and again. Neither has a scenario yet.
+Six of some 65,000 seeds failed at the release. None lost data or gave a wrong answer. Each was replayed at that commit, and the four causes in the product were all still there
+in 0.8.0, as their scenarios showed.
+
+| seed | cause |
+|---|---|
+| 804906, 7012884 | [heads wait behind a page](bugs/heads-wait-behind-a-page-on-a-thin-link.md) |
+| 7039954 | [a relay that has stopped is tried again and again](bugs/device-is-sent-to-and-fro-by-a-relay-that-has-stopped.md) |
+| 7036320 | [an upload crawls after a dip in the rate](bugs/upload-crawls-after-a-dip-in-the-rate.md) |
+| 911203 | [a revoked device with a full disk sends its backlog for ever](bugs/revoked-device-with-a-full-disk-offers-its-backlog-for-ever.md) |
+| 7006932 | The check was wrong. The signature's first byte ended one segment of the commit log, and its other 63 began the next. Both were fsynced. The search now also covers the seam of two segments. |
+
+A restored cluster used to get the time for all content on top of its 60 s, which the manual does not promise. It now gets only the time in which a device on a thin link has lost changes to upload.
