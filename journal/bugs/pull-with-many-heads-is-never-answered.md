@@ -13,6 +13,11 @@ which is most of the history, and again after each cut. The node's search from m
 goes further back if the answer lacks parents (`replica/src/stream/fill/guesses.rs`). It also names 16 heads that it lacks. The answer ends at the last of those,
 which keeps it within the device's known heads: a bare range of changes would not be. Another 16 of its own show whether a restored cluster has lost content.
 
+**A bug in that fix,** found by a model testing thin links. Live changes are stored in a pending tree if their parents are held, so the count overshoots. The device forgot its setback whenever that count changed, and at each cut.
+An object with 200 heads then stayed pending for as long as it was edited, or for good on a link that was cut every 10 s. Now the device remembers across sessions how far in the order its answers have got,
+and uses the count only when it knows nothing else. Its setback starts afresh only once it has got past the place where it failed.
+The test of that also showed that parts of 96 KiB were mostly lost to cuts, so on a thin link they now take about a second.
+
 **Cost.** Where two orders differ far back, changes that are held come again.
 
-**Tests.** Four in `crates/sim/tests/scenarios/large_data.rs`, from `a_pull_does_not_name…` on, and `large_data/pull_that_names_many_heads_is_never_answered` in `checks/bugs`.
+**Tests.** Those about pulls and about an object with many heads in `crates/sim/tests/scenarios/large_data.rs`, and `large_data/pull_that_names_many_heads_is_never_answered` in `checks/bugs`.

@@ -22,7 +22,7 @@ use crate::{
     route::{Backoff, Route},
     selection::{Pins, Untold},
     status::Meter,
-    stream::{Denial, Lacking, Session, Stash},
+    stream::{Denial, Guesses, Lacking, Session, Stash},
     syncs::Syncs,
 };
 
@@ -74,6 +74,7 @@ pub(crate) struct Space {
     /// The latest writes, which may not be durable yet.
     pub unconfirmed: Vec<Unconfirmed>,
     pub stash: Stash,
+    pub guesses: Guesses,
     pub lacked: Lacking,
     /// Pending trees that the application is waiting for.
     pub wanted: BTreeMap<TreeId, TypeName>,
@@ -112,6 +113,7 @@ impl Space {
             denied: None,
             offers: Offers::default(),
             unconfirmed: Vec::new(),
+            guesses: Guesses::default(),
             stash: Stash::new(core.config.stash_bytes),
             lacked: Lacking::default(),
             wanted: BTreeMap::new(),

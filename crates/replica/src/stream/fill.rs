@@ -14,7 +14,8 @@ use std::{
 use instep_model::{ChangeId, Prefix, Since, TreeId, TypeName};
 use instep_wire::{Fetch, Now, TreeRef, limits::PULL_TREES};
 
-use self::{guesses::Guesses, parts::Parts};
+pub(crate) use self::guesses::Guesses;
+use self::parts::Parts;
 use super::{Asked, Request};
 use crate::{
     Result,
@@ -48,7 +49,6 @@ pub(crate) struct Filler {
     asked: BTreeSet<TreeId>,
     /// Those of them that come in parts.
     parts: BTreeMap<TreeId, Parts>,
-    guesses: Guesses,
     /// The last tree of which an answer had a change that could not be stored.
     unstored: Option<TreeId>,
     /// Ranges to be asked for as pages.
@@ -76,7 +76,6 @@ impl Default for Filler {
             pressing: false,
             asked: BTreeSet::new(),
             parts: BTreeMap::new(),
-            guesses: Guesses::default(),
             unstored: None,
             ranges: VecDeque::new(),
             pages: 0,
@@ -141,7 +140,6 @@ impl Filler {
             if pending == 0 {
                 (self.sweeps, self.eager) = (0, false);
                 self.hints.clear();
-                self.guesses = Guesses::default();
             }
             return;
         }
@@ -193,10 +191,7 @@ impl Space {
     /// Notes that an answer has a change which cannot be stored now, so that what follows it is not asked for yet.
     pub(super) fn note_unstored(&mut self, ty: &TypeName, tree: TreeId) {
         self.end_parts(ty, tree);
-        if let Some(filler) = self.filler(ty) {
-            filler.unstored = Some(tree);
-            filler.guesses.note_unstored(tree);
-        }
+        self.filler(ty).into_iter().for_each(|filler| filler.unstored = Some(tree));
     }
 
     pub(super) fn unhint(&mut self, ty: &TypeName, tree: TreeId) {
@@ -379,9 +374,8 @@ impl Space {
             if let Some(stub) = stub.filter(|stub| !stub.is_present())
                 && self.wants(ty, tree)
                 && !self.stash.is_downloading(tree)
-                && let Some(filler) = self.filler(ty)
             {
-                let since = filler.guesses.since(stub, &mut core.rng);
+                let since = self.guesses.since(stub, &mut core.rng);
                 heads_bytes += since.named().saturating_sub(1) * size_of::<ChangeId>();
                 named.push((tree, since));
             }
@@ -468,7 +462,10 @@ impl Space {
         let long = long.filter(|(tree, _)| has_heads && unstored != Some(*tree));
         let is_long = long.is_some();
         if let Some((tree, rest)) = long {
-            filler.parts.insert(tree, Parts::new(rest));
+            if let Since::Changes(rest) = &rest {
+                self.guesses.note_stored(tree, rest.start);
+            }
+            filler.parts.insert(tree, Parts::new(rest, core));
             unanswered.retain(|other| *other != tree);
         }
         if is_long || (bytes > 0 && has_heads) || !trees.is_empty() {

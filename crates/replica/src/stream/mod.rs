@@ -24,6 +24,7 @@ use std::{
 };
 
 pub(crate) use apply::Source;
+pub(crate) use fill::Guesses;
 pub(crate) use inbox::NEWS_BYTES;
 pub use inbox::{HEADS_JOB, PREPARE_JOB};
 use instep_compare::AskId;

@@ -167,6 +167,10 @@ impl Space {
         let outcome = if has_room { self.try_change(core, ty, stub, &change, source)? } else { Outcome::NotNeeded };
         if source == Source::Content && !matches!(outcome, Outcome::Stored | Outcome::Held) {
             self.note_unstored(ty, stub.id);
+            // A parent that waits for its payload is not missing.
+            if matches!(outcome, Outcome::NeedsParents) && !self.stash.is_downloading(stub.id) {
+                self.guesses.note_missing_parent(stub.id);
+            }
         }
         let waiting = self.stash.trees.get(&stub.id);
         match outcome {
@@ -314,6 +318,7 @@ impl Space {
     pub fn needs_nothing(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, gone: bool) {
         self.end_parts(ty, tree);
         self.unhint(ty, tree);
+        self.guesses.forget(tree);
         if (gone || !self.stash.is_downloading(tree))
             && let Some(waiting) = self.stash.take(tree)
         {

@@ -220,3 +220,52 @@ fn a_new_device_on_the_thinnest_link_waits_for_a_long_list_of_types() {
     world.set_link(tablet, link(0.02, 100));
     assert!(world.try_sync(tablet, secs(300)).is_some());
 }
+
+/// A tablet on so many `megabits` has just widened to an object with 200 heads and a long branch. Gives the world, the
+/// writer, the tablet, and a closure that edits another branch, whose changes the tablet can store long before their turn.
+fn widening_to_many_heads(megabits: f64) -> (World, Tablet, Tablet, impl FnMut(&mut World)) {
+    let (mut world, space, _) = cluster(Options::large(9));
+    let (writer, tablet) = (world.join(space, &["log"]), world.join(space, &[]));
+    let (Written { object, .. }, heads) = forked(&mut world, writer, 200);
+    let first = Target::Append { object, parents: Some(Heads::one(heads[0])) };
+    let branch = std::iter::once(first).chain((0..1500).map(Target::After));
+    world.write_batch(writer, branch.map(|target| (target, Some(300))).collect()).unwrap();
+    world.sync(writer);
+    world.set_link(tablet, link(megabits, 300));
+    world.sync(tablet);
+    let before = world.traffic(tablet).bytes_down;
+    world.select(tablet, &["log"]);
+    world.wait_until("the short branches are there", secs(30), |it| it.traffic(tablet).bytes_down > before + 150_000);
+    let mut tip = vec![heads[1]];
+    (world, writer, tablet, move |world: &mut World| tip = extend(world, writer, object, &tip))
+}
+
+#[test]
+fn an_object_with_many_heads_arrives_after_a_cut_while_it_is_being_edited() {
+    let (mut world, _, tablet, mut edit) = widening_to_many_heads(1.0);
+    for turn in 0..200 {
+        edit(&mut world);
+        world.run_for(ms(100));
+        match turn {
+            10 => world.drop_connections(tablet, None),
+            // This also takes what the device knows of how far it had got.
+            20 => world.crash_for(tablet, Crash::Kill, ms(100)),
+            _ => {}
+        }
+    }
+    assert_eq!(world.status(tablet).counts.pending, 0);
+    world.settle();
+}
+
+#[test]
+fn an_object_with_many_heads_and_later_edits_arrives_on_a_link_that_is_cut_again_and_again() {
+    let (mut world, writer, tablet, mut edit) = widening_to_many_heads(0.2);
+    (0..100).for_each(|_| edit(&mut world));
+    world.sync(writer);
+    for _ in 0..8 {
+        world.run_for(secs(6));
+        world.drop_connections(tablet, None);
+    }
+    assert_eq!(world.status(tablet).counts.pending, 0);
+    world.settle();
+}

@@ -29,12 +29,16 @@ pub(super) struct Parts {
     changes: u64,
     /// The most that it may take. A node cuts a part by its size on the disk, which the answer does not show.
     most_changes: u64,
+    /// The length that an answer should have.
+    bytes: u64,
 }
 
 impl Parts {
-    pub fn new(rest: Since) -> Self {
-        let mut parts =
-            Self { unasked: None, end: 0, asked: Default::default(), width: 1, changes: 256, most_changes: u64::MAX };
+    /// On a thin link parts are short, since a cut loses all of one.
+    pub fn new(rest: Since, core: &Core) -> Self {
+        let bytes = core.links.most_answer_bytes().unwrap_or(PULL_BYTES) as u64;
+        let (changes, asked) = ((256 * bytes).div_ceil(PULL_BYTES as u64), VecDeque::new());
+        let mut parts = Self { unasked: None, end: 0, asked, width: 1, changes, most_changes: u64::MAX, bytes };
         parts.go_back(rest);
         parts
     }
@@ -63,19 +67,20 @@ impl Parts {
         Some(since)
     }
 
-    /// Follows the oldest part, whose answer had `bytes` and left this `rest` out.
-    fn applied(&mut self, bytes: usize, rest: Option<Since>) {
+    /// Follows the oldest part, whose answer had `bytes` and left this `rest` out. Gives the ordinal after it, if that is known.
+    fn applied(&mut self, bytes: usize, rest: Option<Since>) -> Option<u64> {
         let part = self.asked.pop_front().unwrap_or_default();
         let end = if let Some(Since::Changes(rest)) = &rest { rest.start } else { part.end };
         let brought = end.saturating_sub(part.start);
         if !part.is_empty() {
-            let fitting = brought.saturating_mul(PULL_BYTES as u64) / bytes.max(1) as u64;
+            let fitting = brought.saturating_mul(self.bytes) / bytes.max(1) as u64;
             self.most_changes =
                 if rest.is_some() { brought - brought / 4 } else { self.most_changes.saturating_add(1) };
             self.changes = fitting.min(self.changes.saturating_mul(2)).min(self.most_changes).max(1);
         }
         self.width = if rest.is_some() { 1 } else { MOST_PARTS.min(self.width + 1) };
         rest.into_iter().for_each(|rest| self.go_back(rest));
+        (end > 0).then_some(end)
     }
 }
 
@@ -89,12 +94,12 @@ impl Space {
         let Some((tree, since)) = next else { return false };
         // The history was wider where the node's search has got to than it is now.
         if since.named() > NAMED_HEADS {
-            self.filler(ty).into_iter().for_each(|filler| filler.guesses.begin(tree));
+            self.guesses.force(tree);
             self.end_parts(ty, tree);
             return true;
         }
         let what = Fetch::Pull { trees: vec![(tree, since)], urgent: false };
-        self.ask_content(core, ty, Asked::Pull(vec![tree]), what, PULL_BYTES);
+        self.ask_content(core, ty, Asked::Pull(vec![tree]), what, core.links.most_answer_bytes().unwrap_or(PULL_BYTES));
         true
     }
 
@@ -102,12 +107,13 @@ impl Space {
     pub(super) fn part_applied(&mut self, ty: &TypeName, tree: TreeId, bytes: usize, rest: &Option<Since>) -> bool {
         let Some(parts) = self.filler(ty).and_then(|filler| filler.parts.get_mut(&tree)) else { return false };
         let is_cut = rest.is_some();
-        parts.applied(bytes, rest.clone());
+        let next = parts.applied(bytes, rest.clone());
         if parts.unasked.is_none() && parts.asked.is_empty() {
             self.end_parts(ty, tree);
         } else if is_cut {
             self.forget_parts(tree);
         }
+        next.into_iter().for_each(|next| self.guesses.note_stored(tree, next));
         true
     }
 
