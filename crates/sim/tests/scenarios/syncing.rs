@@ -1,7 +1,7 @@
 //! Comparing, widening and narrowing.
 
-use instep_model::Role;
-use instep_replica::{Error, State};
+use instep_model::{Role, TypeName};
+use instep_replica::{Error, State, Target};
 use instep_sim::{Crash, Options, Tablet, World, ms, secs};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -211,4 +211,28 @@ fn a_catch_up_on_new_objects_that_moves_to_another_node_pulls_nothing() {
         let place = world.map().owners(&reader.space).iter().position(|owner| *owner == node).unwrap();
         world.crash(world.owners(reader.space)[place], Crash::Kill);
     });
+}
+
+/// The world looks for a change's signature on the disk when it is offered, and has to find one that lies in two files.
+#[test]
+fn a_write_that_spans_two_segments_of_the_commit_log_is_saved() {
+    const SEGMENT_BYTES: u64 = 4 << 20;
+    let (mut world, space, _) = cluster(Options { overlay_bytes: None, ..Options::small(1) });
+    let writer = world.join(space, &["order"]);
+    let room = |world: &World| SEGMENT_BYTES - world.replica(writer).durable().0;
+    while room(&world) > 15_000 {
+        let count = (room(&world) / 40_000).max(1) as usize;
+        let bytes = if count > 1 { 15_000 } else { 4000 };
+        let writes = vec![(Target::Create(TypeName::new("order").unwrap()), Some(bytes)); count];
+        world.write_batch(writer, writes).unwrap();
+        world.sync(writer);
+        world.run_for(secs(3));
+    }
+    world.try_create(writer, "order", Some(room(&world) as usize - 350)).unwrap();
+    let (before, spanning) = (world.replica(writer).durable(), world.try_create(writer, "order", Some(10)).unwrap());
+    world.wait_until("it is durable", secs(1), |world| world.replica(writer).durable() > before);
+    // A record ends with its signature of 64 bytes and its payload.
+    let past = world.replica(writer).durable().0 - SEGMENT_BYTES;
+    assert!((11..74).contains(&past), "the signature is not across the seam: {past}");
+    world.wait_saved(spanning.change);
 }
