@@ -151,3 +151,6 @@ in 0.8.0, as their scenarios showed.
 | 7006932 | The check was wrong. The signature's first byte ended one segment of the commit log, and its other 63 began the next. Both were fsynced. The search now also covers the seam of two segments. |
 
 A restored cluster used to get the time for all content on top of its 60 s, which the manual does not promise. It now gets only the time in which a device on a thin link has lost changes to upload.
+
+In a later seed, a node's index had one change of a batch of four. It had fetched that as a parent at the seal of a map, and did not serve the space, just as
+[the manual](../docs/replication.md) says. The check allowed that only after a loss. It now also does while the node changes its map, and still never for a node that serves.

@@ -157,23 +157,21 @@ impl Route {
         self.host = self.relay.map_or(Some(node), |_| self.host);
     }
 
-    /// Whether the owner of choice can be reached again, while another owner serves the space. If so, the next
+    /// Whether the owner of choice can be reached again and the cursors are good for it, while another owner serves the space. If so, the next
     /// [`Route::restart`] leads there. A device on a relay stays, since the pool sees to its own balance.
     pub fn may_go_home(&mut self, core: &mut Core) -> bool {
-        if self.relay.is_some() || self.host.is_none_or(|host| host == self.owners[0]) {
+        let home = self.owners[0];
+        if self.relay.is_some() || self.host.is_none_or(|host| host == home) || self.positions.is_stale(home) {
             return false;
         }
         let now = core.clock.now;
         let (at, dial) =
             self.homing.get_or_insert_with(|| (now + Duration::from_secs(core.rng.random_range(HOMING_SECONDS)), None));
         if dial.is_none() && core.clock.due(*at) && !core.links.is_busy() {
-            *dial = core.dial(self.owners[0]);
+            *dial = core.dial(home);
         }
         let is_up = dial.map(|conn| core.using(conn));
         self.homing.take_if(|_| is_up == Some(None));
-        if is_up == Some(Some(true)) {
-            self.positions = Positions::default();
-        }
         is_up == Some(Some(true))
     }
 

@@ -129,8 +129,10 @@ impl World {
         for (_, stub) in index.iter().flatten().filter(|_| serves) {
             stub.known.iter().for_each(|head| self.note_saved(*head, node));
         }
-        // The fetch of a parent after a loss can bring part of a saved batch, and the node does not serve before the rest.
-        if index.is_ok() && (self.record.lossy_node.is_none() || serves) {
+        // After a loss or during a change of map, the fetch of a parent can bring part of a saved batch. The node does not
+        // serve before it has the rest.
+        let may_fetch = self.record.lossy_node.is_some() || self.node(node).status().transition.is_some();
+        if index.is_ok() && (serves || !may_fetch) {
             self.check_batches_at(node, space);
         }
         index

@@ -327,3 +327,34 @@ fn on_a_thin_link_the_heads_of_one_space_do_not_take_turns_with_the_content_of_o
     };
     world.wait_until("the digests agree", secs(60), agree);
 }
+
+/// The cursors say where that owner's log stood before the cut, so it would send again all that has come since.
+#[test]
+fn a_device_goes_back_to_its_own_owner_only_with_cursors_that_are_good_there() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    world.sync(reader);
+    let home = serving(&world, reader);
+    let other = *owners.iter().find(|owner| **owner != home).unwrap();
+    world.separate(home, &[other]);
+    [writer, reader].into_iter().for_each(|tablet| world.reach_only(tablet, other));
+    world.run_for(secs(10));
+    fill(&mut world, writer, "order", 100, Some(8000));
+    world.sync(reader);
+    world.reconnect(reader);
+    let before = world.traffic(reader).bytes_down;
+    world.run_for(secs(150));
+    world.heal();
+    world.run_for(secs(10));
+    fill(&mut world, writer, "order", 1, None);
+    world.wait_until("it is back", secs(150), |world| {
+        world.status(reader).link == Link::Connected(index_of(world, home))
+    });
+    world.sync(reader);
+    let bytes = world.traffic(reader).bytes_down - before;
+    assert!(bytes < 50_000, "{bytes} bytes for one small change");
+}
+
+fn index_of(world: &World, node: Host) -> instep_model::NodeIndex {
+    world.nodes().iter().position(|other| *other == node).unwrap() as _
+}
