@@ -77,6 +77,8 @@ pub(crate) struct Machine {
     pub(crate) corrupted: bool,
     /// Its log was harmed, perhaps while another node had lost data too.
     pub(crate) has_bad_sectors: bool,
+    /// One copy of a file that it keeps twice was harmed. That excuses nothing, but it may take a pass of the scrub to find.
+    pub(crate) has_harmed_copy: bool,
     /// Its disk has failed fsyncs, after which the system may drop what was written.
     pub(crate) fails_syncs: bool,
     /// It has left the cluster for good.
@@ -111,6 +113,7 @@ impl World {
             planned_crash: (Crash::PowerLoss, secs(1)),
             corrupted: false,
             has_bad_sectors: false,
+            has_harmed_copy: false,
             fails_syncs: false,
             retired: false,
             last_error: None,

@@ -15,6 +15,8 @@ use crate::{
 
 /// The promise: identical digests this long after the faults end and the writes stop.
 const CONVERGENCE: Duration = secs(60);
+/// By then a device with a seed's few objects has scrubbed its files once.
+const FIRST_SCRUB: Duration = secs(30);
 const THIN_BITS_PER_SECOND: u64 = 2_000_000;
 /// A head with its tree's root.
 const HEAD_BYTES: usize = 64;
@@ -256,6 +258,9 @@ impl World {
     pub fn verify_disks(&mut self) {
         for host in (1..self.machines.len()).map(Host) {
             if !self.machines[host.0].corrupted && !self.machines[host.0].retired {
+                if self.machines[host.0].has_harmed_copy {
+                    self.run_for(FIRST_SCRUB.saturating_sub(self.clock(host)));
+                }
                 assert_eq!(self.verify_disk(host), [""; 0], "the disk of {} is not sound", self.name(host));
             }
         }

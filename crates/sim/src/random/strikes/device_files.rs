@@ -49,6 +49,7 @@ impl Run {
         let at = self.world.random.random_range(0..*len);
         let harm = self.pick(&["FLIP", "FLIP", "CUT", "REMOVE", "UNREADABLE", "FLIP TWICE"]);
         self.world.trace(host, format_args!("{harm} at {at} of {len} in {path}"));
+        self.world.machines[host.0].has_harmed_copy = true;
         let page = at - at % PAGE_BYTES;
         match harm {
             "CUT" => disk.open(path).and_then(|file| file.truncate(at)).expect("a sound disk"),
