@@ -8,8 +8,12 @@
 
 **Fix.** Under half the headroom, a backlog's new objects leave without becoming content, and are fetched once there is room. On a tight disk, a backlog that has drained asks for a flush. After a flush that was asked for, as by narrowing, a failed merge is tried at once.
 
-**Cost.** On such a disk some of the device's own objects are pending for a while, and are downloaded.
+A model testing that fix then filled the disk before the device came online, which left no room at all. So once nothing is unsaved on a tight disk, the spares of the records are deleted, and no content is taken until the backlog has left.
+Deleting them whenever a merge does not fit was rejected: an offline device would lose the second copy of its unsaved writes.
+
+**Cost.** Until their spares are made again, the refused list and the keys have one copy. On such a disk some of the device's own objects are pending for a while, and are downloaded.
 
 **Left.** A quota gives no warning, and edits of held objects [have to be kept](own-edit-is-undone-on-a-tight-disk.md). So in those cases it can still take narrowing.
+With 100-byte writes on a disk of 60 MB, too small for their content, one run in three kept its dead records even after narrowing. Spares have since been made to give way again after a merge, but the cause was not confirmed.
 
-**Test.** `full_disk::a_backlog_that_takes_most_of_the_disk…` in `crates/replica`.
+**Test.** `full_disk::a_backlog_that_takes_most_of_the_disk…` and `a_backlog_that_has_filled_the_disk…` in `crates/replica`.

@@ -211,3 +211,13 @@ fn nothing_is_called_durable_once_somebody_else_has_taken_its_name() {
         file.read_at(0, &mut [0; 4]).unwrap();
     }
 }
+
+/// A quota can refuse even the truncation of an empty file.
+#[test]
+fn taking_the_lock_changes_no_file() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let path = folder.path().join(".lock");
+    std::fs::write(&path, "as it was").unwrap();
+    let _lock = RealDisk::open(folder.path()).unwrap().lock().unwrap();
+    assert_eq!(std::fs::read(path).unwrap(), b"as it was");
+}

@@ -227,7 +227,11 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self) -> io::Result<Lock> {
-        let file = options(true).open(self.root.join(lock::FILE)).map_err(|error| naming(&self.root, error))?;
+        // A quota can refuse to truncate even an empty file.
+        let file = options(true)
+            .truncate(false)
+            .open(self.root.join(lock::FILE))
+            .map_err(|error| naming(&self.root, error))?;
         let identity = Arc::new(Identity::of(&file)?);
         let lock = lock::take(file, &self.root, Access::Exclusive)?;
         *locked(&self.claim.held) = Arc::downgrade(&identity);

@@ -44,13 +44,26 @@ pub(crate) struct DiskRoom {
     is_refused: bool,
     refill_at: Now,
     pause: Duration,
+    /// Whether the room that there is has to stay free for a flush and a merge.
+    pub is_set_aside: bool,
 }
 
 impl DiskRoom {
     pub fn new(disk: Arc<dyn Disk>, whole_bytes: u64) -> Self {
         let kept_bytes = disk.open(RESERVE_PATH).and_then(|file| file.len()).unwrap_or(0).min(whole_bytes);
         let (level, look_at, is_refused, refill_at, pause) = Default::default();
-        Self { disk, room: Room::UNKNOWN, level, look_at, whole_bytes, kept_bytes, is_refused, refill_at, pause }
+        Self {
+            disk,
+            room: Room::UNKNOWN,
+            level,
+            look_at,
+            whole_bytes,
+            kept_bytes,
+            is_refused,
+            refill_at,
+            pause,
+            is_set_aside: false,
+        }
     }
 
     /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
@@ -99,7 +112,7 @@ impl DiskRoom {
         }
         self.level = match () {
             () if is_full || self.is_refused => Level::Nothing,
-            () if self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
+            () if self.is_set_aside || self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
             () => Level::Content,
         };
     }
@@ -118,6 +131,10 @@ impl DiskRoom {
     /// Gives up all of the reserve, for a step that frees more.
     pub fn give_up_reserve(&mut self) {
         self.give_up_to(0);
+        // A quota can refuse to truncate a file, and still let it be removed.
+        if self.kept_bytes > 0 && self.disk.remove(RESERVE_PATH).is_ok() {
+            self.kept_bytes = 0;
+        }
     }
 
     /// [`DiskRoom::give_up_reserve`] if a write has been refused lately, for long enough that a flush can use the room.

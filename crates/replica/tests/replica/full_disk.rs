@@ -94,3 +94,24 @@ fn a_backlog_that_is_saved_from_a_tight_disk_sets_no_object_back() {
         assert!(world.replica(tablet).entry(space, order).unwrap().held_heads.has(&edit), "an own edit is undone");
     }
 }
+
+#[test]
+fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
+    for (bytes, count) in [(8000, 1), (2000, 50)] {
+        let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+        let space = world.create_space();
+        let tablet = world.join(space, &["order"]);
+        world.set_link(tablet, instep_sim::Link::LAN);
+        world.sync(tablet);
+        world.isolate(tablet);
+        world.set_free_bytes(tablet, Some(50 << 20));
+        world.crash(tablet, instep_sim::Crash::Kill);
+        world.start(tablet);
+        let batch = vec![(instep_replica::Target::Create(ty("order")), Some(bytes)); count];
+        while world.write_batch(tablet, batch.clone()).is_ok() {
+            world.run_for(instep_sim::ms(20));
+        }
+        world.heal();
+        world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+    }
+}

@@ -51,6 +51,10 @@ impl Shared {
                 return Err(io::Error::other("the fsync before this one failed"));
             }
             let from = synced.max(start);
+            // The spare is copied from the files, and only memory still has what was written ahead in that page.
+            if from > synced && self.segments.has_bad_sector_at(end - 1) {
+                return self.note(Err(io::Error::other("the end of the log cannot be read, and is written again")));
+            }
             let bytes = &bytes[(from - start) as usize..];
             let written =
                 if from == synced { self.write_unsynced(from, bytes) } else { self.segments.write(from, bytes) };
@@ -61,10 +65,11 @@ impl Shared {
         Ok(())
     }
 
-    /// Writes the `bytes` that follow the durable end, even if their first page has gone bad. Hold `writing` for it.
+    /// Writes the `bytes` that follow the durable end, even if a page that they share has gone bad. Hold `writing` for it.
     fn write_unsynced(&self, synced: Offset, bytes: &[u8]) -> io::Result<()> {
         let outcome = self.segments.write(synced, bytes);
-        if !is_bad_sector(&outcome) || !self.segments.has_bad_sector_at(synced) {
+        let mut ends = [synced, synced + bytes.len() as u64].into_iter();
+        if !is_bad_sector(&outcome) || !ends.any(|end| self.segments.has_bad_sector_at(end)) {
             return outcome;
         }
         // Whatever was written ahead in that page has gone with it.
@@ -252,7 +257,7 @@ impl Log {
     pub fn write_ahead(&mut self) -> io::Result<()> {
         let from = self.written.max(self.synced());
         match self.segments().write(from, &self.tail[(from - self.tail_start) as usize..]) {
-            outcome if is_bad_sector(&outcome) && self.segments().has_bad_sector_at(self.synced()) => {
+            outcome if is_bad_sector(&outcome) && self.segments().has_bad_sector_at(from) => {
                 let (_writing, synced) = (locked(&self.shared.writing), self.synced());
                 self.shared.write_unsynced(synced, &self.tail[(synced - self.tail_start) as usize..])?;
             }

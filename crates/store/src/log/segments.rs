@@ -277,13 +277,13 @@ impl Segments {
 
     /// [`Segments::write`] at the end of what the stand-in has, where a bad sector would otherwise fail every write.
     ///
-    /// The system reads a page before it changes a part of it, so that page is written whole, and may end in zeros.
+    /// The system reads a page before it changes a part of it, so whole pages are written, and may end in zeros.
     pub fn write_over_bad_sector(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let start = offset - offset % PAGE_BYTES;
         let mut pages = vec![0; (offset - start) as usize];
         self.read(start, &mut pages)?;
         pages.extend_from_slice(bytes);
-        pages.resize(pages.len().max(PAGE_BYTES as usize), 0);
+        pages.resize(pages.len().next_multiple_of(PAGE_BYTES as usize), 0);
         self.write(start, &pages)
     }
 

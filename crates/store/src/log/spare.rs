@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use instep_disk::{Disk, File, ForgivingDisk, PAGE_BYTES};
+use instep_disk::{Disk, File, ForgivingDisk, PAGE_BYTES, folder_of, is_bad_sector};
 
 use super::{Segments, View};
 use crate::{
@@ -57,7 +57,10 @@ impl Spare {
         let files = log.alike(disk.clone(), spare_path(dir));
         files.drop_before(from)?;
         // A disk that fails all reads for a while must give an error here, not zeros that would pass for a loss.
-        log.stand_in(log.alike(folder.disk.clone(), spare_path(dir)));
+        let stand_in = log.alike(folder.disk.clone(), spare_path(dir));
+        log.stand_in(stand_in.clone());
+        let last_byte = files.stored_end()?.checked_sub(1);
+        let is_readable = last_byte.is_some_and(|last| stand_in.read_files(last, &mut [0]).is_ok());
         let written = Written { end: from, synced: from, length_file: None }.into();
         let (end, mut durable, length_path) = (files.stored_end()?.max(from), from, format!("{dir}-length"));
         let spare = Self { files, disk, length_path, salt: folder.salt, kept_end: end, written, wanted: 0.into() };
@@ -71,9 +74,13 @@ impl Spare {
             durable = sound_end;
         }
         locked(&spare.written).end = agreed;
+        let (noted, needed) = spare.noted()?;
+        if is_readable && needed <= end {
+            give_up_bad_sectors(log, end)?;
+        }
         // An earlier format, or damage, may have left unsaved writes with no durable copy.
         spare.wanted.store(log.stored_end()?, Ordering::Release);
-        let noted = spare.noted_length()?.min(log.stored_end()?.max(durable) + MOST_LOST_BYTES);
+        let noted = noted.min(log.stored_end()?.max(durable) + MOST_LOST_BYTES);
         Ok((spare, durable.max(noted)))
     }
 
@@ -86,9 +93,12 @@ impl Spare {
         self.wanted.fetch_max(offset + 1, Ordering::AcqRel);
     }
 
-    fn noted_length(&self) -> io::Result<Offset> {
+    /// How far the log has been durable, and how far this copy has to reach for all that only the device has.
+    fn noted(&self) -> io::Result<(Offset, Offset)> {
         let bytes = self.disk.read(&self.length_path)?.unwrap_or_default();
-        Ok(unseal(&bytes, self.salt).and_then(|sound| sound.try_into().ok()).map_or(0, u64::from_le_bytes))
+        let numbers = unseal(&bytes, self.salt).unwrap_or_default().as_chunks().0;
+        let number = |at: usize| numbers.get(at).copied().map_or(0, u64::from_le_bytes);
+        Ok((number(0), number(1)))
     }
 
     /// Where the first piece begins in which the two copies differ, or else `end`.
@@ -132,7 +142,10 @@ impl Spare {
     /// Takes in that the `log` is durable up to `end`. The commits count without this, so the next call makes up for a failure.
     pub fn follow(&self, log: &Segments, end: Offset) {
         let written = &mut *locked(&self.written);
-        let (copied, noted) = (self.copy(log, written, end), self.note_length(&mut written.length_file, end));
+        let (copied, wanted) = (self.copy(log, written, end), self.wanted.load(Ordering::Acquire).min(end));
+        let has_only_copy = written.synced < wanted;
+        let needed = if has_only_copy { end } else { written.synced };
+        let noted = self.note(&mut written.length_file, [end, needed], has_only_copy);
         if let Err(error) = copied.and(noted) {
             tracing::debug!(%error, "the second copy of the commit log is behind");
         }
@@ -166,15 +179,30 @@ impl Spare {
         Ok(())
     }
 
-    fn note_length(&self, file: &mut Option<Arc<dyn File>>, end: Offset) -> io::Result<()> {
+    fn note(&self, file: &mut Option<Arc<dyn File>>, numbers: [Offset; 2], must_last: bool) -> io::Result<()> {
         let file = match file {
             Some(file) => file,
             None => file.insert(self.disk.open_or_create(&self.length_path)?),
         };
-        let mut bytes = end.to_le_bytes().to_vec();
+        let mut bytes = numbers.map(u64::to_le_bytes).concat();
         seal(&mut bytes, 0, self.salt);
-        file.write_at(0, &bytes)
+        file.write_at(0, &bytes)?;
+        if must_last { file.sync().and_then(|()| self.disk.sync_dir(folder_of(&self.length_path))) } else { Ok(()) }
     }
+}
+
+/// Writes zeros over what the `log` cannot read beyond the spare's `end`, so that it counts as torn or lost. No confirmed
+/// write lies there, and what was received can be fetched again.
+fn give_up_bad_sectors(log: &Segments, end: Offset) -> io::Result<()> {
+    for start in (end - end % PAGE_BYTES..log.stored_end()?).step_by(PAGE_BYTES as usize) {
+        let mut page = vec![0; PAGE_BYTES as usize];
+        if is_bad_sector(&log.read_files(start, &mut page)) {
+            page.fill(0);
+            log.read(start, &mut page[..end.saturating_sub(start) as usize])?;
+            log.write(start, &page)?;
+        }
+    }
+    Ok(())
 }
 
 /// Whole pages of the log, by their start.

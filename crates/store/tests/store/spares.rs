@@ -364,3 +364,46 @@ fn a_spare_of_the_commit_log_that_is_far_behind_leaves_the_last_room_to_new_writ
         assert!(healed(&disk) == (all, Vec::new()), "the spare has not caught up");
     }
 }
+
+#[test]
+fn a_bad_sector_beyond_the_end_of_the_spare_stops_neither_writes_nor_opening() {
+    const LOG: &str = "store/index-1/commits/00000000";
+    for next in ["kill", "write", "sync"] {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, 1 << 20);
+        (1..50).for_each(|number| put(&mut store, number));
+        let confirmed = keys(&store);
+        store.put_meta(b"received", &[7; 10_000]).unwrap();
+        store.commit_written().unwrap();
+        disk.ruin_page(LOG, store.committed() - 1);
+        if next == "sync" {
+            store.sync().or_else(|_| store.sync()).unwrap();
+        }
+        if next != "kill" {
+            store.put_meta(b"written", b"value").unwrap();
+            store.commit_written().and_then(|()| store.sync()).unwrap();
+        }
+        let expected = if next == "kill" { confirmed } else { keys(&store) };
+        disk.kill();
+        drop(store);
+        assert!(healed(&disk) == (expected, Vec::new()), "{next}");
+    }
+}
+
+#[test]
+fn a_bad_sector_is_not_given_up_if_it_has_the_only_copy_of_a_write() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    (1..50).for_each(|number| put(&mut store, number));
+    disk.set_capacity(Some(disk.used_bytes() + 15_000));
+    store.put_meta(b"written", &[7; 10_000]).unwrap();
+    put(&mut store, 50);
+    let (all, end) = (keys(&store), store.synced());
+    disk.lose_unsynced();
+    drop(store);
+    disk.set_capacity(None);
+    disk.ruin_page("store/index-1/commits/00000000", end - 1);
+    assert!(Store::open(disk.shared(), instep_store::Config::device(0)).is_err());
+    disk.end_read_faults();
+    assert!(healed(&disk) == (all, Vec::new()));
+}

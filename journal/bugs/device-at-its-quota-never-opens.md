@@ -1,0 +1,13 @@
+# A device at its btrfs quota never opens again
+
+**Found by** a model testing full disks.
+
+**Symptom.** Every opening failed with "the disk is full", so the unsaved writes were neither read nor offered.
+
+**Cause.** Taking the lock truncated `.lock`, and btrfs charges for that even if the file is empty. The reserve was given up by truncating too.
+
+**Fix.** The lock is opened as it is. If the whole reserve is needed and cannot be truncated, it is removed.
+
+**Left.** A command also overwrites `api/address`, which btrfs can refuse. So the library opens such a folder, but a command may not.
+
+**Test.** `taking_the_lock_changes_no_file` in `crates/disk`. Removing the reserve has no test.
