@@ -14,6 +14,6 @@ Deleting them whenever a merge does not fit was rejected: an offline device woul
 **Cost.** Until their spares are made again, the refused list and the keys have one copy. On such a disk some of the device's own objects are pending for a while, and are downloaded.
 
 **Left.** A quota gives no warning, and edits of held objects [have to be kept](own-edit-is-undone-on-a-tight-disk.md). So in those cases it can still take narrowing.
-With 100-byte writes on a disk of 60 MB, too small for their content, one run in three kept its dead records even after narrowing. Spares have since been made to give way again after a merge, but the cause was not confirmed.
+With 100-byte writes on a disk of 60 MB, too small for their content, one run in three kept its dead records even after narrowing. With spares that give way again after a merge, one run in five still had them after 12 s. Asking for one more flush at the end did not help (four of twelve), and was taken out. The cause is not known.
 
 **Test.** `full_disk::a_backlog_that_takes_most_of_the_disk…` and `a_backlog_that_has_filled_the_disk…` in `crates/replica`.
