@@ -407,3 +407,25 @@ fn a_node_that_catches_up_after_being_cut_off_sends_devices_on_at_once() {
     let [usual, _, slowest] = saves;
     assert!(slowest > usual + ms(60) && slowest < usual + 4 * ms(60), "{usual:?} {slowest:?}");
 }
+
+/// Such a node closes each connection at once. By then the device has sent its backlog, if that is too short to ask about first.
+#[test]
+fn a_device_that_reaches_only_a_node_with_a_hung_disk_waits_quietly() {
+    let (mut world, space, owners) = cluster(Options::small(1));
+    let writer = world.join(space, &["order"]);
+    // The first window is large on a link that the handshake shows to be fast.
+    world.set_link(writer, link(1000.0, 20));
+    world.drop_connections(writer, None);
+    world.sync(writer);
+    world.set_disk_stalled(owners[0], true);
+    world.wait_until("it knows of that", secs(30), |world| world.node(owners[0]).status().storage_stalled);
+    world.run_for(secs(15));
+    world.reach_only(writer, owners[0]);
+    (0..12).for_each(|_| _ = world.try_create(writer, "order", Some(8000)).unwrap());
+    world.run_for(secs(25));
+    let before = world.traffic(writer).bytes_up;
+    world.run_for(secs(100));
+    let bytes = world.traffic(writer).bytes_up - before;
+    assert!(bytes < 200_000, "{bytes} bytes in 100 s");
+    world.settle();
+}

@@ -232,7 +232,8 @@ impl Offers {
     }
 
     fn take_back_one(&mut self, core: &Core, last: Seq) {
-        self.sent.get(&last).filter(|sent| sent.is_ignored(core)).inspect(|sent| self.probing.note_failed(sent));
+        let is_turned_away = |sent: &&Sent| sent.is_ignored(core) || core.links.shut_out == Some(sent.conn);
+        self.sent.get(&last).filter(is_turned_away).inspect(|sent| self.probing.note_failed(sent));
         self.forget(last);
         self.again.insert(last);
         self.unanswered.insert(last);

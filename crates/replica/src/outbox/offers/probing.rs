@@ -3,7 +3,8 @@
 //! Once two flights of offers in a row have come to nothing, one batch goes at a time, with a growing pause. Only a real
 //! offer shows that saving works again: a node may well answer while its co-owners' disks are full.
 //!
-//! Only a node's word, or the lack of a verdict from one that is heard, counts. What a link loses says nothing of the cluster.
+//! Only a node's word counts, or the lack of a verdict from one that is heard or that closes a new connection at once. What a
+//! link loses says nothing of the cluster.
 
 use std::time::Duration;
 
