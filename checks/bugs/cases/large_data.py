@@ -52,6 +52,12 @@ def _add_types_together(rig: Rig) -> tuple[list[Device], Device]:
     return writers, tablet
 
 
+@case(70)
+def writers_pass_the_limit_on_types_together(rig: Rig) -> Seen:
+    types = len(_add_types_together(rig)[1].status()["by_type"])
+    return types > 4096, f"the space has {types} types"
+
+
 @case(100)
 def space_past_the_limit_on_types_fails_or_keeps_growing(rig: Rig) -> Seen:
     """Owners admit types side by side. All that they have saved must work, and then each must refuse further types."""

@@ -171,7 +171,7 @@ def _uploads_past_a_quota(rig: Rig, count: int) -> Seen:
     office, tablet = rig.device("office"), rig.device("tablet", spaces=[rig.new_space("other")])
     for _ in range(count):
         office.create("cad", os.urandom((150 << 20) // count))
-    waited(lambda: "no room" in (office.status()["problem"] or ""), 60)
+    until(lambda: "no room" in (office.status()["problem"] or ""), "the device says that there is no room", 60)
     time.sleep(10)
     need(not office.is_saved(), "the uploads do not fit")
     office.kill()

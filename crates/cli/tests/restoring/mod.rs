@@ -94,6 +94,10 @@ fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
     nodes.extend((0..6).map(|node| restore(&shell, node)));
     let former = || shell.json("cluster status c --wait 30")["former_nodes"].clone();
     wait_for("the removed nodes to call", || (former() == json!([0, 1, 2])).then_some(()));
+    // A folder that is older than the removal cannot tell it from the replacement of a leaked key.
+    in_shell(&shell, "rm c/node-1.removed");
+    shell.fails(1, "cluster open c", "node 1 has left the map, and this folder does not say how");
+    in_shell(&shell, "echo 'removed, not replaced' >c/node-1.removed");
     shell.fails(1, "cluster open c", "which have left the map");
     wait_for("the handover to end", || (former() == json!([])).then_some(()));
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");

@@ -70,7 +70,8 @@ fn changes_that_are_longer_than_a_connection_lasts_come_down() {
 
 #[test]
 fn every_one_of_many_spaces_gets_its_turn() {
-    for (link, backlogs, was_fast) in [((20, 300), 0, true), ((20, 1500), 0, false), ((20, 300), 3, false)] {
+    let cases = [((20, 300), 0, false), ((20, 300), 0, true), ((20, 1500), 0, false), ((20, 300), 3, false)];
+    for (link, backlogs, was_fast) in cases {
         let mut edge = Edge::new(link);
         let Depot { world, crew, office, .. } = &mut edge.depot;
         let names = Vec::from_iter((0..12).map(|number| format!("type_{number}")));

@@ -71,6 +71,15 @@ async fn settled(folder: &ClusterFolder, client: &Client) -> Result<Survey> {
     let (deadline, mut heard) = (Instant::now() + SETTLING, BTreeSet::new());
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;
+        if let Some(node) = survey.former_nodes().find(|node| Retirement::of(folder, node.index).is_none()) {
+            bail!(
+                "nothing was opened: node {} has left the map, and this folder does not say how; if it was removed \
+                 and its key cannot have leaked, write the line \"{}\" to {}, or else make that file empty",
+                node.index,
+                Retirement::REMOVED.trim_end(),
+                Retirement::mark(folder, node.index).display()
+            );
+        }
         let is_replaced = |node: &&FormerNode| Retirement::of(folder, node.index) == Some(Retirement::Replaced);
         let (replaced, sound): (Vec<&FormerNode>, Vec<_>) = survey.former_nodes().partition(is_replaced);
         heard.extend(sound.iter().map(|node| node.index));

@@ -72,7 +72,7 @@ pub enum Retirement {
 
 impl Retirement {
     /// Up to 0.7.0 the file was empty in either case.
-    const REMOVED: &[u8] = b"removed, not replaced\n";
+    pub const REMOVED: &str = "removed, not replaced\n";
 
     pub fn mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
         folder.node_key(index).with_extension("removed")
@@ -81,7 +81,7 @@ impl Retirement {
     pub fn of(folder: &ClusterFolder, index: NodeIndex) -> Option<Self> {
         match fs::read(Self::mark(folder, index)) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            Ok(text) if text == Self::REMOVED => Some(Self::Removed),
+            Ok(text) if text.trim_ascii() == Self::REMOVED.trim().as_bytes() => Some(Self::Removed),
             _ => Some(Self::Replaced),
         }
     }
@@ -92,7 +92,7 @@ impl Retirement {
         }
         let path = Self::mark(folder, index);
         let mut draft = durable::draft_of(&path)?;
-        draft.write_all(if self == Self::Removed { Self::REMOVED } else { b"" })?;
+        draft.write_all(if self == Self::Removed { Self::REMOVED.as_bytes() } else { b"" })?;
         Ok(durable::keep(draft, &path)?)
     }
 }

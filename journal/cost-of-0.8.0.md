@@ -1,0 +1,28 @@
+# What the fixes of 0.8.0 cost the main job
+
+The JSON workload was cut to 98 s, which leaves one crowd of 1,000 tablets in each run. Each build ran with its own runner, by turns with 0.7.0, on a quiet machine of 32 cores.
+No run broke a promise.
+
+```sh
+sed 's/^duration_s = .*/duration_s = 98/' workloads/headline-json.toml >workloads/cut.toml
+instep-fleet run workloads/cut.toml --seed N --preload-seed 2 --cache D/cache --dir D/scratch --report r.json --summary
+```
+
+Times are in milliseconds. The crowd's are the median, the p99 and the slowest.
+
+| seed | 0.7.0: crowd | longest save | 43a6a83: crowd | longest save |
+|---|---|---|---|---|
+| 1 | 5128, 5803, 6415 | 4537 | 5108, 5749, 5964 | 453 |
+| 2 | 5132, 5795, 6229 | 4612 | 5019, 5647, 5841 | 331 |
+| 3 | 5059, 5568, 6524 | 488 | 5049, 5503, 5887 | 424 |
+
+| seed | 0.7.0: crowd | median and longest save | add5746: crowd | median and longest save |
+|---|---|---|---|---|
+| 1 | 6333, 7574, 7932 | 13, 4767 | 5510, 6238, 6646 | 16, 847 |
+| 2 | 5036, 5645, 5986 | 12, 506 | 5138, 5984, 6459 | 17, 418 |
+| 3 | 5057, 5676, 6080 | 13, 4546 | 5063, 5746, 5989 | 15, 382 |
+
+- The saves of 4.5 s are gone. A median save takes 2 to 5 ms longer, probably for the second fsync on the device.
+- In the second table, the host held back the machine's processors for 55 s in 0.7.0's first run, and for 25 s in the other's second. Those are each build's worse runs by the tablets with real stores.
+- In that second run, the selected types took 5.4 s at the median, where all other runs have 1.9 to 2.3 s. **The cause was not found**, and may be more than the host.
+- Processor time over all of a run rose by 7% and 3% for seeds 2 and 3.
