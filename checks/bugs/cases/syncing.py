@@ -11,7 +11,7 @@ from rig import Rig
 from waits import NEVER, Repeating, after, aside, need, now, side_by_side, until, waited
 
 
-@case(80, is_by_name=True)
+@case(80)
 def live_changes_wait_while_sync_waits_for_a_photo(rig: Rig) -> Seen:
     """On 1 Mbit/s, a photo of 9 MB is saved just after the call. The control does not call `sync`."""
     rig.start()
@@ -52,7 +52,7 @@ def _sync_once(writer: Device, tablet: Device, limit: int) -> Seen:
     return not is_synced, f"sync returned: {is_synced}; it was owed {owed} photos, and has {tablet.held('photo')}"
 
 
-@case(115, is_by_name=True)
+@case(115)
 def sync_is_starved_by_own_writes(rig: Rig) -> Seen:
     """The tablet writes a note every 2 s. In the control it writes none."""
     writer, tablet = _behind_on_photos(rig)
