@@ -1,14 +1,16 @@
 """A device's disk and its host: it freezes, stops for good, or does not give room back."""
 
+import contextlib
 import os
 import random
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from catalogue import Seen, case
-from disks import Exfat, Ext4
-from processes import Device
+from disks import Btrfs, Disk, Exfat, Ext4
+from processes import Device, noise
 from rig import Rig
 from waits import NEVER, after, aside, has_answered, need, shell, timed, waited
 
@@ -267,3 +269,82 @@ def on_exfat_sound_files_are_called_removed(rig: Rig) -> Seen:
     readable = sum(map(tablet.has, objects))
     seen = f"sync returned: {is_synced}; a write gives {status}; {readable} of 200 objects can be read"
     return (is_synced, status, readable) != (True, 200, 200), seen
+
+
+def _takes_batch(device: Device, kind: str, count: int, size: int) -> bool:
+    """Whether there is room for it."""
+    writes = [{"type": kind, "bytes": noise(size)} for _ in range(count)]
+    status, reply = device.call("POST", f"{device.base}/batch", {"writes": writes})
+    need(status < 300 or "storage_full" in str(reply), f"a batch fails only for room: {status} {str(reply)[:200]}")
+    return status < 300
+
+
+def _first_to_show(rig: Rig, story: Callable[[Rig, str], Seen]) -> Seen:
+    """For a race that only some tablets lose."""
+    rig.start()
+    for number in range(1, 9):
+        has_shown, seen = story(rig, f"tablet{number}")
+        if has_shown:
+            break
+    return has_shown, f"tablet {number}: {seen}"
+
+
+def _commands_at_a_quota(rig: Rig, name: str) -> Seen:
+    """An offline tablet writes until its btrfs quota is used up, and is stopped. The control stops well before."""
+    disk = rig.disk(Btrfs, 1500)
+    disk.folder_with_quota(name, 40)
+    tablet = rig.device(name, ["order", "photo"], [rig.new_space(name)], disk=disk)
+    tablet.fill("photo", 1000, 5000, 50)
+    tablet.sync()
+    rig.offline(tablet)
+    if rig.is_control:
+        tablet.fill("order", 500, 3000, 100)
+    else:
+        for count in [100] * 3 + [10] * 3 + [1] * 3:
+            while _takes_batch(tablet, "order", count, 3000):
+                pass
+            time.sleep(0.5)
+    tablet.stop()
+    shell("btrfs", "filesystem", "sync", disk.path)
+    time.sleep(2)
+    # None of these needs a node, and narrowing is how a user makes room.
+    runs = [rig.attempt(*words, "-d", tablet.data, limit=30) for words in (["status"], ["select", "order"], ["status"])]
+    errors = [ran.error for ran in runs if ran.code != 0]
+    need(all("quota" in error.lower() or "is full" in error for error in errors), f"only room is lacking: {errors}")
+    return bool(errors), f"status, select and status exit with {[ran.code for ran in runs]}: {errors[:1]}"
+
+
+@case(60, is_by_name=True)
+def commands_fail_on_a_device_at_its_quota(rig: Rig) -> Seen:
+    return _first_to_show(rig, _commands_at_a_quota)
+
+
+def _room_after_saving(rig: Rig, name: str) -> Seen:
+    """An offline tablet fills its disk with small writes, which are then saved. The control stops at a third."""
+    disk = rig.disk(Disk, 60)
+    tablet = rig.device(name, spaces=[rig.new_space(name)], disk=disk)
+    rig.offline(tablet)
+    while not (rig.is_control and disk.free() < 40 << 20) and _takes_batch(tablet, "order", 500, 100):
+        pass
+
+    def records_mib() -> int:
+        size = 0
+        for run in tablet.data.glob("store/index-*/*meta-*"):
+            with contextlib.suppress(FileNotFoundError):
+                size += run.stat().st_size
+        return size >> 20
+
+    before = records_mib()
+    need(before > 5, "the outbox is in the files that are watched")
+    rig.online(tablet)
+    tablet.wake()
+    tablet.flush()
+    took = waited(lambda: records_mib() <= before // 2, 30, 0.5)
+    seen = f"of {before} MiB of records, {records_mib()} are left, and {disk.free() >> 20} are free"
+    tablet.kill()
+    return took == NEVER, seen
+
+
+@case(90, is_by_name=True)
+def saved_outbox_keeps_its_room(rig: Rig) -> Seen:
+    return _first_to_show(rig, _room_after_saving)

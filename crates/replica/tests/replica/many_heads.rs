@@ -2,11 +2,13 @@
 
 use instep_model::{Heads, TreeId};
 use instep_replica::Target;
+use instep_sim::secs;
 use serde_json::{Value, json};
 
 use crate::{
     Depot,
     alone::{Alone, SPACE, after, note},
+    thin::Edge,
 };
 
 impl Alone {
@@ -63,4 +65,29 @@ fn the_cluster_saves_an_edit_of_300_heads() {
     let edit = world.write_batch(*crew, vec![(Target::Append { object: first.object, parents: None }, None)]).unwrap();
     world.settle();
     assert_eq!(world.heads(*office, first.object), Heads::one(edit[0].change));
+}
+
+/// Whether 2,000 heads, which take 26 s of the link, come down although it is cut every 10 s.
+fn heads_outlast_cuts(is_edited: bool) -> bool {
+    let mut edge = Edge::new((20, 300));
+    let Depot { world, office, crew, .. } = &mut edge.depot;
+    let (office, crew, first) = (*office, *crew, world.create(*office, "photo"));
+    let fork = || (Target::Append { object: first.object, parents: Some(Heads::one(first.change)) }, None);
+    world.write_batch(office, std::iter::repeat_with(fork).take(2000).collect()).unwrap();
+    world.sync(office);
+    let world = edge.start();
+    (0..30).any(|_| {
+        world.run_for(secs(10));
+        world.drop_connections(crew, None);
+        is_edited.then(|| world.write_batch(office, vec![fork()]).unwrap());
+        world.replica(crew).entry(crew.space, first.object).is_ok_and(|entry| entry.heads.len() >= 2000)
+    })
+}
+
+/// A known issue: the heads are one message, which goes on after a cut only if it is still the same.
+#[test]
+#[should_panic(expected = "heads that change start again after each cut")]
+fn heads_that_are_longer_than_a_connection_lasts_come_down_although_they_change() {
+    assert!(heads_outlast_cuts(false));
+    assert!(heads_outlast_cuts(true), "heads that change start again after each cut");
 }

@@ -6,7 +6,10 @@ use instep_disk::Job;
 use instep_replica::{Commit, Event, FSYNC_JOB, Now, Output, Replica};
 use serde_json::json;
 
-use crate::alone::{Alone, SPACE, after, config, note};
+use crate::{
+    alone::{Alone, SPACE, after, config, note},
+    damaged_batches::{commit_bodies, flip_both},
+};
 
 impl Alone {
     /// A device that flushes after nearly every write.
@@ -120,6 +123,31 @@ fn a_failed_write_is_gone_even_if_the_disk_then_takes_no_write() {
     jobs.into_iter().for_each(Job::run);
     assert!(has_failed(&alone.turn().1));
     assert_eq!(alone.be_killed().objects(), 0, "the failed write is back");
+}
+
+/// An open bug: the failed write stays in the log, and only a later commit takes it back.
+#[test]
+#[should_panic(expected = "the withdrawn write is back")]
+fn a_failed_write_is_gone_even_if_its_withdrawal_is_damaged_in_both_copies() {
+    let mut alone = Alone::new(1);
+    let failed = alone.write_patch(note(), json!({})).unwrap();
+    alone.disk.fail_syncs(1);
+    assert!(has_failed(&alone.run()));
+    (0..20).for_each(|_| drop(alone.run()));
+    // Damage before a durable write cannot pass for a torn one.
+    alone.write_text(10).unwrap();
+    assert!(!has_failed(&alone.run()));
+    let is_back = |disk| {
+        let unsaved = Alone::on(disk).replica.unsaved(SPACE, None, 9).unwrap().items;
+        unsaved.iter().any(|it| it.id == failed.change)
+    };
+    assert!(!is_back(alone.disk.snapshot()));
+    let (path, bodies) = commit_bodies(&alone.disk);
+    for body in bodies {
+        let disk = alone.disk.snapshot();
+        flip_both(&disk, &path, body);
+        assert!(!is_back(disk), "the withdrawn write is back");
+    }
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use instep_model::Role;
 use instep_replica::{Problem, SaveState};
-use instep_sim::{Crash, Link, World, ms, secs};
+use instep_sim::{Crash, Link, Tablet, World, ms, secs};
 
 use crate::Depot;
 
@@ -225,4 +226,32 @@ fn a_device_that_is_not_getting_in_step_says_why_and_how_far_behind_it_is() {
     world.heal();
     world.owners(space)[1..].iter().for_each(|node| world.crash(*node, Crash::Kill));
     world.wait_until("it knows why", secs(40), |world| world.status(crew).problem == Some(Problem::NotServed));
+}
+
+/// Whether so many idle spaces, which were in step on a fast link, are all in step at any time in their second minute at 5 kbit/s.
+fn idle_spaces_stay_in_step(count: usize) -> bool {
+    let Depot { mut world, crew, .. } = Depot::new(0);
+    let tablets = Vec::from_iter((0..count).map(|_| Tablet { space: world.create_space(), ..crew }));
+    for tablet in &tablets {
+        let grant = world.grant(&[*tablet], Some(Role::Reader));
+        world.wait_saved(grant);
+        world.select(*tablet, &["order"]);
+    }
+    let is_in_step = |world: &mut World| tablets.iter().all(|tablet| world.status(*tablet).in_step);
+    world.run_for(secs(5));
+    assert!(is_in_step(&mut world));
+    world.set_link(crew, Link { delay: ms(150), jitter: ms(0), bits_per_second: 5_000 });
+    world.run_for(secs(60));
+    (0..60).any(|_| {
+        world.run_for(secs(1));
+        is_in_step(&mut world)
+    })
+}
+
+/// A known issue: each space has its own beat. At 20 kbit/s, 2,000 spaces show the same, but take longer to simulate.
+#[test]
+#[should_panic(expected = "the beats of idle spaces overfill the link")]
+fn a_thin_link_keeps_many_idle_spaces_in_step() {
+    assert!(idle_spaces_stay_in_step(20));
+    assert!(idle_spaces_stay_in_step(500), "the beats of idle spaces overfill the link");
 }

@@ -678,3 +678,19 @@ fn a_device_on_a_relay_gets_a_photo_that_the_relays_owner_has_no_room_for() {
         assert_eq!(lacking, 0);
     }
 }
+
+/// A known issue: a relay cannot tell its devices of changes that its own stream has not brought yet.
+#[test]
+#[should_panic(expected = "changes_behind is too low")]
+fn changes_that_a_late_relay_lacks_count_as_behind() {
+    let mut hot = HotSpace::new();
+    let (reader, relay) = hot.relayed()[0];
+    hot.hold_up(&hot.relayed().into_iter().map(|(_, relay)| relay).collect());
+    (0..40).for_each(|_| hot.make_order());
+    hot.write_for(5);
+    let status = hot.world.status(reader);
+    let (missing, counted) = (hot.orders - status.counts.present, status.changes_behind);
+    assert_eq!(hot.world.status(hot.writer).unsaved, 0);
+    assert!(hot.node_of(reader) == Some(relay) && !status.in_step && missing > 30, "{status:?}");
+    assert!(counted >= missing / 2, "changes_behind is too low: {counted}, with {missing} orders missing for 5 s");
+}

@@ -1,7 +1,10 @@
 //! Two owners that lose data together, and restores across changes of map.
 
 use instep_disk::SimDisk;
-use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
+use instep_model::{
+    Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Payload, Role, Root, SpaceId,
+    limits::TYPES_PER_SPACE,
+};
 use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{End, Record, Refusal, Verdict};
 
@@ -423,4 +426,28 @@ fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out
     (0..3).for_each(|node| cluster.start(node));
     cluster.until_ready();
     assert!(cluster.read(0, space).is_err(), "a revoked device is served");
+}
+
+/// A known issue: see journal/limit-on-types.md.
+#[test]
+#[should_panic(expected = "a saved change is refused")]
+fn an_author_brings_back_a_saved_change_although_its_type_is_now_past_the_limit() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let of_type = |number: usize| {
+        let root = Root { space, ty: format!("t{number}").parse().unwrap(), author: writer().id(), nonce: [0; 16] };
+        first(&writer(), &root, Payload::Inline("".into()))
+    };
+    cluster.save(0, space, &Vec::from_iter((2..=TYPES_PER_SPACE).map(of_type)));
+    let backups = cluster.back_up();
+    cluster.save(0, space, &[of_type(0)]);
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.until_ready();
+    let open = AdminRequest::Open(cluster.status(0).closure.losses().collect());
+    cluster.ask(0, &admin(), &open);
+    cluster.run(seconds(2));
+    cluster.save(0, space, &[of_type(1)]);
+    let verdicts = cluster.decide(0, space, &[of_type(0)]);
+    assert_ne!(verdicts, [Verdict::Refused(Refusal::TooManyTypes)], "a saved change is refused");
+    assert_eq!(verdicts, [Verdict::Saved]);
 }
