@@ -8,6 +8,6 @@
 
 **Fix.** The lock is opened as it is. If the whole reserve is needed and cannot be truncated, it is removed.
 
-**Left.** A command also overwrites `api/address`, which btrfs can refuse. So the library opens such a folder, but a command may not.
+**Left.** A command also overwrites `api/address`, which btrfs can refuse. More rarely, opening itself still fails with "the disk is full", for a cause that is not known. `device_disk/commands_fail_on_a_device_at_its_quota` in `checks/bugs` is expected to fail.
 
 **Test.** `taking_the_lock_changes_no_file` in `crates/disk`. Removing the reserve has no test.
