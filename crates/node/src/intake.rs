@@ -14,6 +14,7 @@
 
 mod deciding;
 mod gathering;
+mod isolation;
 mod run;
 mod second_copies;
 mod uploads;
@@ -29,6 +30,7 @@ use std::{
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use isolation::Isolation;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling, answer, rebuff, turn_away};
 pub(crate) use verdicts::{rebuff_all, recall};
@@ -79,6 +81,7 @@ pub(crate) struct Intake {
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
+    isolation: Isolation,
     vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
     total: Load,
@@ -120,7 +123,9 @@ impl Intake {
         };
         let why = match gathered {
             // No other owner has these parts, so a batch that is half here stays, in case this node is soon in touch again.
-            Gathered::Some(changes, _) if changes < batch.changes / 2 && is_alone(shared, peers, space) => {
+            Gathered::Some(changes, _)
+                if changes < batch.changes / 2 && self.isolation.is_lasting(shared, peers, space) =>
+            {
                 Rebuff::Unavailable
             }
             Gathered::Some(changes, bytes) => return shared.replies.gathered(conn, space, batch, (changes, bytes)),
@@ -246,12 +251,6 @@ impl Intake {
         self.uploads.closed(conn);
         std::mem::take(&mut self.uploads.dropped)
     }
-}
-
-/// Whether no co-owner is heard, or none hears this node.
-fn is_alone(shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
-    let place = shared.peek_place(space);
-    peers.is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
 }
 
 /// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.

@@ -6,7 +6,7 @@ use instep_model::SpaceId;
 use instep_payload::Setback;
 use instep_wire::{ConnId, Offered, PayloadKey};
 
-use super::{Intake, is_alone, verdicts::turn_away};
+use super::{Intake, isolation::is_alone, verdicts::turn_away};
 use crate::{
     clearance::{Clearance, Rebuff},
     foresight::Foresight,
@@ -89,13 +89,16 @@ impl Intake {
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
     pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
         self.gathering.keep_time(shared.now);
+        self.isolation.keep_time(shared, peers);
         // The rest of an upload had better go to an owner that can save it, and which has most of what has come so far.
-        let stranded = self.uploads.abandon_in(|space| self.paused || is_alone(shared, peers, space));
+        let stranded = self.uploads.abandon_in(|space| self.paused || self.isolation.is_lasting(shared, peers, space));
         turn_away(shared, stranded, Rebuff::Unavailable);
-        let overdue = self.uploads.asked().filter(|(_, asked)| shared.now >= *asked + HOLD_AGAIN);
+        let is_overdue =
+            |key: &PayloadKey, asked| shared.now >= asked + HOLD_AGAIN || is_alone(shared, peers, key.space);
+        let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let place = shared.place(key.space);
-            match peers.has_quorum(shared, &place) && payloads.files.has(&key) {
+            match peers.has_quorum(shared, &place) && !is_alone(shared, peers, key.space) && payloads.files.has(&key) {
                 true => self.fetched(shared, peers, &key),
                 false => self.abandon(shared, &key, |_| true),
             }

@@ -114,6 +114,7 @@ impl Uploads {
         for taken in [own, &mut self.total] {
             (taken.payloads, taken.bytes) = (taken.payloads + load.payloads, taken.bytes + load.bytes);
         }
+        fetcher.note_device(conn);
         payloads.reverse();
         let (awaited, held) = Default::default();
         self.parked.insert(
@@ -195,7 +196,7 @@ impl Uploads {
     }
 
     /// Takes out the batches of the chosen spaces.
-    pub fn abandon_in(&mut self, chosen: impl Fn(SpaceId) -> bool) -> Vec<Parked> {
+    pub fn abandon_in(&mut self, mut chosen: impl FnMut(SpaceId) -> bool) -> Vec<Parked> {
         let names = self.parked.iter().filter(|(_, batch)| chosen(batch.space)).map(|(name, _)| *name);
         Vec::from_iter(names).into_iter().filter_map(|name| self.remove(name)).collect()
     }

@@ -23,6 +23,8 @@ const LULL: Duration = Duration::from_secs(1);
 /// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
 /// one that sends whole chunks over a thin link gets one through in the end.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+/// A device whose link has just slowed still sends its longest pieces, and one takes 26 s on the thinnest link.
+const DEVICE_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Link {
@@ -62,6 +64,12 @@ impl Link {
 }
 
 impl Fetcher {
+    /// Notes that the source on `conn` is a device, whose answers may be longer on their way than a node's.
+    pub fn note_device(&mut self, conn: ConnId) {
+        let link = self.links.entry(conn).or_insert_with(Link::new);
+        link.patience = link.patience.max(DEVICE_PATIENCE);
+    }
+
     /// [`Fetcher::received`], from a source that may answer on another connection than it was asked on. `is_its` says
     /// whether a connection is one of that source's.
     pub fn received_from(&mut self, conn: ConnId, is_its: impl Fn(ConnId) -> bool, message: PayloadMessage, now: Now) {

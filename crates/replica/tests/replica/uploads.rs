@@ -95,6 +95,50 @@ fn an_upload_or_a_long_batch_leaves_an_owner_that_is_cut_off_from_the_others() {
     }
 }
 
+#[test]
+fn an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink() {
+    // The bytes need 40 s. A long blink is waited out only from the second on.
+    let times = [(1, 2, 55), (100, 2, 55), (1, 7, 75)].map(|(count, dark_s, limit_s)| {
+        let Depot { mut world, crew, .. } = Depot::new(2);
+        world.set_link(crew, Link { delay: ms(150), ..link(100) });
+        world.crash(crew, Crash::Kill);
+        world.start(crew);
+        world.run_for(secs(3));
+        let edits = vec![(Target::Create(ty("order")), Some(500_000 / count)); count];
+        let change = world.write_batch(crew, edits).unwrap()[count - 1].change;
+        let (owners, mut took) = (world.owners(crew.space), secs(0));
+        while took < secs(200) {
+            if let Some(rest) = world.run_until(secs(4), |world| world.is_saved(change)) {
+                return (took + rest, secs(limit_s));
+            }
+            for is_dark in [true, false] {
+                let pairs = owners.iter().flat_map(|from| owners.iter().map(move |to| (*from, *to)));
+                pairs.filter(|(from, to)| from != to).for_each(|(from, to)| world.set_cut(from, to, is_dark));
+                world.run_for(secs(if is_dark { dark_s } else { 0 }));
+            }
+            took += secs(4 + dark_s);
+        }
+        (took, secs(limit_s))
+    });
+    assert!(times.iter().all(|(took, limit)| took < limit), "{times:?}");
+}
+
+#[test]
+fn a_photo_goes_up_once_after_a_fast_link_has_slowed() {
+    for (kbit_s, bytes) in [(24, 120_000), (20, 60_000), (20, 120_000), (22, 90_000), (32, 300_000)] {
+        let Depot { mut world, crew, .. } = Depot::new(2);
+        let first = world.try_create(crew, "order", Some(2_000_000)).unwrap().change;
+        world.wait_saved(first);
+        world.set_link(crew, Link { delay: ms(150), ..link(kbit_s) });
+        world.run_for(secs(1));
+        let before = world.traffic(crew).bytes_up;
+        let photo = world.try_create(crew, "order", Some(bytes)).unwrap().change;
+        world.wait_until("the photo is saved", secs(200), |world| world.is_saved(photo));
+        let sent = world.traffic(crew).bytes_up - before;
+        assert!(sent < bytes * 7 / 6, "{sent} for {bytes} at {kbit_s} kbit/s");
+    }
+}
+
 const PUBLISHING: &str = "sync payloads";
 
 #[test]

@@ -246,7 +246,9 @@ impl Offers {
             let uploaded =
                 |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.is_upload()).map(|it| it.uploaded);
             self.take_back(core, |sent| {
-                sent.at.max(uploaded(sent).unwrap_or_default()) + patience < now && !sent.is_on_its_way(core)
+                // A socket can take more of a payload than the link carries in that time.
+                let moving_at = sent.progress.moving_at.max(uploaded(sent).unwrap_or_default());
+                sent.at.max(moving_at) + patience < now && !sent.is_on_its_way(core)
             });
             (self.hedging.audited_at, self.hedging.conns) = (now, self.sent.values().map(|sent| sent.conn).collect());
         }

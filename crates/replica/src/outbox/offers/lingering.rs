@@ -20,7 +20,7 @@ const MOST_DOUBLINGS: u32 = 5;
 #[derive(Debug, Default)]
 pub(super) struct Progress {
     /// When it was last known to wait for the link or for its turn.
-    moving_at: Now,
+    pub moving_at: Now,
     /// The connection and the place of its last byte, if it has one payload and that byte is sent.
     end: Option<(ConnId, u64)>,
 }
