@@ -10,6 +10,6 @@
 
 **What failed.** The device's wait was the first guess, and mending it alone changed nothing in the simulator. Mending the node's alone still sent the photo twice over real sockets.
 
-**Test.** `uploads::a_photo_goes_up_once_after_a_fast_link_has_slowed` in `crates/replica` fails without the node's half. The simulator does not show the device's half.
+**Test.** `uploads::a_photo_goes_up_once_after_a_fast_link_has_slowed` in `crates/replica` fails without the node's half. The simulator does not show the device's half, so `thin_links/photo_goes_up_again_after_the_link_slows` in `checks/bugs` tests that over real sockets. It runs only when named.
 
 **Cost.** A device that is heard but sends nothing keeps its place at a node for 10 s more.

@@ -230,3 +230,19 @@ def slow_uploads_hold_up_all_other_uploads(rig: Rig) -> Seen:
         times.append(desk.time_to_save("photo", os.urandom(100_000), 10))
         time.sleep(1)
     return max(times) >= 10, f"a photo of 100 KB, in another space and on a fast link, was saved {after(max(times))}"
+
+
+@case(50, is_by_name=True)
+def photo_goes_up_again_after_the_link_slows(rig: Rig) -> Seen:
+    """The socket takes all of it at the old rate, and the device gives up waiting. The control's link is slow throughout."""
+    rig.start()
+    link, size = Link(24, 0.3) if rig.is_control else Link(), 120_000
+    tablet = rig.device("tablet", link=link)
+    tablet.save("photo", os.urandom(100 if rig.is_control else 2_000_000))
+    link.shape(24, 0.3)
+    tablet.sync()
+    before = link.crossed(Way.UP)
+    tablet.create("photo", os.urandom(size))
+    until(lambda: tablet.is_saved() or link.crossed(Way.UP) > before + 1.5 * size, "the upload goes on", 150, 0.5)
+    sent = link.crossed(Way.UP) - before
+    return sent > 1.5 * size, f"{sent} bytes went up for a payload of {size}"
