@@ -11,7 +11,7 @@
 A model testing that fix then filled the disk before the device came online, which left no room at all. So once nothing is unsaved on a tight disk, the spares of the records are deleted, and no content is taken until the backlog has left.
 Deleting them whenever a merge does not fit was rejected: an offline device would lose the second copy of its unsaved writes.
 
-**Cost.** Until their spares are made again, the refused list and the keys have one copy. On such a disk some of the device's own objects are pending for a while, and are downloaded.
+**Cost.** Until their spares are made again, the keys have one copy. At first the refused list had too, which a review found: the spares now stay while any write is refused (`full_disk::refused_writes_keep_their_second_copies…`). On such a disk some of the device's own objects are pending for a while, and are downloaded.
 
 **Left.** A quota gives no warning, and edits of held objects [have to be kept](own-edit-is-undone-on-a-tight-disk.md). So in those cases it can still take narrowing.
 With 100-byte writes on a disk of 60 MB, too small for their content, one run in three kept its dead records even after narrowing. With spares that give way again after a merge, one run in five still had them after 12 s. Asking for one more flush at the end did not help (four of twelve), and was taken out. The cause is not known.

@@ -3,7 +3,7 @@
 //! Its records go only in a flush and a merge, and those need room themselves. Once all of it is saved, the second copies
 //! of the records protect nothing that nodes lack, so they give way. No content takes that room until the backlog has left.
 
-use crate::Replica;
+use crate::{Replica, space::Space};
 
 /// Second copies that take less than this are not what fills a disk.
 const LEAST_BYTES: u64 = 4 << 20;
@@ -19,6 +19,11 @@ pub(crate) enum DeadWeight {
     Clearing,
     /// They have done so since the last backlog, and doing it again would free nothing for good.
     Cleared,
+}
+
+/// Refused writes, like unsaved ones, exist nowhere else.
+fn has_only_saved_writes(space: &Space) -> bool {
+    space.outbox.unsaved.is_empty() && space.refused.changes.is_empty() && !space.must_reload
 }
 
 impl Replica {
@@ -38,7 +43,7 @@ impl Replica {
             DeadWeight::Possible | DeadWeight::Clearing
                 if core.room.bulk_bytes() == 0
                     && !core.store.needs_scrub()
-                    && self.spaces.values().all(|space| space.outbox.unsaved.is_empty() && !space.must_reload) =>
+                    && self.spaces.values().all(has_only_saved_writes) =>
             {
                 core.store.give_up_spares();
                 core.room.is_set_aside = true;

@@ -115,3 +115,30 @@ fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
         world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
     }
 }
+
+#[test]
+fn refused_writes_keep_their_second_copies_on_a_full_disk() {
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let tablet = world.join(space, &["order"]);
+    world.set_link(tablet, instep_sim::Link::LAN);
+    world.sync(tablet);
+    world.isolate(tablet);
+    for _ in 0..150 {
+        world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(8000)); 10]).unwrap();
+        world.run_for(instep_sim::ms(50));
+    }
+    let revocation = world.grant(&[tablet], None);
+    world.wait_saved(revocation);
+    world.heal();
+    world.wait_until("all is refused", secs(120), |world| world.status(tablet).refused == 1500);
+    world.run_for(secs(30));
+    let spare_bytes = |world: &World| -> u64 {
+        world.disk(tablet).files().into_iter().filter(|(path, _)| path.contains("/spare-")).map(|it| it.1).sum()
+    };
+    world.set_free_bytes(tablet, Some(1 << 20));
+    world.crash(tablet, instep_sim::Crash::Kill);
+    world.start(tablet);
+    world.run_for(secs(30));
+    assert!(spare_bytes(&world) > 1500 * 8000, "{} bytes of second copies", spare_bytes(&world));
+}

@@ -75,7 +75,7 @@ impl Spare {
         }
         locked(&spare.written).end = agreed;
         let (noted, needed) = spare.noted()?;
-        if is_readable && needed <= end {
+        if is_readable && needed.is_some_and(|needed| needed <= end) {
             give_up_bad_sectors(log, end)?;
         }
         // An earlier format, or damage, may have left unsaved writes with no durable copy.
@@ -93,12 +93,12 @@ impl Spare {
         self.wanted.fetch_max(offset + 1, Ordering::AcqRel);
     }
 
-    /// How far the log has been durable, and how far this copy has to reach for all that only the device has.
-    fn noted(&self) -> io::Result<(Offset, Offset)> {
+    /// How far the log has been durable, and how far this copy has to reach for all that only the device has, if known.
+    fn noted(&self) -> io::Result<(Offset, Option<Offset>)> {
         let bytes = self.disk.read(&self.length_path)?.unwrap_or_default();
         let numbers = unseal(&bytes, self.salt).unwrap_or_default().as_chunks().0;
-        let number = |at: usize| numbers.get(at).copied().map_or(0, u64::from_le_bytes);
-        Ok((number(0), number(1)))
+        let number = |at: usize| numbers.get(at).copied().map(u64::from_le_bytes);
+        Ok((number(0).unwrap_or(0), number(1)))
     }
 
     /// Where the first piece begins in which the two copies differ, or else `end`.

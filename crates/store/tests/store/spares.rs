@@ -404,6 +404,9 @@ fn a_bad_sector_is_not_given_up_if_it_has_the_only_copy_of_a_write() {
     disk.set_capacity(None);
     disk.ruin_page("store/index-1/commits/00000000", end - 1);
     assert!(Store::open(disk.shared(), instep_store::Config::device(0)).is_err());
+    // Without the note of how far the spare has to reach, nothing shows that the sector can be done without.
+    disk.shared().replace("store/index-1/commits-length", b"").unwrap();
+    assert!(Store::open(disk.shared(), instep_store::Config::device(0)).is_err());
     disk.end_read_faults();
-    assert!(healed(&disk) == (all, Vec::new()));
+    assert!(healed(&disk).0 == all);
 }
