@@ -234,7 +234,7 @@ def slow_uploads_hold_up_all_other_uploads(rig: Rig) -> Seen:
 
 @case(50, is_by_name=True)
 def photo_goes_up_again_after_the_link_slows(rig: Rig) -> Seen:
-    """The socket takes all of it at the old rate, and the device gives up waiting. The control's link is slow throughout."""
+    """The socket takes all of it at the old rate, and the device gives up. The control's link is always slow."""
     rig.start()
     link, size = Link(24, 0.3) if rig.is_control else Link(), 120_000
     tablet = rig.device("tablet", link=link)
