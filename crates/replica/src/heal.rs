@@ -13,7 +13,6 @@ use instep_wire::{Now, PayloadKey, Record, TreeRef};
 use crate::{
     Replica, Result,
     core::{Core, STORAGE_PAUSE},
-    dead_weight::DeadWeight,
     meta::Table,
     outbox::Reason,
     space::Space,
@@ -69,7 +68,6 @@ impl Pace {
 pub(crate) struct Scrub {
     store_pace: Pace,
     payloads_pace: Pace,
-    dead_weight: DeadWeight,
     /// Repairs have failed, and are not tried again before this time.
     repair_at: Now,
     /// Where the search for large payloads goes on.
@@ -104,7 +102,6 @@ impl Scrub {
 impl Replica {
     /// Takes the scrub's next step if it is due, and acts on all damage met.
     pub(crate) fn heal(&mut self) {
-        self.scrub.dead_weight = self.clear_dead_weight(self.scrub.dead_weight);
         if self.core.store.entries_in_doubt() && self.core.clock.now >= self.scrub.repair_at {
             // This is committed ahead of the repairs, so that no crash leaves a short index that claims to be complete.
             for space in self.spaces.values_mut() {

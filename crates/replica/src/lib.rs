@@ -12,7 +12,6 @@ mod changed;
 mod config;
 mod content;
 mod core;
-mod dead_weight;
 mod drive;
 mod error;
 mod event;

@@ -5,7 +5,7 @@ use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 use crate::{
     Error, Layout, Offset, Result, StoreOf, StoredChange, Stub, Tip,
     folder::{Folder, Upgrade},
-    index::{Index, TableId, TypeState},
+    index::{Index, TypeState},
     log::{View, put_record},
     record::Link,
     side::Keeper,
@@ -46,21 +46,6 @@ impl Store {
     /// That takes a second fsync, so it is for what no node can give back.
     pub fn make_durable_twice(&mut self) {
         self.index.commits.insist_on_spare();
-    }
-
-    /// The room that the second copies of the metadata take, besides those of recent commits.
-    pub fn spare_bytes(&self) -> u64 {
-        self.index.table(TableId::Meta).spare_bytes()
-    }
-
-    /// Deletes those copies, so that a flush and a merge fit on a full disk. Later writes still get theirs.
-    pub fn give_up_spares(&mut self) {
-        self.index.give_up_spares();
-    }
-
-    /// Has them made again, once there is room.
-    pub fn restore_spares(&mut self) {
-        self.index.restore_spares();
     }
 
     /// Stores a change that is [`Fit::New`](crate::Fit::New), and advances `tip`. Then pass the stub to [`Store::update`].

@@ -44,26 +44,13 @@ pub(crate) struct DiskRoom {
     is_refused: bool,
     refill_at: Now,
     pause: Duration,
-    /// Whether the room that there is has to stay free for a flush and a merge.
-    pub is_set_aside: bool,
 }
 
 impl DiskRoom {
     pub fn new(disk: Arc<dyn Disk>, whole_bytes: u64) -> Self {
         let kept_bytes = disk.open(RESERVE_PATH).and_then(|file| file.len()).unwrap_or(0).min(whole_bytes);
         let (level, look_at, is_refused, refill_at, pause) = Default::default();
-        Self {
-            disk,
-            room: Room::UNKNOWN,
-            level,
-            look_at,
-            whole_bytes,
-            kept_bytes,
-            is_refused,
-            refill_at,
-            pause,
-            is_set_aside: false,
-        }
+        Self { disk, room: Room::UNKNOWN, level, look_at, whole_bytes, kept_bytes, is_refused, refill_at, pause }
     }
 
     /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
@@ -112,7 +99,7 @@ impl DiskRoom {
         }
         self.level = match () {
             () if is_full || self.is_refused => Level::Nothing,
-            () if self.is_set_aside || self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
+            () if self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
             () => Level::Content,
         };
     }

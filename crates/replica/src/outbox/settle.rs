@@ -273,8 +273,9 @@ impl Space {
             (*drained, *drained_bytes) = (*drained + 1, *drained_bytes + *bytes as usize);
             // Records give their room back only in a merge, which needs some. Content can be fetched after that.
             let has_room = *drained_bytes < BULK_BYTES || large.is_some() || core.room.level() == Level::Content;
-            // An object that is held in part would go back, and its next edit would not follow this one.
-            let is_kept = has_room || stub.held.last.is_some();
+            // An object with more than one change could be held in part, now or on its way back, and its next edit would
+            // then not follow this one.
+            let is_kept = has_room || stub.held.last.is_some() || self.outbox.of_tree(tree).nth(1).is_some();
             if !self.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
             } else if stub.held.heads.has(&id) || stub.is_present() {

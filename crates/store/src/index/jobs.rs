@@ -182,8 +182,6 @@ pub struct Jobs {
     runs_changed: bool,
     merging: Option<Ticket<Result<(TableId, Run)>>>,
     merge_backoff: Backoff,
-    /// Whether spares that are missing are to stay so.
-    are_spares_put_off: bool,
     /// While merges are put off, how many flushes have begun since.
     merges_put_off_for: Option<u64>,
     syncing: SyncJob,
@@ -500,23 +498,8 @@ impl Index {
         }))
     }
 
-    /// Deletes the spares of the metadata's runs, and has the flush and the merge that need their room tried at once.
-    pub fn give_up_spares(&mut self) {
-        self.table(TableId::Meta).drop_spares();
-        let jobs = &mut self.jobs;
-        (jobs.flush_backoff, jobs.merge_backoff) = Default::default();
-        (jobs.are_spares_put_off, jobs.runs_changed, jobs.flush_wanted, jobs.is_flush_owed) = (true, true, true, true);
-    }
-
-    pub fn restore_spares(&mut self) {
-        self.jobs.are_spares_put_off = false;
-    }
-
     /// Takes a merge's place, so that none replaces the run meanwhile.
     fn spare_job(&mut self) -> Option<Job> {
-        if self.jobs.are_spares_put_off {
-            return None;
-        }
         let write_spare = self.table(TableId::Meta).plan_spare()?;
         let (disk, dir) = (self.folder.disk.clone(), index_dir(self.edition));
         Some(start("merge", &self.folder, &mut self.jobs.merging, move || {

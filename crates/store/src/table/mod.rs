@@ -167,16 +167,6 @@ impl Table {
         self.runs.iter().any(|run| run.file.is_worn())
     }
 
-    /// The room that the runs' second copies take.
-    pub fn spare_bytes(&self) -> u64 {
-        self.runs.iter().filter(|run| run.file.has_spare()).map(|run| run.file.bytes).sum()
-    }
-
-    /// Deletes them.
-    pub fn drop_spares(&self) {
-        self.runs.iter().for_each(|run| run.file.drop_spare(&*self.shape.disk));
-    }
-
     /// Compares the two copies of each run in full.
     pub fn check_spares(&self) {
         self.runs.iter().for_each(|run| run.file.rewind_comparison());

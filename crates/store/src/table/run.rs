@@ -75,7 +75,7 @@ pub struct RunFile {
 #[derive(Debug)]
 struct Twin {
     /// The copy that is not being read, if that could be opened.
-    other: Mutex<Option<Arc<dyn File>>>,
+    other: Option<Arc<dyn File>>,
     /// Whether either copy has been found wanting.
     is_worn: AtomicBool,
     /// How far the two have been compared.
@@ -87,10 +87,6 @@ struct Twin {
 }
 
 impl Twin {
-    fn other(&self) -> Option<Arc<dyn File>> {
-        locked(&self.other).clone()
-    }
-
     fn note_damage(&self) {
         if !self.is_worn.swap(true, Ordering::AcqRel) {
             self.mends.note(&self.path);
@@ -103,7 +99,7 @@ impl RunFile {
         let main = Self::open_copy(disk, path, shape);
         let Some(mends) = shape.spares.clone() else { return main };
         let (is_worn, compared, rebuilt) = Default::default();
-        let twin = |other| Twin { other: Mutex::new(other), is_worn, compared, rebuilt, path: path.into(), mends };
+        let twin = |other| Twin { other, is_worn, compared, rebuilt, path: path.into(), mends };
         match (main, Self::open_copy(disk, &spare_path(path), shape)) {
             (Ok(main), spare) if !main.is_lost() => {
                 // A crash can leave the spare of an earlier run that had this name.
@@ -134,7 +130,7 @@ impl RunFile {
     /// Indexes what is left of a run whose end is lost in both copies. Nothing tells how much more it had.
     fn rebuild_top(mut self) -> io::Result<Self> {
         let Some(twin) = self.twin.as_ref().filter(|_| !self.is_lost()) else { return Ok(Self { twin: None, ..self }) };
-        for file in self.file.iter().chain(&twin.other()) {
+        for file in self.file.iter().chain(&twin.other) {
             self.bytes = self.bytes.max(file.len()?);
         }
         let mut found = self.search(twin, 0..self.bytes, Key::new())?;
@@ -148,8 +144,7 @@ impl RunFile {
 
     /// Finds the blocks in `range` that are sound in either copy.
     fn search(&self, twin: &Twin, range: Range<u64>, first: Key) -> io::Result<Found> {
-        let other = twin.other();
-        let files = [self.file.as_ref(), other.as_ref()];
+        let files = [self.file.as_ref(), twin.other.as_ref()];
         let reads = files.map(|file| move |range, bytes: &mut Vec<u8>| self.read_copy(file, range, bytes));
         let mut copies = Vec::<(ReadCopy, u64)>::new();
         for (read, file) in reads.iter().zip(files) {
@@ -223,24 +218,12 @@ impl RunFile {
     pub fn expect_spare(&self) {
         self.twin
             .iter()
-            .filter(|twin| twin.other().is_none())
+            .filter(|twin| twin.other.is_none())
             .for_each(|twin| twin.is_worn.store(true, Ordering::Release));
     }
 
-    /// Deletes the spare, unless either copy has been found wanting.
-    pub fn drop_spare(&self, disk: &dyn Disk) {
-        let Some(twin) = self.twin.as_ref().filter(|_| !self.is_worn() && !self.is_holed()) else { return };
-        if disk.remove(&spare_path(&twin.path)).is_ok() {
-            *locked(&twin.other) = None;
-        }
-    }
-
-    pub fn has_spare(&self) -> bool {
-        self.twin.is_some() && !self.lacks_spare()
-    }
-
     pub fn lacks_spare(&self) -> bool {
-        self.twin.as_ref().is_some_and(|twin| twin.other().is_none())
+        self.twin.as_ref().is_some_and(|twin| twin.other.is_none())
     }
 
     pub fn is_worn(&self) -> bool {
@@ -249,14 +232,14 @@ impl RunFile {
 
     /// Compares one more part of the run with its spare, which other reads leave alone. False if no part was left.
     pub fn compare_more(&self) -> bool {
-        let Some((twin, other)) = self.twin.as_ref().and_then(|twin| Some((twin, twin.other()?))) else { return false };
+        let Some(twin @ Twin { other: Some(other), .. }) = &self.twin else { return false };
         let start = twin.compared.load(Ordering::Relaxed);
         if start >= self.bytes {
             return false;
         }
         let (range, mut own, mut others) = (start..self.bytes.min(start + COMPARED_BYTES), Vec::new(), Vec::new());
         twin.compared.store(range.end, Ordering::Relaxed);
-        let read = self.read(range.clone(), &mut own).and_then(|()| self.read_copy(Some(&other), range, &mut others));
+        let read = self.read(range.clone(), &mut own).and_then(|()| self.read_copy(Some(other), range, &mut others));
         if read.is_err() || own != others {
             twin.note_damage();
         }
@@ -347,7 +330,7 @@ impl RunFile {
     /// The block in `range`, from whichever copy has it sound.
     fn read_either(&self, twin: &Twin, range: Range<u64>) -> io::Result<Option<Block>> {
         let (seed, mut failure) = (self.salt ^ range.start, Ok(()));
-        for (file, is_other) in [(&self.file, false), (&twin.other(), true)] {
+        for (file, is_other) in [(&self.file, false), (&twin.other, true)] {
             let mut bytes = Vec::new();
             failure = failure.and(self.read_copy(file.as_ref(), range.clone(), &mut bytes));
             if let Some(block) = Block::parse(bytes, seed) {
