@@ -12,6 +12,7 @@ from pathlib import Path
 
 from cases.saving_stops import start_on_small_disks, upload_photos
 from catalogue import Seen, case
+from disks import Disk
 from network import Link
 from processes import Device, Node, Process
 from rig import Rig
@@ -308,3 +309,30 @@ def revoking_an_admin_again_after_a_restore_wedges_devices(rig: Rig) -> Seen:
 
     took = waited(lambda: is_in_step(crew) and is_in_step(hire), 90)
     return took == NEVER, f"the tablets were in step {after(took)}"
+
+
+@case(60, is_by_name=True)
+def replace_node_takes_the_only_holder_beside_a_running_node(rig: Rig) -> Seen:
+    """One owner has no room for photos, one is down, and the third loses its payload files. The control wipes that."""
+    loser, full, dead = rig.init(3, ["--pledge-after", 2])
+    disk = rig.disk(Disk, 200, full)
+    rig.start()
+    writer = rig.device("writer")
+    disk.fill(19 << 20)
+    writer.fill("order", 1, 200)
+    writer.fill("photo", 20, 30_000)
+    writer.flush()
+    time.sleep(3)
+    writer.wipe()
+    dead.kill()
+    time.sleep(6)
+    if rig.is_control:
+        loser.wipe()
+        loser.start()
+    else:
+        shutil.rmtree(loser.data / "payloads")
+    time.sleep(10)
+    command = aside(lambda: rig.attempt("cluster", "replace-node", rig.cluster, dead.index, limit=40))
+    waited(command.done, 20)
+    is_taken = not command.done() or command.result().code == 0
+    return is_taken, "the only holder was given up unasked" if is_taken else "the command refused"

@@ -1,14 +1,18 @@
 """A device does not get in step, or a wait does not end, although its link and the nodes are sound."""
 
+import json
 import os
+import subprocess
+import threading
 import time
+from collections import Counter
 
 from catalogue import Seen, case
 from disks import Disk
 from network import Link
-from processes import Device
+from processes import Device, noise
 from rig import Rig
-from waits import NEVER, Repeating, after, aside, need, now, side_by_side, until, waited
+from waits import NEVER, Repeating, after, aside, need, now, shell, side_by_side, until, waited
 
 
 @case(80)
@@ -181,3 +185,30 @@ def devices_that_were_never_granted_keep_a_member_out(rig: Rig) -> Seen:
     waiting = [rig.device(f"waiting{n}", role=None) for n in range(6)]
     time.sleep(3)
     return _member_gets_in(rig, waiting)
+
+
+@case(100, is_by_name=True)
+def sync_command_leaves_a_part_of_a_batch(rig: Rig) -> Seen:
+    """`instep sync` shares a core with three busy loops, while batches of 20 come. In the control they rest for it."""
+    rig.start()
+    writer, guest, resting = rig.device("writer"), rig.enrol("guest"), threading.Lock()
+    on_guest, core = ["--device", guest.data, "--space", rig.space], str(min(os.sched_getaffinity(0)))
+    rig.instep("select", "order", "log", *on_guest)
+    for _ in range(3):
+        subprocess.Popen(["taskset", "-c", core, "timeout", "80", "sh", "-c", "while :; do :; done"])
+
+    def write() -> None:
+        with resting:
+            writer.batch([{"type": ("order", "log")[n % 2], "bytes": noise(100)} for n in range(20)])
+
+    offline = ["unshare", "-n", "sh", "-c", 'ip link set lo up; exec "$@"', "sh", rig.program]
+    with Repeating(0.01, write):
+        end = now() + 75
+        while now() < end:
+            with resting if rig.is_control else threading.Lock():
+                waited(lambda: not rig.is_control or writer.is_saved(), 30)
+                shell("taskset", "-c", core, rig.program, "sync", *on_guest)
+            states = Counter(row["state"] for row in json.loads(shell(*offline, "ls", "--json", *on_guest))["objects"])
+            if states["pending"] or states["present"] % 20:
+                return True, f"after a sync the device has {dict(states)}"
+    return False, "every sync left whole batches"
