@@ -3,9 +3,10 @@
 import time
 
 from catalogue import Seen, case
+from network import Link
 from processes import HOST, Node
 from rig import Rig
-from waits import NEVER, need, side_by_side, waited
+from waits import NEVER, need, side_by_side, until, waited
 
 
 @case(20)
@@ -67,3 +68,81 @@ def genuine_node_exits_as_a_twin(rig: Rig) -> Seen:
     genuine.resume()
     time.sleep(15)
     return not genuine.is_running(), f"the genuine node runs: {genuine.is_running()}; the twin: {twin.is_running()}"
+
+
+@case(130, is_by_name=True)
+def half_of_a_handover_is_opened_in_silence(rig: Rig) -> Seen:
+    """A removed node with the only backup is down for 65 s in its handover. In the control it is back after 20 s."""
+    *staying, gone = rig.start(5)
+    space = rig.spaces_owned_by((0, 1, 4))[0]
+    writer = rig.device("writer", spaces=[space])
+    writer.fill("order", 3000, 8000)
+    writer.flush()
+    writer.wipe()
+    need(rig.is_healthy(60), "the cluster is healthy")
+    gone.back_up()
+    rig.ready()
+    rig.instep("cluster", "remove-node", rig.cluster, 4)
+    gone.stop()
+    owners = rig.owners(space)
+    (other,) = (node for node in staying if node not in owners)
+    other.back_up()
+    rig.ready()
+    for node in rig.nodes:
+        node.wipe()
+    link = Link(kbit=8_000)
+    link.carry(gone, staying)
+    for node in rig.nodes:
+        if node in owners:
+            node.start()
+        else:
+            node.restore()
+            node.start("--recover")
+
+    def is_settled() -> bool:
+        status = rig.attempt("cluster", "status", rig.cluster).out
+        return "have left the map" in status and "none can be opened" not in status
+
+    def objects() -> int:
+        return max(int(node.space(space).get("objects", 0)) for node in owners)
+
+    until(is_settled, "the removed node calls", 60, 0.5)
+    need("still handing over" in rig.attempt("cluster", "open", rig.cluster).error, "the handover is under way")
+    gone.kill()
+    time.sleep(20 if rig.is_control else 65)
+    link.shape(0)
+    if rig.is_control:
+        gone.start()
+    is_open = any(rig.attempt("cluster", "open", rig.cluster).code == 0 for _ in range(4))
+    if not rig.is_control:
+        gone.start()
+    is_short = waited(lambda: objects() == 3000, 20, 0.5) == NEVER
+    return is_open and is_short, f"the cluster is open: {is_open}; objects of 3000: {objects()}"
+
+
+@case(40, is_by_name=True)
+def only_backup_of_a_removed_node_is_not_used(rig: Rig) -> Seen:
+    """The nodes of the map start empty. It is a race. In the control they too start with --recover."""
+    *staying, gone = rig.start(4)
+    space = rig.spaces_owned_by((0, 1, 3))[0]
+    writer = rig.device("writer", spaces=[space])
+    writer.fill("order", 50, 100)
+    writer.flush()
+    writer.wipe()
+    need(rig.is_healthy(60), "the cluster is healthy")
+    gone.back_up()
+    rig.ready()
+    rig.instep("cluster", "remove-node", rig.cluster, 3)
+    for node in rig.nodes:
+        node.wipe()
+    gone.restore()
+    gone.start("--recover")
+    time.sleep(2)
+    for node in staying:
+        node.start(*["--recover"] * rig.is_control)
+    time.sleep(15)
+    for _ in range(3):
+        rig.attempt("cluster", "open", rig.cluster)
+        time.sleep(3)
+    objects = max(node.space(space).get("objects", 0) for node in staying)
+    return objects < 50, f"objects of 50: {objects}"

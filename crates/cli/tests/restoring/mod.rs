@@ -70,15 +70,18 @@ fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened(
     shell.fails(3, &format!("space revoke other {stolen} {ACCESS}"), "space list");
 }
 
-#[test]
-fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
-    let shell = Shell::new();
-    let (start, _ports) = three_nodes(&shell);
+fn former_nodes(shell: &Shell) -> serde_json::Value {
+    shell.json("cluster status c --wait 30")["former_nodes"].clone()
+}
+
+/// Restores six nodes. Only the first three have backups, of the space "old", and they have been removed since.
+fn restore_with_removed_nodes(shell: &Shell) -> (Vec<Running>, impl Sized) {
+    let (start, first_ports) = three_nodes(shell);
     let mut nodes = Vec::from([0, 1, 2].map(&start));
     shell.run(&format!("space create old {ACCESS}"));
     shell.run("cluster status c --wait 30");
     nodes.clear();
-    in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup");
+    in_shell(shell, "mkdir backup; cp -a d0 d1 d2 c/cluster.toml backup");
     nodes.extend([0, 1, 2].map(&start));
     shell.run("cluster status c --wait 30");
     let ports = [(); 3].map(|()| reserve_port());
@@ -90,16 +93,57 @@ fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
     (0..3).for_each(|node| _ = shell.run(&format!("cluster remove-node c {node}")));
     nodes.clear();
 
-    in_shell(&shell, "rm -r d?; cp -a backup/. .");
-    nodes.extend((0..6).map(|node| restore(&shell, node)));
-    let former = || shell.json("cluster status c --wait 30")["former_nodes"].clone();
-    wait_for("the removed nodes to call", || (former() == json!([0, 1, 2])).then_some(()));
+    in_shell(shell, "rm -r d?; cp -a backup/. .");
+    nodes.extend((0..6).map(|node| restore(shell, node)));
+    wait_for("the removed nodes to call", || (former_nodes(shell) == json!([0, 1, 2])).then_some(()));
+    (nodes, (first_ports, ports))
+}
+
+#[test]
+fn spaces_that_removed_nodes_hand_over_after_open_has_given_up_are_not_opened_unseen() {
+    let shell = Shell::new();
+    let (nodes, _ports) = restore_with_removed_nodes(&shell);
+    let removed = Vec::from_iter(nodes[..3].iter().map(|node| node.child.id().to_string())).join(" ");
+    in_shell(&shell, &format!("kill -STOP {removed}; for node in {removed}; do {UNTIL_STOPPED}; done"));
+    shell.fails(1, "cluster open c", "still handing over");
+    in_shell(&shell, &format!("kill -CONT {removed}; cp -a c elsewhere"));
+    // A status from the operator's own folder would list the space.
+    let former = || shell.json("cluster status elsewhere --wait 30")["former_nodes"].clone();
+    wait_for("the handover to end", || (former() == json!([])).then_some(()));
+    shell.fails(1, "cluster open c", "\"old\"");
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+}
+
+#[test]
+fn removed_nodes_that_were_restored_start_again_and_hand_over() {
+    let shell = Shell::new();
+    let (mut nodes, _ports) = restore_with_removed_nodes(&shell);
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let (map, first) =
+        ["c/cluster.toml", "backup/cluster.toml"].map(|file| read_cluster(&shell.path(file)).unwrap()).into();
+    let client = instep_net::Client::new(admin, map);
+    for (index, node) in first.nodes.iter().enumerate() {
+        wait_for("the node to leave", || ask(&client, node, &AdminRequest::Status).filter(|status| status.removed));
+        nodes[index].end_with("TERM");
+        let run = format!("node run --cluster c/cluster.toml --key c/node-{index}.key --data d{index}");
+        nodes[index].child = shell.command(&run).stderr(Stdio::null()).spawn().unwrap();
+        wait_for("the node to start again", || ask(&client, node, &AdminRequest::Status));
+    }
+    shell.fails(1, "cluster open c", "which have left the map");
+    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+}
+
+#[test]
+fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
+    let shell = Shell::new();
+    let _restored = restore_with_removed_nodes(&shell);
     // A folder that is older than the removal cannot tell it from the replacement of a leaked key.
     in_shell(&shell, "rm c/node-1.removed");
     shell.fails(1, "cluster open c", "node 1 has left the map, and this folder does not say how");
     in_shell(&shell, "echo 'removed, not replaced' >c/node-1.removed");
     shell.fails(1, "cluster open c", "which have left the map");
-    wait_for("the handover to end", || (former() == json!([])).then_some(()));
+    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
 }
 

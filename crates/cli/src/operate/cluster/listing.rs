@@ -25,7 +25,8 @@ pub struct Listing {
 impl Listing {
     pub fn of(survey: &Survey) -> Self {
         let (closure, spaces) = (survey.closure(), BTreeSet::from_iter(survey.closed_spaces().map(|space| space.id)));
-        let is_complete = why_unsettled(survey).is_none() && closure.returned().all(|space| spaces.contains(&space));
+        let is_settled = why_unsettled(survey).is_none() && survey.former_nodes().next().is_none();
+        let is_complete = is_settled && closure.returned().all(|space| spaces.contains(&space));
         Self { losses: closure.losses().collect(), spaces, is_complete }
     }
 
@@ -36,6 +37,13 @@ impl Listing {
                 serde_json::to_writer(&mut draft, self)?;
                 instep_disk::durable::keep(draft, &folder.0.join(FILE))
             });
+        }
+    }
+
+    /// Notes that a former node may add spaces, perhaps after this command has ended.
+    pub fn expect_more(&mut self, folder: &ClusterFolder) {
+        if std::mem::take(&mut self.is_complete) {
+            self.keep(folder);
         }
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, DeviceId, NodeInfo, OWNERS};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, FormerNode, Status};
 
@@ -22,11 +22,17 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
     let client = admin_client(folder)?;
     let first = Survey::take(&client, Depth::Spaces).await;
     first.require_newest()?;
-    let listed = Listing::of(&first).or_shown(folder);
-    let survey = settled(folder, &client).await?;
+    let mut listed = Listing::of(&first).or_shown(folder);
+    let (survey, heard) = settled(folder, &client, &mut listed).await?;
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
     let late = Vec::from_iter(listed.lacks(&survey).iter().map(SpaceSummary::label));
     Listing::of(&survey).keep(folder);
+    ensure!(
+        heard.is_empty(),
+        "nothing was opened: the spaces of nodes {heard:?}, which have left the map, have come back only now \
+         (not listed before: {}); check their members, and run this again",
+        if late.is_empty() { "none".into() } else { late.join(", ") }
+    );
     ensure!(
         late.is_empty(),
         "nothing was opened: {} had not been listed as closed; check their members, and run this again",
@@ -66,8 +72,12 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
     }
 }
 
-/// A survey that shows every closed space, with all that the backups have of it.
-async fn settled(folder: &ClusterFolder, client: &Client) -> Result<Survey> {
+/// A survey that shows every closed space, with all that the backups have of it, and the former nodes that it waited for.
+async fn settled(
+    folder: &ClusterFolder,
+    client: &Client,
+    listed: &mut Listing,
+) -> Result<(Survey, BTreeSet<NodeIndex>)> {
     let (deadline, mut heard) = (Instant::now() + SETTLING, BTreeSet::new());
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;
@@ -83,20 +93,19 @@ async fn settled(folder: &ClusterFolder, client: &Client) -> Result<Survey> {
         let is_replaced = |node: &&FormerNode| Retirement::of(folder, node.index) == Some(Retirement::Replaced);
         let (replaced, sound): (Vec<&FormerNode>, Vec<_>) = survey.former_nodes().partition(is_replaced);
         heard.extend(sound.iter().map(|node| node.index));
+        if !heard.is_empty() {
+            listed.expect_more(folder);
+        }
         trust(client, &survey, sound.iter().filter(|node| !node.is_trusted).map(|node| node.id).collect()).await;
         let busy = format!("nodes {heard:?}, which have left the map, are still handing over their spaces");
         match why_unsettled(&survey).or((!sound.is_empty()).then_some(busy)) {
-            None if !heard.is_empty() => bail!(
-                "nothing was opened: the spaces of nodes {heard:?}, which have left the map, have come back only now; \
-                 check their members, and run this again"
-            ),
             None => {
                 for index in BTreeSet::from_iter(replaced.iter().map(|node| node.index)) {
                     note(format_args!(
                         "Node {index} was replaced, so its key may have leaked, and its backup is not used."
                     ));
                 }
-                return Ok(survey);
+                return Ok((survey, heard));
             }
             Some(why) if Instant::now() >= deadline => bail!("nothing was opened: {why}"),
             Some(_) => tokio::time::sleep(LOOK_EVERY).await,
