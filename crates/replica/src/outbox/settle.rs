@@ -265,7 +265,11 @@ impl Space {
     fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &BTreeSet<Seq>) -> Result<bool> {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
         for &seq in covered {
-            self.offers.forget(self.outbox.batches.last_of(seq));
+            let last = self.outbox.batches.last_of(seq);
+            self.offers.forget(last);
+            // The batch is about to dissolve. What is not yet marked as saved was waiting under the batch's name.
+            let mates = self.outbox.batches.get(last).into_iter().flat_map(|_| self.outbox.members(last));
+            mates.filter(|mate| self.outbox.unsaved.contains(mate)).for_each(|mate| self.offers.offer_again(mate));
             self.mark_saved(core, seq);
             self.offers.note_gone(seq);
             let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];

@@ -2,7 +2,7 @@
 
 use instep_model::Role;
 use instep_replica::Target;
-use instep_sim::{Crash, Link, Tablet, World, ms, secs};
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
 
 use crate::{Depot, ty};
 
@@ -170,4 +170,26 @@ fn photos_do_not_keep_going_up_twice_to_owners_that_are_all_slow() {
         sent.push((world.traffic(crew).bytes_up - before) / 300_000);
     }
     assert_eq!(sent, [2, 1, 1, 1, 1, 1]);
+}
+
+#[test]
+fn a_photo_gets_its_verdict_although_its_batch_was_only_partly_marked_as_saved() {
+    let mut world = World::new(Options::large(1));
+    let space = world.create_space();
+    let tablet = world.join(space, &["photo"]);
+    world.sync(tablet);
+    let create = |bytes| (Target::Create(ty("photo")), Some(bytes));
+    let first = world.write_batch(tablet, vec![create(10), create(10)]).unwrap();
+    let edit = (Target::Append { object: first[0].object, parents: None }, Some(10));
+    let second = world.write_batch(tablet, vec![create(10), edit, create(100_000), create(10)]).unwrap();
+    // Without the first batch's verdict, marking stops at the edit. The change before it leaves, and the batch dissolves.
+    let (held_back, mut awaited) = (first[1].change, Some(second[3].change));
+    world.intercept(tablet, move |message| {
+        if let instep_wire::ToDevice::Verdicts { verdicts, .. } = message {
+            verdicts.retain(|(change, _)| *change != held_back || awaited.is_none());
+            awaited.take_if(|awaited| verdicts.iter().any(|(change, _)| change == awaited));
+        }
+    });
+    world.run_for(secs(25));
+    assert_eq!(world.status(tablet).unsaved, 0);
 }
