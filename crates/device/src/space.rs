@@ -450,30 +450,41 @@ impl Space {
     /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
     /// Fails with [`Error::NotPermitted`] if the cluster does not let the device read the space.
     pub fn sync(&self, timeout: Duration) -> Result<()> {
-        self.sync_while(timeout, || true)
+        self.sync_and_look(timeout, || true, || Ok(()))
     }
 
-    /// [`Space::sync`] for a server, whose client may leave: it also times out soon after `is_wanted` turns false.
+    /// [`Space::sync`] for a server. It times out soon after `is_wanted` turns false, since a client may leave. Nothing
+    /// more is received until `look` has returned, so that must be quick, and must not panic.
     #[doc(hidden)]
-    pub fn sync_while(&self, timeout: Duration, is_wanted: impl Fn() -> bool) -> Result<()> {
+    pub fn sync_and_look<T>(
+        &self,
+        timeout: Duration,
+        is_wanted: impl Fn() -> bool,
+        look: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
         let started = Instant::now();
         let (token, wait) = self.driver.update(|core, now| {
             let token = core.replica.sync(self.id, now)?;
+            core.replica.watch_sync(self.id, token, true, now)?;
             Ok((token, core.waiters.begin(Topic::Synced(self.id, SyncId(token.0)))))
         })?;
-        while let Some(left) = timeout.checked_sub(started.elapsed()).filter(|_| is_wanted()) {
-            if let Some(outcome) = wait.outcome(left.min(WANTED_POLL)) {
-                return outcome;
-            }
-        }
-        let outcome = self.driver.finish(wait, Duration::ZERO);
-        if let Err(Error::TimedOut) = outcome {
-            self.driver.update(|core, _| {
+        let mut pauses = std::iter::from_fn(|| timeout.checked_sub(started.elapsed()).filter(|_| is_wanted()));
+        let outcome = pauses.find_map(|left| wait.outcome(left.min(WANTED_POLL)));
+        let outcome = outcome.unwrap_or_else(|| self.driver.finish(wait, Duration::ZERO)).and_then(|()| look());
+        // This fails only once the device is closed or has left the space.
+        let _ = self.driver.update(|core, now| {
+            if let Err(Error::TimedOut) = outcome {
                 core.replica.cancel_sync(self.id, token);
-                Ok(())
-            })?;
-        }
+            }
+            Ok(core.replica.watch_sync(self.id, token, false, now)?)
+        });
         outcome
+    }
+
+    /// Says whether the device is to be closed after its next [`Space::sync`]. If so, it receives nothing in this space
+    /// past the end of a sync, but for a further one. So it is closed on whole batches, however late that comes.
+    pub fn end_on_sync(&self, is_closing: bool) -> Result<()> {
+        self.driver.update(|core, now| Ok(core.replica.end_on_sync(self.id, is_closing, now)?))
     }
 
     /// [`Space::sync`] without the wait: [`Event::SelectedSynced`] and then [`Event::Synced`] follow, or else

@@ -236,6 +236,23 @@ impl Replica {
         space.sync(core)
     }
 
+    /// While a sync `is_watched`, nothing is applied past its end, and so no other sync of the space ends later.
+    pub fn watch_sync(&mut self, space: SpaceId, token: SyncToken, is_watched: bool, now: Now) -> Result<()> {
+        let watched = &mut self.enter(space, now)?.0.syncs.aftermath.watched;
+        if is_watched {
+            watched.insert(token)
+        } else {
+            watched.remove(&token)
+        };
+        Ok(())
+    }
+
+    /// While the device `is_closing`, nothing is applied past the end of a sync of the space, but for a further sync.
+    pub fn end_on_sync(&mut self, space: SpaceId, is_closing: bool, now: Now) -> Result<()> {
+        self.enter(space, now)?.0.syncs.aftermath.is_final = is_closing;
+        Ok(())
+    }
+
     /// Forgets a `sync` that nobody waits for any more.
     pub fn cancel_sync(&mut self, space: SpaceId, token: SyncToken) {
         if let Some(space) = self.spaces.get_mut(&space) {

@@ -1,5 +1,6 @@
 //! Whatever waits for a read barrier: calls of `sync`, and saved changes that the index has not been seen to cover.
 
+mod aftermath;
 mod last_step;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,10 @@ use std::{
 use instep_model::{Heads, TreeId, TypeName};
 use instep_wire::{Goal, Now, Opening, ToNode, TreeRef};
 
-use self::last_step::{LastStep, Look};
+use self::{
+    aftermath::Aftermath,
+    last_step::{LastStep, Look},
+};
 use crate::{
     Error, Event, Result, SyncToken,
     core::Core,
@@ -27,9 +31,6 @@ const ECHO_PATIENCE: Duration = Duration::from_millis(300);
 /// In one turn, a barrier retires at most this many changes, and looks at this many that the feed may have retired.
 const COVER_CHANGES: usize = 32;
 const COVER_LOOKS: usize = 1024;
-/// After a sync has ended, nothing is applied for this long unless another is called. A program that syncs and then exits
-/// thus leaves no part of a later batch.
-const AFTERMATH: Duration = Duration::from_millis(20);
 /// Under load some tree may always be pending. Once this few are, a sync notes which, and waits for those alone.
 const OWED_TREES: usize = 4096;
 const OWED_PAUSE: Duration = Duration::from_millis(100);
@@ -73,8 +74,7 @@ pub(crate) struct Syncs {
     opening_token: u64,
     /// Whether the feed should be moved on, to writes that have been saved since its barrier.
     is_hurried: bool,
-    /// When the last sync's end was told, while the inbox is held for that.
-    ended_at: Option<Now>,
+    pub aftermath: Aftermath,
     /// Saved changes that are still queued, and when the first of them was saved.
     saved: VecDeque<Seq>,
     saved_at: Now,
@@ -167,22 +167,15 @@ impl Space {
         }
     }
 
-    /// Whether a sync has ended, and the application is told once that is durable. No session may apply anything meanwhile.
-    pub fn is_ending_sync(&self, core: &Core) -> bool {
-        core.is_telling(|event| matches!(event, Event::Synced { space, .. } if *space == self.id))
-    }
-
-    /// Lets the inbox go on, once the application has been told of a sync's end and has had a moment to act on it.
+    /// Lets the inbox go on after a sync's end, once that is durable and its callers have seen it.
     fn release_inbox(&mut self, core: &mut Core) {
-        let is_ending = self.session.as_ref().is_some_and(|it| it.inbox.is_held) && self.is_ending_sync(core);
-        let Some(session) = self.session.as_mut().filter(|session| session.inbox.is_held) else { return };
-        if is_ending {
-            return;
-        }
-        let ended_at = *self.syncs.ended_at.get_or_insert(core.clock.now);
-        if self.syncs.are_waiting() || core.clock.due(ended_at + AFTERMATH) {
-            (session.inbox.is_held, self.syncs.ended_at) = (false, None);
-            core.clock.again();
+        let Syncs { aftermath, waiters, .. } = &mut self.syncs;
+        if aftermath.is_held()
+            && aftermath.watched.iter().all(|token| waiters.contains_key(token))
+            && !core.is_telling(|event| matches!(event, Event::Synced { space, .. } if *space == self.id))
+        {
+            aftermath.release(!waiters.is_empty(), &mut core.clock);
+            self.session.iter_mut().for_each(|session| session.inbox.is_held = aftermath.is_held());
         }
     }
 
@@ -338,7 +331,8 @@ impl Space {
             return Ok(false);
         };
         core.clock.again();
-        (session.inbox.is_held, self.syncs.ended_at) = (true, None);
+        session.inbox.is_held = true;
+        self.syncs.aftermath.begin();
         self.uncommitted.events.push(Event::Synced { space, token });
         Ok(true)
     }

@@ -113,8 +113,6 @@ pub async fn sync(space: Joined, Query(patience): Query<Patience>) -> Result<Jso
     // This future is dropped if the client leaves, and the thread that waits for it must then be free for others.
     let request = Arc::new(());
     let wanted = Arc::downgrade(&request);
-    let sync = move |space: Space, left| {
-        space.sync_while(left, || wanted.strong_count() > 0).and_then(|()| Status::of(&space))
-    };
+    let sync = move |space: Space, left| space.sync_and_look(left, || wanted.strong_count() > 0, || Status::of(&space));
     space.wait(patience.timeout(), sync).await.map(Json)
 }

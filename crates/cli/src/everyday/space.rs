@@ -109,7 +109,7 @@ pub struct Space {
     pub client: Client,
     /// Whether the device had joined the space when the command began.
     pub joined: bool,
-    id: SpaceId,
+    pub(super) id: SpaceId,
     given: Option<String>,
 }
 

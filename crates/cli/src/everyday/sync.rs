@@ -136,8 +136,9 @@ impl Action for Sync {
     }
 }
 
-/// Syncs, with a progress bar. Fails if the cluster has refused any write but those of `before`.
+/// Syncs, with a progress bar, as a command's last work. Fails if the cluster has refused any write but those of `before`.
 pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Option<Duration>) -> Result<Status> {
+    space.client.link.end_on_sync(space.id);
     let (sender, outcome) = mpsc::channel();
     let waiting = space.clone();
     thread::spawn(move || {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use instep_api::Server;
-use instep_device::{Device, Error, Observer, Options};
+use instep_device::{Device, Error, Observer, Options, Space, SpaceId};
 
 use super::{
     POLL,
@@ -20,6 +20,8 @@ pub struct Host {
     pub device: Device,
     server: Server,
     announced: Announcement,
+    /// The space whose sync is the last work of this process.
+    last_synced: Option<Space>,
     role: Lock,
 }
 
@@ -37,15 +39,23 @@ impl Host {
         })?;
         let (socket, salt) = (reachable(listener.local_addr()?), new_salt());
         let server = Server::start(device.clone(), listener, &[&folder.token, &folder.pass(&salt)])?;
-        Ok(Self { device, server, announced: folder.announce(socket, &salt)?, role })
+        Ok(Self { device, server, announced: folder.announce(socket, &salt)?, last_synced: None, role })
+    }
+
+    /// Has the device receive nothing in `space` past the end of a sync.
+    pub fn end_on_sync(&mut self, space: SpaceId) {
+        // If the device is closed or has left the space, the sync fails for the same reason.
+        self.last_synced = self.device.space(space).ok().filter(|space| space.end_on_sync(true).is_ok());
     }
 
     /// Lets the writes in progress finish, serving reads meanwhile, and closes the device. Clients then find or become
     /// another host.
     pub fn stop(self, folder: &Folder) -> Result<()> {
-        let Self { device, server, announced, role } = self;
+        let Self { device, server, announced, mut last_synced, role } = self;
         let announced = announced.end_writes();
         while folder.is_written_to()? {
+            // A write can take any time, and the other commands must not go without news for so long.
+            drop(last_synced.take().map(|space| space.end_on_sync(false)));
             thread::sleep(POLL);
         }
         drop((announced, server));

@@ -11,7 +11,7 @@ use std::{
     collections::HashMap,
     net::{Ipv4Addr, TcpListener},
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     thread,
     time::{Duration, Instant},
 };
@@ -55,13 +55,14 @@ pub struct Link {
     folder: Folder,
     role: Mutex<Role>,
     refusals: Arc<Mutex<HashMap<SpaceId, u64>>>,
+    /// The space whose sync is the last work of this process.
+    last_synced: OnceLock<SpaceId>,
 }
 
 impl Link {
     /// Ties the process to the device in `dir`, so that a signal closes it.
     pub fn new(dir: &Path, signal: Meaning) -> Result<Arc<Self>> {
-        let link =
-            Arc::new(Self { folder: Folder::open(dir)?, role: Mutex::new(Role::Client), refusals: Arc::default() });
+        let link = Arc::new(Self::to(Folder::open(dir)?));
         let closing = link.clone();
         signals::handle(signal, move || {
             if let Err(error) = closing.close() {
@@ -70,6 +71,10 @@ impl Link {
             }
         })?;
         Ok(link)
+    }
+
+    fn to(folder: Folder) -> Self {
+        Self { folder, role: Role::Client.into(), refusals: Arc::default(), last_synced: OnceLock::new() }
     }
 
     /// Serves the device on `listener` until a signal ends the process, and calls `ready` once it does. Fails if the
@@ -121,6 +126,16 @@ impl Link {
     /// soon as it opens, so some can be refused before the command has made its first request.
     pub fn refusals(&self, space: SpaceId) -> u64 {
         self.refusals.lock().unwrap_or_else(PoisonError::into_inner).get(&space).copied().unwrap_or(0)
+    }
+
+    /// Says that a sync of `space` is this process's last work. If it is the host or becomes it, it then closes the device
+    /// where that sync ends, and so not on a part of a later batch.
+    pub fn end_on_sync(&self, space: SpaceId) {
+        let mut role = self.role();
+        self.last_synced.get_or_init(|| space);
+        if let Role::Host(host) = &mut *role {
+            host.end_on_sync(space);
+        }
     }
 
     /// Closes the device, if this process has it open.
@@ -228,7 +243,9 @@ impl Link {
                 *refusals.lock().unwrap_or_else(PoisonError::into_inner).entry(space).or_default() += 1;
             }
         };
-        Host::start(&self.folder, hosting, listener, Arc::new(count_refusals))
+        let mut host = Host::start(&self.folder, hosting, listener, Arc::new(count_refusals))?;
+        self.last_synced.get().into_iter().for_each(|space| host.end_on_sync(*space));
+        Ok(host)
     }
 
     fn role(&self) -> MutexGuard<'_, Role> {
@@ -259,7 +276,7 @@ fn wait_saying<T>(reason: &str, mut attempt: impl FnMut() -> Result<Option<T>>) 
 fn device_run_ends_once_its_device_has_stopped() {
     let (cluster, dir) = (instep_server::testing::TestCluster::start(3), tempfile::tempdir().unwrap());
     instep_device::Device::init(&dir, cluster.folder().cluster_file()).unwrap();
-    let link = Link { folder: Folder::open(dir.path()).unwrap(), role: Role::Client.into(), refusals: Arc::default() };
+    let link = Link::to(Folder::open(dir.path()).unwrap());
     let stop = || {
         let Role::Host(host) = &*link.role() else { unreachable!("it is ready") };
         host.device.abort();

@@ -2,11 +2,13 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     iter,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     process::Stdio,
     sync::Barrier,
     thread,
+    time::Duration,
 };
 
 use instep_server::testing::wait_for;
@@ -31,6 +33,32 @@ fn imports_at_once_make_each_file_once() {
     let _run = device.serve();
     thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| device.run("import in").text()))));
     assert_eq!(device.run("ls").text().lines().count(), 500);
+}
+
+#[test]
+fn a_sync_that_is_slow_to_exit_takes_nothing_of_a_later_batch() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "--all");
+    let publish = || office.pipe("import --records - --type order --wait", "{}\n".repeat(20)).text();
+    publish();
+    let id = cluster.run("device init tablet --cluster cluster/cluster.toml").text();
+    cluster.run("select order odrer --space depot -d tablet").text();
+    cluster.admin(&format!("grant depot {id} --role reader"));
+
+    // Its output is full, so it stops between its warning, which follows the sync, and its result.
+    let (mut full, mut out) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(b" ").is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let sync = cluster.command("sync -d tablet").stdout(OwnedFd::from(full)).stderr(Stdio::piped()).spawn();
+    let mut sync = Process(sync.unwrap());
+    let mut notes = BufReader::new(sync.0.stderr.take().unwrap()).lines();
+    assert!(notes.any(|note| note.unwrap().contains("odrer")));
+    publish();
+    thread::sleep(Duration::from_millis(300));
+    assert_eq!(cluster.run("ls -d tablet").text().lines().count(), 20);
+    out.read_to_end(&mut Vec::new()).unwrap();
+    assert!(sync.0.wait().unwrap().success());
 }
 
 #[test]

@@ -183,3 +183,29 @@ fn an_observer_follows_a_write_from_no_signal_to_synced_on_a_shared_runtime() {
     }
     assert!(aerial.dials.load(SeqCst) > 1);
 }
+
+#[test]
+fn nothing_arrives_past_the_end_of_a_sync_for_a_caller_who_looks_or_is_about_to_close() {
+    let site = Site::start();
+    let ((_, office), (_, tablet)) = (site.open("office", Selection::All), site.open("tablet", Selection::All));
+    let present_after_a_batch = || {
+        create_many(&office, "note", 20);
+        office.sync(WAIT)?;
+        // A device that is not held has the batch by then, and otherwise the test passes for nothing.
+        std::thread::sleep(Duration::from_millis(300));
+        Ok(tablet.status()?.present)
+    };
+    let await_present = |count| wait_for("the batch", || (tablet.status().unwrap().present == count).then_some(()));
+
+    let beside_a_further_sync = || tablet.start_sync().and_then(|_| present_after_a_batch());
+    assert_eq!(tablet.sync_and_look(WAIT, || true, beside_a_further_sync).unwrap(), 0);
+    await_present(20);
+
+    tablet.end_on_sync(true).unwrap();
+    for count in [20, 40] {
+        tablet.sync(WAIT).unwrap();
+        assert_eq!(present_after_a_batch().unwrap(), count);
+    }
+    tablet.end_on_sync(false).unwrap();
+    await_present(60);
+}

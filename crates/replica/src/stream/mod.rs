@@ -259,7 +259,7 @@ impl Space {
         core.channels.insert(core.last_channel, self.id);
         core.links.openings.wait(self.id, conn);
         let mut inbox = Inbox::default();
-        inbox.is_held = self.is_ending_sync(core);
+        inbox.is_held = self.syncs.aftermath.is_held();
         self.session = Some(Session {
             node,
             conn,
