@@ -6,7 +6,7 @@
 
 **Cause.** The node gave up only on uploads that were complete, and lacked their second copy. It gathered the parts of a long batch in the same way.
 
-**Fix.** A node that hears no co-owner, or that none hears, turns away all uploads of the space. The next owner has followed them up to the cut. A long batch is turned away while under half of it is there, since no other owner has its parts.
+**Fix.** A node that hears no co-owner, or that none hears, turns away all uploads of the space. The next owner has followed them up to the cut. A long batch was at first turned away only while under half of it was there, which was [not enough](half-a-batch-stays-with-an-owner-that-is-cut-off.md).
 
 **Test.** `uploads::an_upload_or_a_long_batch_leaves_an_owner_that_is_cut_off_from_the_others` in `crates/replica`.
 

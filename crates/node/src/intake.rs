@@ -122,12 +122,8 @@ impl Intake {
             Gathered::NoRoom
         };
         let why = match gathered {
-            // No other owner has these parts, so a batch that is half here stays, in case this node is soon in touch again.
-            Gathered::Some(changes, _)
-                if changes < batch.changes / 2 && self.isolation.is_lasting(shared, peers, space) =>
-            {
-                Rebuff::Unavailable
-            }
+            // The parts are kept, and the device comes back to them if this node is soon in touch again.
+            Gathered::Some(..) if self.isolation.is_lasting(shared, peers, space) => Rebuff::Unavailable,
             Gathered::Some(changes, bytes) => return shared.replies.gathered(conn, space, batch, (changes, bytes)),
             Gathered::All(all) => {
                 shared.replies.gathered(conn, space, batch, (batch.changes, 0));

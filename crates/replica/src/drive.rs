@@ -68,7 +68,7 @@ impl Replica {
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.meter.received += bytes as u64;
-                space.take_gathered(&self.core, conn, batch, (changes, next_bytes));
+                space.take_gathered(&mut self.core, conn, batch, (changes, next_bytes));
             }
             ToDevice::Recalled { space, request } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };

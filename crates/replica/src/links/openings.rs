@@ -17,6 +17,9 @@ use crate::{core::Core, space::Space};
 
 /// The turn of a space that is far behind ends once it has been sent this much. It stays subscribed.
 const TURN_BYTES: u64 = 16 << 10;
+/// The first space keeps its place through this many cuts, which is enough for the longest change on the thinnest link. What
+/// it has of that change might be dropped while all the others take their turns.
+const TRIES: u32 = 4;
 /// After this long and two lags it may be the node that is slow, so another turn begins beside it.
 const OVERDUE_AFTER: Duration = Duration::from_secs(4);
 /// One cut ends several connections, and spaces may turn from one to the next within this time.
@@ -49,6 +52,8 @@ pub(crate) struct Openings {
     back_at: Now,
     served: usize,
     is_cut: bool,
+    /// How often they have come back since a turn was last of use, or the first space lost its place.
+    tries: u32,
 }
 
 impl Openings {
@@ -81,7 +86,8 @@ impl Openings {
             self.room = Some((self.served / 2).max(1));
         }
         // The others keep their places, but one that needs more than a whole connection must not keep them out.
-        if self.served == 0 {
+        if self.served == 0 && self.tries >= TRIES {
+            self.tries = 0;
             self.served_at.insert(first, now);
         }
     }
@@ -99,6 +105,7 @@ impl Openings {
         let Some(conn) = self.waiting.remove(&place) else { return };
         self.turns.insert(place.1, Turn { conn, began: None });
         if std::mem::take(&mut self.is_cut) {
+            self.tries = if self.served == 0 { self.tries + 1 } else { 1 };
             (self.back_at, self.served) = (now, 0);
         }
     }
@@ -139,7 +146,8 @@ impl Space {
         };
         let (began_at, before) = *turn.began.get_or_insert((now, self.meter.received));
         let free = openings.free();
-        if session.covers(0) && !session.awaits_content() || self.meter.received >= before + TURN_BYTES {
+        let is_through = session.covers(0) && !session.awaits_content() && self.stash.payloads().next().is_none();
+        if is_through || self.meter.received >= before + TURN_BYTES {
             openings.served += 1;
             openings.end_turn(self.id, now);
         } else if core.clock.due(began_at + patience) {

@@ -68,45 +68,65 @@ fn changes_that_are_longer_than_a_connection_lasts_come_down() {
     }
 }
 
+/// How many cuts pass until so many spaces each have their one new change of so many `bytes`. The first few have `backlogs`,
+/// and are not waited for.
+fn cuts_for_spaces(count: usize, bytes: Option<usize>, (link, backlogs, was_fast): ((u64, u64), usize, bool)) -> usize {
+    let mut edge = Edge::new(link);
+    let Depot { world, crew, office, .. } = &mut edge.depot;
+    let names = Vec::from_iter((0..12).map(|number| format!("type_{number}")));
+    let types = Vec::from_iter(names.iter().map(String::as_str));
+    world.set_link(*crew, Link::LAN);
+    world.start(*crew);
+    let mut spaces = Vec::from_iter((0..count).map(|_| world.create_space()));
+    spaces.sort();
+    let pairs = Vec::from_iter(spaces.iter().map(|&space| [*office, *crew].map(|it| Tablet { space, ..it })));
+    for pair @ [office, crew] in pairs.iter().copied() {
+        let grant = world.grant(&pair, Some(Role::Writer));
+        world.wait_saved(grant);
+        pair.into_iter().for_each(|tablet| world.select(tablet, &types));
+        types.iter().for_each(|ty| _ = world.create(office, ty));
+        [office, crew].into_iter().for_each(|tablet| _ = world.sync(tablet));
+    }
+    if was_fast {
+        world.isolate(*crew);
+    } else {
+        world.crash(*crew, Crash::Kill);
+    }
+    for [office, _] in &pairs[..backlogs] {
+        (0..2000).for_each(|_| _ = world.try_create(*office, "type_0", Some(500)).unwrap());
+    }
+    pairs.iter().for_each(|[office, _]| _ = world.try_create(*office, "type_9", bytes).unwrap());
+    pairs.iter().for_each(|[office, _]| _ = world.sync(*office));
+    world.set_link(*crew, Link { delay: ms(link.1 / 2), jitter: ms(0), bits_per_second: link.0 * 1000 });
+    if was_fast {
+        world.heal();
+        world.drop_connections(*crew, None);
+    } else {
+        world.start(*crew);
+    }
+    let is_done = |world: &mut World| pairs[backlogs..].iter().all(|it| world.status(it[1]).counts.present == 13);
+    edge.cut_up_to(300, is_done)
+}
+
 #[test]
 fn every_one_of_many_spaces_gets_its_turn() {
     let cases = [((20, 300), 0, false), ((20, 300), 0, true), ((20, 1500), 0, false), ((20, 300), 3, false)];
     for (link, backlogs, was_fast) in cases {
-        let mut edge = Edge::new(link);
-        let Depot { world, crew, office, .. } = &mut edge.depot;
-        let names = Vec::from_iter((0..12).map(|number| format!("type_{number}")));
-        let types = Vec::from_iter(names.iter().map(String::as_str));
-        world.set_link(*crew, Link::LAN);
-        world.start(*crew);
-        let mut spaces = Vec::from_iter((0..50).map(|_| world.create_space()));
-        spaces.sort();
-        let pairs = Vec::from_iter(spaces.iter().map(|&space| [*office, *crew].map(|it| Tablet { space, ..it })));
-        for pair @ [office, crew] in pairs.iter().copied() {
-            let grant = world.grant(&pair, Some(Role::Writer));
-            world.wait_saved(grant);
-            pair.into_iter().for_each(|tablet| world.select(tablet, &types));
-            types.iter().for_each(|ty| _ = world.create(office, ty));
-            [office, crew].into_iter().for_each(|tablet| _ = world.sync(tablet));
-        }
-        if was_fast {
-            world.isolate(*crew);
-        } else {
-            world.crash(*crew, Crash::Kill);
-        }
-        for [office, _] in &pairs[..backlogs] {
-            (0..2000).for_each(|_| _ = world.try_create(*office, "type_0", Some(500)).unwrap());
-        }
-        pairs.iter().for_each(|[office, _]| _ = world.create(*office, "type_9"));
-        pairs.iter().for_each(|[office, _]| _ = world.sync(*office));
-        world.set_link(*crew, Link { delay: ms(link.1 / 2), jitter: ms(0), bits_per_second: link.0 * 1000 });
-        if was_fast {
-            world.heal();
-            world.drop_connections(*crew, None);
-        } else {
-            world.start(*crew);
-        }
-        let is_done = |world: &mut World| pairs[backlogs..].iter().all(|it| world.status(it[1]).counts.present == 13);
-        let cuts = edge.cut_until(is_done);
+        let cuts = cuts_for_spaces(50, None, (link, backlogs, was_fast));
         assert!(cuts < 30, "{cuts} cuts at {link:?} with {backlogs} backlogs");
     }
+}
+
+/// Each connection carries about 10 KB.
+#[test]
+fn every_one_of_many_spaces_gets_its_photo() {
+    let cuts = cuts_for_spaces(50, Some(30_000), ((20, 1500), 0, false));
+    assert!(cuts < 50 * 5, "{cuts} cuts");
+}
+
+/// A device keeps what it has of 64 frames at most.
+#[test]
+fn every_one_of_many_spaces_gets_a_change_that_is_longer_than_a_connection_lasts() {
+    let cuts = cuts_for_spaces(90, Some(15_500), ((20, 1500), 0, false));
+    assert!(cuts < 90 * 3, "{cuts} cuts");
 }

@@ -47,8 +47,12 @@ impl Edge {
 
     /// Resets the crew's connections every 10 s, until `is_done`, and says how often it did.
     pub fn cut_until(&mut self, is_done: impl Fn(&mut World) -> bool) -> usize {
+        self.cut_up_to(100, is_done)
+    }
+
+    pub fn cut_up_to(&mut self, most: usize, is_done: impl Fn(&mut World) -> bool) -> usize {
         let Depot { world, crew, .. } = &mut self.depot;
-        for cuts in 0..100 {
+        for cuts in 0..most {
             if world.run_until(secs(10), &is_done).is_some() {
                 return cuts;
             }

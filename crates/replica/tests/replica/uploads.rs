@@ -1,5 +1,7 @@
 //! Large payloads hold up only those that are like them, and stay with no owner that cannot save them.
 
+use std::time::Duration;
+
 use instep_model::Role;
 use instep_replica::Target;
 use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
@@ -92,6 +94,41 @@ fn an_upload_or_a_long_batch_leaves_an_owner_that_is_cut_off_from_the_others() {
         world.wait_until("it is saved", secs(200), |world| world.is_saved(change));
         let sent = world.traffic(crew).bytes_up - before;
         assert!(sent < bytes + bytes / 6, "{sent} for {bytes}");
+    }
+}
+
+/// Writes a batch that takes 200 s of the link, and once 60% of it is up, cuts its owner off from the others for a while. Gives the
+/// time from then until it is saved.
+fn save_past_a_cut_off_owner(dark: Duration, are_all_dark: bool) -> Duration {
+    let mut depot = Depot::new(2);
+    let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
+    world.set_link(crew, link(200));
+    let change = world.write_batch(crew, vec![(Target::Create(ty("order")), Some(4800)); 1000]).unwrap()[999].change;
+    world.run_for(secs(120));
+    let owners = world.owners(crew.space);
+    let set_cuts = |world: &mut World, is_dark| {
+        let pairs = owners.iter().flat_map(|from| owners.iter().map(move |to| (*from, *to)));
+        let pairs = pairs.filter(|(from, to)| from != to && (are_all_dark || [*from, *to].contains(&home)));
+        pairs.for_each(|(from, to)| world.set_cut(from, to, is_dark));
+    };
+    set_cuts(world, true);
+    world.run_until(dark, |world| world.is_saved(change)).unwrap_or_else(|| {
+        set_cuts(world, false);
+        dark + world.wait_until("it is saved", secs(400), |world| world.is_saved(change))
+    })
+}
+
+#[test]
+fn a_batch_that_is_over_half_up_leaves_an_owner_that_stays_cut_off() {
+    let took = save_past_a_cut_off_owner(secs(400), false);
+    assert!(took < secs(220), "{took:?}");
+}
+
+#[test]
+fn a_batch_goes_back_to_the_owner_that_has_most_of_it_once_that_is_in_touch_again() {
+    for (dark_s, are_all_dark) in [(6, false), (20, false), (6, true), (13, true), (20, true)] {
+        let took = save_past_a_cut_off_owner(secs(dark_s), are_all_dark);
+        assert!(took < secs(80 + dark_s + 15), "{took:?} after {dark_s} s; all dark: {are_all_dark}");
     }
 }
 

@@ -106,6 +106,11 @@ impl Hedging {
         self.keeper.is_some()
     }
 
+    /// Has offers go to a node that has much of a long batch.
+    pub fn keep_to(&mut self, node: NodeIndex) {
+        self.keeper = Some(Keeper { node, dialled_at: None });
+    }
+
     /// Notes that no node has parts that matter any more.
     pub fn release(&mut self) {
         self.keeper = None;
@@ -133,7 +138,7 @@ impl Hedging {
         let is_slow = frame_bytes < THIN_FRAME_BYTES || core.links.round_trip() > HEDGE_AFTER;
         let is_worth_it = bytes > KEPT_FRAMES * frame_bytes || is_slow || self.has_keeper();
         if let Some(link) = core.links.open.get(&conn).filter(|_| is_worth_it) {
-            self.keeper = Some(Keeper { node: link.node, dialled_at: None });
+            self.keep_to(link.node);
         }
     }
 

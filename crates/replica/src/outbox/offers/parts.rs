@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use instep_wire::{BatchName, ConnId, ToNode, encode};
 
-use super::{Offers, Round, Seq, Size, Stage, read_encoded};
+use super::{Offers, Seq, Size, Stage, choosing::Round, read_encoded};
 use crate::{Result, core::Core, space::Space};
 
 /// A batch goes in parts if it is longer than this many frames,
@@ -23,9 +23,16 @@ pub(super) fn goes_in_parts(size: Size, frame_bytes: usize) -> bool {
 /// So many of a batch's changes, and so many bytes of the next one's record.
 type Reach = (u32, u32);
 
+/// About how many bytes of a batch lie within a reach.
+fn bytes_within(batch: BatchName, (changes, bytes): Reach) -> usize {
+    ((batch.bytes / batch.changes.max(1)) as usize).saturating_mul(changes as usize).saturating_add(bytes as usize)
+}
+
 #[derive(Debug)]
 pub(super) struct Parts {
     name: BatchName,
+    /// What the node has last said that it has.
+    gathered: Reach,
     /// What the node will have once all that is sent has arrived.
     next: Reach,
     /// The same after each part that is not yet answered.
@@ -44,8 +51,14 @@ impl Parts {
         self.expected.is_empty() && !self.is_all_sent()
     }
 
+    /// About how much the node has, unless that is all.
+    pub fn unfinished_bytes(&self) -> Option<usize> {
+        (self.gathered.0 < self.name.changes).then(|| bytes_within(self.name, self.gathered))
+    }
+
     /// Takes the answer to the oldest part.
     fn answered(&mut self, reach: Reach) {
+        self.gathered = reach;
         self.is_astray |= self.expected.pop_front() != Some(reach);
         if self.is_astray && self.expected.is_empty() {
             (self.next, self.is_astray) = (reach.min((self.name.changes, 0)), false);
@@ -75,17 +88,24 @@ impl Space {
         let (size, begun_at) = (self.outbox.size(last), self.offers.begun.insert(last, round.node));
         // Probes go round the owners, which keep what they have been sent.
         let is_begun = begun_at.is_some_and(|node| node == round.node || self.offers.probing.is_on());
-        let batch =
-            BatchName { last: self.outbox.changes[&last].id, changes: size.changes as u32, bytes: size.bytes as u32 };
         let expected = is_begun.then_some((0, 0)).into_iter().collect();
-        let parts = Parts { name: batch, next: (0, 0), expected, is_astray: is_begun };
+        let parts = Parts { name: self.name_of(last), gathered: (0, 0), next: (0, 0), expected, is_astray: is_begun };
         self.offers.note_sent(last, round.sent(size, Stage::InParts(Box::new(parts))));
         self.offers.review_parts(last);
         if is_begun {
-            let standing = Some(self.standing(core));
-            let question = ToNode::OfferPart { space: self.id, standing, batch, after: 0, records: Bytes::new() };
-            self.send_for(core, round.conn, encode(&question), [last]);
+            self.send_for(core, round.conn, encode(&self.question_about(core, last)), [last]);
         }
+    }
+
+    fn name_of(&self, last: Seq) -> BatchName {
+        let size = self.outbox.size(last);
+        BatchName { last: self.outbox.changes[&last].id, changes: size.changes as u32, bytes: size.bytes as u32 }
+    }
+
+    /// The message that asks a node how much of a batch it has.
+    pub(super) fn question_about(&self, core: &Core, last: Seq) -> ToNode {
+        let (standing, batch) = (Some(self.standing(core)), self.name_of(last));
+        ToNode::OfferPart { space: self.id, standing, batch, after: 0, records: Bytes::new() }
     }
 
     /// Sends the next part of a batch that has any left, and says whether it could. A batch stays on its connection,
@@ -140,13 +160,13 @@ impl Space {
     }
 
     /// Takes in how much of a batch the node has.
-    pub fn take_gathered(&mut self, core: &Core, conn: ConnId, batch: BatchName, reach @ (changes, bytes): Reach) {
+    pub fn take_gathered(&mut self, core: &mut Core, conn: ConnId, batch: BatchName, reach: Reach) {
         let Some((last, _)) = self.outbox.find(&batch.last) else { return };
+        self.offers.weigh_head_start(core, conn, last, bytes_within(batch, reach));
         let Some(sent) = self.offers.sent.get_mut(&last).filter(|sent| sent.conn == conn) else { return };
         let Stage::InParts(parts) = &mut sent.stage else { return };
         parts.answered(reach);
-        let gathered_bytes = (sent.size.bytes / sent.size.changes).saturating_mul(changes as usize);
-        self.offers.hedging.note_gathered(core, conn, gathered_bytes.saturating_add(bytes as usize));
+        self.offers.hedging.note_gathered(core, conn, bytes_within(batch, reach));
         self.offers.review_parts(last);
     }
 }

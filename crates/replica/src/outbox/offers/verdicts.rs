@@ -69,6 +69,7 @@ impl Space {
                 // It has gone to another owner since, whose answer will do.
                 (_, None) => {}
                 (Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom, _) => {
+                    offers.note_head_start(core, last);
                     offers.forget(last);
                     offers.again.insert(last);
                     if let Some(bytes) = payload {
