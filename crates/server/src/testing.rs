@@ -10,9 +10,8 @@ use std::{fs, thread};
 
 use instep_disk::RealDisk;
 use instep_model::{ClusterMap, DeviceId, Digest, NodeInfo, Role, SecretKey, SpaceId};
-use instep_net::{Client, ClusterFolder, generate_key};
+use instep_net::{Client, ClusterFolder, LocalPorts, generate_key};
 use instep_node::{SpaceStatus, Status};
-use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
 use crate::{Options, Server, listen};
@@ -31,7 +30,7 @@ struct Slot {
     key: SecretKey,
     server: Option<Server>,
     /// Bound and not listening, so that no other test is given the port while the node is down.
-    _reservation: Socket,
+    _reservation: LocalPorts,
 }
 
 impl TestCluster {
@@ -166,14 +165,11 @@ impl TestCluster {
     }
 }
 
-/// A free loopback port. While the socket lives, only a listener that asks for the port by number can have it.
-pub fn reserve_port() -> (Socket, SocketAddr) {
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).expect("a socket");
-    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).expect("a free port");
-    // Set after binding, or the kernel could hand the same port to two reservations.
-    socket.set_reuse_address(true).expect("a socket option");
-    let address = socket.local_addr().ok().and_then(|address| address.as_socket()).expect("an IP address");
-    (socket, address)
+/// A free loopback port, which is reserved while the first value lives.
+pub fn reserve_port() -> (LocalPorts, SocketAddr) {
+    let reserved = LocalPorts::reserve(1, &[]).expect("a free port");
+    let address = reserved.addresses[0].parse().expect("an IP address");
+    (reserved, address)
 }
 
 /// Asks again and again until `ask` has an answer, and panics after 30 s.

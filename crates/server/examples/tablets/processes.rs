@@ -42,7 +42,7 @@ pub struct Cluster {
     pub nodes: Vec<Process>,
     pub map: ClusterMap,
     pub admin: SecretKey,
-    _kept: (TempDir, Vec<socket2::Socket>),
+    _kept: (TempDir, Vec<instep_net::LocalPorts>),
 }
 
 impl Cluster {
