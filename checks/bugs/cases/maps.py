@@ -278,6 +278,37 @@ def devices_never_take_the_map_of_a_restored_cluster(rig: Rig) -> Seen:
     return _all_save(tablet, spaces, 70)
 
 
+@case(40)
+def devices_ignore_the_copied_file_of_a_restored_cluster(rig: Rig) -> Seen:
+    """After the backup each node is replaced at a new address. In the control the tablet is off meanwhile."""
+    first, spaces = rig.start(), rig.spaces(2)
+    tablet = rig.device("tablet", ["order"], spaces)
+    rig.back_up()
+    old_file = rig.map.read_text()
+    if rig.is_control:
+        tablet.stop()
+    for node in first:
+        rig.instep("cluster", "replace-node", rig.cluster, node.index, "--address", rig.next_address(), "--no-wait")
+        rig.new_node().start()
+        _until_the_change_ends(rig, node)
+    time.sleep(2)
+    for node in rig.nodes:
+        node.wipe()
+    rig.map.write_text(old_file)
+    # The operator vouches for the keys of the replaced nodes.
+    for mark in rig.cluster.glob("node-*.removed"):
+        mark.unlink()
+    for node in first:
+        node.restore()
+        node.start("--recover")
+    rig.ready()
+    rig.instep("cluster", "open", rig.cluster)
+    tablet.stop()
+    shutil.copy(rig.map, tablet.data / "cluster.toml")
+    tablet.start()
+    return _all_save(tablet, spaces, 70)
+
+
 @case(100)
 def revoking_an_admin_again_after_a_restore_wedges_devices(rig: Rig) -> Seen:
     """After the backup, that admin enrolled a tablet and was revoked. In the control the cluster's key enrols it."""

@@ -1,0 +1,84 @@
+"""A command gives away a secret, or doubles what it imports."""
+
+import collections
+import contextlib
+import fcntl
+import multiprocessing
+import os
+import random
+import re
+import socket
+import time
+from functools import partial
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+from catalogue import Seen, case
+from processes import HOST
+from rig import Rig
+from waits import aside, need, until
+
+NOBODY = 65534
+
+
+def _pose_as_the_host(folder: Path, port: int, takes_locks: bool, owner: Connection) -> None:
+    os.setgroups([])
+    os.setgid(NOBODY)
+    os.setuid(NOBODY)
+    with contextlib.ExitStack() as held:
+        listener = held.enter_context(socket.create_server((HOST, port)))
+        listener.settimeout(10)
+        for name in ("address", "host.lock", "run.lock") if takes_locks else ():
+            with contextlib.suppress(OSError):
+                fcntl.flock(held.enter_context((folder / "api" / name).open()), fcntl.LOCK_EX)
+        owner.send(os.access(folder / "cluster.toml", os.R_OK) and not os.access(folder / "token", os.R_OK))
+        try:
+            owner.send(listener.accept()[0].recv(4096))
+        except TimeoutError:
+            owner.send(b"")
+
+
+@case(15)
+def another_user_of_the_machine_is_sent_the_token(rig: Rig) -> Seen:
+    """That user listens on the port of a host that has ended, and locks what it can open. The control takes no lock."""
+    os.umask(0o022)
+    rig.folder.parent.chmod(0o755)
+    rig.start()
+    tablet = rig.device("tablet", ["order"])
+    tablet.stop()
+    ours, theirs = multiprocessing.Pipe()
+    arguments = (tablet.data, tablet.http_port, not rig.is_control, theirs)
+    multiprocessing.get_context("fork").Process(target=_pose_as_the_host, args=arguments, daemon=True).start()
+    theirs.close()
+    need(ours.recv(), "the other user listens, and can read the device's folder but not its token")
+    rig.attempt("status", "--device", tablet.data, limit=8)
+    is_sent = (tablet.data / "token").read_bytes().strip() in ours.recv()
+    return is_sent, f"the other user is sent the token: {is_sent}"
+
+
+@case(60)
+def records_are_doubled_when_their_host_is_killed(rig: Rig) -> Seen:
+    """An import that fails is finished with the `--skip` that it prints. The control kills no host."""
+    count, file = 20_000, rig.folder / "orders.jsonl"
+    file.write_text("".join(f'{{"n": {n}}}\n' for n in range(count)))
+    nodes = rig.start()
+    devices = [rig.device(f"tablet{n}") for n in range(24)]
+    for node in nodes:
+        node.stop()
+    wrong = cut_short = 0
+    for device in devices:
+        of_orders = ("--type", "order", "--device", device.data)
+        importing = aside(rig.attempt, "import", "--records", file, *of_orders)
+        until(partial(device.held, "order"), "the import begins", pause=0.005)
+        time.sleep(random.random() * 0.2)
+        cut_short += not importing.done()
+        if not rig.is_control:
+            device.kill()
+        if (ended := importing.result()).code != 0:
+            skip = re.search(r"--skip (\d+)", ended.error)
+            rig.instep("import", "--records", file, "--skip", skip[1] if skip else 0, *of_orders)
+        held = collections.Counter(rig.instep("export", "--records", "-", *of_orders).splitlines())
+        wrong += len(held) != count or held.total() != count
+        device.kill()
+    need(cut_short, "a host is killed during an import")
+    return wrong > 0, f"records are doubled or missing after {wrong} of {cut_short} interrupted imports"
