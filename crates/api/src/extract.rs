@@ -62,9 +62,9 @@ pub fn optional<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
     if text.is_empty() { Ok(None) } else { text.parse().map(Some).map_err(de::Error::custom) }
 }
 
-/// Parses the query parameter `name`, which has change ids joined by commas. An empty one counts as absent.
+/// Parses the query parameter `name`, which has change ids joined by commas. An empty one names no change.
 pub fn heads(name: &str, list: Option<String>) -> Result<Option<Heads>> {
-    let heads = list.filter(|list| !list.is_empty()).map(|list| list.split(',').map(str::parse::<ChangeId>).collect());
+    let heads = list.map(|list| list.split(',').filter(|_| !list.is_empty()).map(str::parse::<ChangeId>).collect());
     heads.transpose().map_err(|error| Code::Invalid.because(format!("one of `{name}` is {error}")))
 }
 

@@ -122,7 +122,7 @@ pub struct NewObject {
     ty: String,
     /// Makes the request safe to repeat: with the same key, type and payload, this device gives the same object again,
     /// and writes nothing. At most 256 bytes.
-    #[param(max_length = 256)]
+    #[param(min_length = 1, max_length = 256)]
     key: Option<String>,
     /// A merge patch to write before the body, in one batch with it, such as a file's name. Not with a `key`.
     patch: Option<String>,
@@ -148,7 +148,7 @@ pub async fn create_object(
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
-    let [key, patch] = [new.key, new.patch].map(|given| given.filter(|given| !given.is_empty()));
+    let (key, patch) = (new.key, new.patch.filter(|patch| !patch.is_empty()));
     if key.is_some() && patch.is_some() {
         return Err(Code::Invalid.because("give `key` or `patch`, not both"));
     }
@@ -213,7 +213,7 @@ pub async fn delete_object(space: Joined, Path(path): Path<ObjectPath>, until: U
 pub struct BatchKey {
     /// Makes the request safe to repeat. It is the key of the last write, which must start an object with one payload.
     /// If it has been used, nothing is written, and the answer lists no writes.
-    #[param(max_length = 256)]
+    #[param(min_length = 1, max_length = 256)]
     key: Option<String>,
 }
 
@@ -238,7 +238,7 @@ pub async fn write_batch(
             batch_write(write).map_err(|error| error.error.because(format!("writes[{index}]: {error}")))
         };
         let writes = writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>()?;
-        let written = match key.filter(|key| !key.is_empty()) {
+        let written = match key {
             Some(key) => space.batch_keyed(&key, writes)?.into_iter(),
             None => space.batch(writes)?.into_iter(),
         };
@@ -252,11 +252,13 @@ fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
     let patch = write.patch.map(|patch| Content::new(Kind::Patch, patch.0));
     let mut contents = patch.into_iter().chain(write.bytes.map(|bytes| Content::bytes(bytes.0)));
     let first = contents.next().ok_or_else(|| Code::Invalid.because("give `patch`, `bytes` or both"))?;
-    let write = match (write.ty, write.object, write.parents.filter(|parents| !parents.is_empty())) {
-        (Some(ty), None, None) => Write::create(type_name(&ty)?, first),
+    let write = match (write.ty, write.object, write.parents) {
+        (Some(ty), None, parents) if parents.as_ref().is_none_or(|it| it.is_empty()) => {
+            Write::create(type_name(&ty)?, first)
+        }
         (None, Some(object), None) => Write::change(object, first),
         (None, Some(object), Some(parents)) => Write::change_from(object, parents, first),
-        (Some(_), None, Some(_)) => return Err(Code::Invalid.because("a new object has no `parents`")),
+        (Some(_), None, _) => return Err(Code::Invalid.because("a new object has no `parents`")),
         _ => return Err(Code::Invalid.because("give either `type` or `object`")),
     };
     Ok(contents.fold(write, Write::then))
