@@ -25,7 +25,7 @@ use std::{fmt::Debug, io, sync::Arc};
 
 pub use forgiving::{ForgivingDisk, PAGE_BYTES, is_bad_sector};
 pub use job::{Job, Ticket};
-pub use lock::close_inherited_locks;
+pub use lock::{FILE as LOCK_FILE, close_inherited_locks};
 pub use real::RealDisk;
 pub use room::Room;
 pub use shadow::ShadowDisk;

@@ -12,6 +12,7 @@ use rustix::fs::{FlockOperation, flock};
 
 use crate::{Lock, real::naming};
 
+/// The name of the file that is locked.
 pub const FILE: &str = ".lock";
 
 pub enum Access {

@@ -67,7 +67,7 @@ impl ShadowDisk {
     /// Lays a shadow over the directory.
     pub fn over(root: impl AsRef<Path>) -> io::Result<Self> {
         Ok(Self {
-            root: std::path::absolute(root)?,
+            root: fs::canonicalize(&root).map_err(|error| naming(root.as_ref(), error))?,
             changes: Mutex::default(),
             descriptors: Descriptors::new(false, USUAL_OPEN_FILES),
         })

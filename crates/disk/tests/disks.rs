@@ -221,3 +221,47 @@ fn taking_the_lock_changes_no_file() {
     let _lock = RealDisk::open(folder.path()).unwrap().lock().unwrap();
     assert_eq!(std::fs::read(path).unwrap(), b"as it was");
 }
+
+#[test]
+fn a_holder_whose_lock_file_was_removed_overwrites_nothing_of_the_next() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let [first, next] = [(); 2].map(|()| RealDisk::open(folder.path()).unwrap());
+    let (_lock, file) = (first.lock().unwrap(), first.create("log").unwrap());
+    std::fs::remove_file(folder.path().join(".lock")).unwrap();
+    let _lock = next.lock().unwrap();
+    next.open("log").unwrap().write_at(0, b"confirmed").unwrap();
+    for outcome in [file.write_at(0, b"over it"), file.truncate(1)] {
+        assert_eq!(outcome.map_err(|error| error.kind()), Err(GONE));
+    }
+    assert_eq!(next.read("log").unwrap().unwrap(), b"confirmed");
+}
+
+#[test]
+fn a_disk_outlives_a_folder_that_its_path_led_through() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let (job, data) = (folder.path().join("job"), folder.path().join("job/../data"));
+    std::fs::create_dir(&job).unwrap();
+    let (real, shadow) = (RealDisk::open(&data).unwrap(), ShadowDisk::over(&data).unwrap());
+    let _lock = real.lock().unwrap();
+    std::fs::remove_dir(job).unwrap();
+    real.replace("log", b"kept").unwrap();
+    assert_eq!(shadow.read("log").unwrap().unwrap(), b"kept");
+}
+
+#[test]
+fn threads_that_need_the_same_new_folder_all_get_it() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let (disk, start) = (RealDisk::open(folder.path()).unwrap(), std::sync::Barrier::new(8));
+    let create_all = |thread| {
+        let create = |round| {
+            start.wait();
+            disk.create(&format!("{round}/deep/down/{thread}")).inspect(|_| std::thread::yield_now()).err()
+        };
+        Vec::from_iter((0..500).filter_map(create))
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..8).map(|thread| scope.spawn(move || create_all(thread))));
+        let errors = Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
+        assert!(errors.is_empty(), "{errors:?}");
+    });
+}

@@ -8,6 +8,8 @@ use std::{
     time::SystemTime,
 };
 
+use rustix::fs::{AtFlags, statat};
+
 /// A file's device and inode. No other file can have them while it is open.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Identity(u64, u64);
@@ -15,6 +17,12 @@ pub(crate) struct Identity(u64, u64);
 impl Identity {
     pub fn of(file: &fs::File) -> io::Result<Self> {
         file.metadata().map(|metadata| Self(metadata.dev(), metadata.ino()))
+    }
+
+    /// Whether `name` in `folder` is another file than this, wherever the folder has been moved.
+    #[allow(clippy::unnecessary_cast, reason = "the fields' types differ between systems")]
+    pub fn is_replaced_in(self, folder: &fs::File, name: &str) -> bool {
+        statat(folder, name, AtFlags::empty()).is_ok_and(|it| self != Self(it.st_dev as u64, it.st_ino as u64))
     }
 
     pub fn confirm_at(self, path: &Path) -> io::Result<()> {

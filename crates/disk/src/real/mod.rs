@@ -49,13 +49,24 @@ impl Claim {
             _ => error,
         })
     }
+
+    /// Fails if the directory has another lock file by now. Whoever has made that may have written to the same files.
+    fn rule_out_a_successor(&self) -> io::Result<()> {
+        let held = locked(&self.held).upgrade().zip(locked(&self.folder).upgrade());
+        match held {
+            Some((identity, folder)) if identity.is_replaced_in(&folder, lock::FILE) => Err(gone(&self.path)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl RealDisk {
     /// Opens the directory, creating it durably if it is missing.
     pub fn open(root: impl AsRef<Path>) -> io::Result<RealDisk> {
-        let root = std::path::absolute(root)?;
-        durable::make_folder(&root).map_err(|error| naming(&root, error))?;
+        // As given, the path may lead through other folders, which can go while this one is in use.
+        let given = root.as_ref();
+        let root =
+            durable::make_folder(given).and_then(|()| fs::canonicalize(given)).map_err(|error| naming(given, error))?;
         let claim = Arc::new(Claim { path: root.join(lock::FILE), held: Mutex::default(), folder: Mutex::default() });
         Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES), claim })
     }
@@ -86,7 +97,8 @@ impl RealDisk {
     /// A folder is not made again if files that are in use went with it: what is written there would be of no use alone.
     fn make_folder(&self, folder: &Path) -> io::Result<()> {
         match folder.ancestors().take_while(|folder| !folder.exists()).last() {
-            Some(missing) if self.descriptors.is_in_use(missing) => Err(gone(missing)),
+            // Another thread may have made it, and opened a file there, between the two looks.
+            Some(missing) if self.descriptors.is_in_use(missing) && !missing.exists() => Err(gone(missing)),
             _ => self.claim.confirm().and_then(|()| fs::create_dir_all(folder)),
         }
     }
@@ -253,6 +265,7 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.claim.rule_out_a_successor()?;
         self.handle.change(|file| file.write_all_at(bytes, offset)).map_err(write_failure)
     }
 
@@ -265,6 +278,7 @@ impl File for RealFile {
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
+        self.claim.rule_out_a_successor()?;
         self.handle.change(|file| file.set_len(len))
     }
 
