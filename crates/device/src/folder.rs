@@ -2,9 +2,9 @@
 
 use std::{fs, io, path::Path, sync::Arc};
 
-use instep_disk::{Disk, RealDisk, ShadowDisk, durable};
+use instep_disk::{Disk, LOCK_FILE, RealDisk, ShadowDisk, durable};
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{FileError, read_cluster, write_cluster, write_key, write_token};
+use instep_net::{read_cluster, write_cluster, write_key, write_token};
 
 use crate::{
     Error, Result,
@@ -13,41 +13,63 @@ use crate::{
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_FILE: &str = "token";
+const SECRET_FILES: [&str; 3] = [KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE];
+/// The cluster file's name until all else is there. It is written first, so it marks the files of a call that was killed.
+const UNFINISHED_FILE: &str = "unfinished-cluster.toml";
 
-/// Fills a new or empty folder, or leaves nothing. The cluster file comes last, so a folder that has it is complete.
+/// Fills a new, empty or unfinished folder, or leaves nothing.
 pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
     let absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
-    let (folders, mut files): (Vec<_>, _) = (dir.ancestors().take_while(absent).collect(), Vec::new());
-    fill(dir, cluster, key, &mut files).inspect_err(|_| {
-        files.iter().rev().for_each(|name| drop(fs::remove_file(dir.join(name))));
-        folders.iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    let folders: Vec<_> = dir.ancestors().take_while(absent).collect();
+    take_and_fill(dir, cluster, key).inspect_err(|_| folders.iter().for_each(|folder| drop(fs::remove_dir(folder))))
+}
+
+fn take_and_fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
+    let disk = RealDisk::open(dir).map_err(cannot_make(dir))?;
+    // Looked at twice, so that a folder which is somebody else's gets no lock file.
+    ensure_unused(dir)?;
+    let _lock = disk.lock().map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => Error::Exists(dir.into()),
+        _ => cannot_make(dir)(error).into(),
+    })?;
+    ensure_unused(dir)?;
+    fill(&disk, cluster, key).inspect_err(|_| {
+        let _ = disk.rename(CLUSTER_FILE, UNFINISHED_FILE);
+        let _ = SECRET_FILES.iter().chain(&[UNFINISHED_FILE, LOCK_FILE]).try_for_each(|name| disk.remove(name));
     })
 }
 
-/// Adds to `begun` each file that may be there because of this call.
-fn fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey, begun: &mut Vec<&str>) -> Result<()> {
-    let named = |error: io::Error| io::Error::new(error.kind(), format!("cannot make {}: {error}", dir.display()));
-    durable::make_folder(dir).map_err(named)?;
-    // A freshly mounted volume, or a folder that a file manager has looked at, counts as empty.
-    let is_clutter = |name: &str| name.starts_with('.') || name == "lost+found";
-    for entry in fs::read_dir(dir).map_err(named)? {
-        if !is_clutter(&entry.map_err(named)?.file_name().to_string_lossy()) {
+fn ensure_unused(dir: &Path) -> Result<()> {
+    let is_unfinished = is_unfinished(dir);
+    for entry in fs::read_dir(dir).map_err(cannot_make(dir))? {
+        let name = entry.map_err(cannot_make(dir))?.file_name().to_string_lossy().into_owned();
+        // A freshly mounted volume, or a folder that a file manager has looked at, counts as empty.
+        let is_clutter = name.starts_with('.') || name == "lost+found";
+        let is_leftover = is_unfinished && (name == UNFINISHED_FILE || SECRET_FILES.contains(&&*name));
+        if !is_clutter && !is_leftover {
             return Err(Error::Exists(dir.into()));
         }
     }
-    match write_key(&dir.join(KEY_FILE), key) {
-        // Another process was quicker.
-        Err(FileError::Write(_, error)) if error.kind() == io::ErrorKind::AlreadyExists => {
-            return Err(Error::Exists(dir.into()));
-        }
-        written => {
-            begun.extend([KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE, CLUSTER_FILE]);
-            written?;
-        }
-    }
-    key::write(dir, SPARE_KEY_FILE, key).map_err(named)?;
+    Ok(())
+}
+
+fn fill(disk: &RealDisk, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
+    let dir = disk.root();
+    write_cluster(&dir.join(UNFINISHED_FILE), cluster)?;
+    SECRET_FILES.iter().try_for_each(|name| disk.remove(name)).map_err(cannot_make(dir))?;
+    write_key(&dir.join(KEY_FILE), key)?;
+    key::write(dir, SPARE_KEY_FILE, key).map_err(cannot_make(dir))?;
     write_token(&dir.join(TOKEN_FILE))?;
-    Ok(write_cluster(&dir.join(CLUSTER_FILE), cluster)?)
+    disk.rename(UNFINISHED_FILE, CLUSTER_FILE).map_err(cannot_make(dir))?;
+    Ok(durable::sync_name(&dir.join(CLUSTER_FILE)).map_err(cannot_make(dir))?)
+}
+
+fn is_unfinished(dir: &Path) -> bool {
+    dir.join(UNFINISHED_FILE).exists() && !dir.join(CLUSTER_FILE).exists()
+}
+
+fn cannot_make(dir: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot make {}: {error}", dir.display()))
 }
 
 /// Reads the folder's key and cluster, and lets `open` take its disk.
@@ -56,6 +78,9 @@ pub(crate) fn open<T>(
     read_only: bool,
     open: impl FnOnce(Arc<dyn Disk>, SecretKey, ClusterMap) -> instep_replica::Result<T>,
 ) -> Result<(T, StoredKey)> {
+    if is_unfinished(dir) {
+        return Err(Error::NotADevice(dir.into()));
+    }
     let (stored, cluster) = (StoredKey::read(dir)?, read_cluster(&dir.join(CLUSTER_FILE))?);
     let disk: Arc<dyn Disk> = if read_only { Arc::new(ShadowDisk::over(dir)?) } else { Arc::new(RealDisk::open(dir)?) };
     let opened = open(disk, stored.key.clone(), cluster);

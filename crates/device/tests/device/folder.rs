@@ -30,6 +30,27 @@ fn init_never_overwrites_a_device() {
 }
 
 #[test]
+fn init_goes_on_after_a_kill_and_takes_no_key_for_a_leftover() {
+    let (made, folder) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let init = |dir: &TempDir, seed| Device::init_with(dir, &absent_cluster(), &SecretKey::from_seed([seed; 32]));
+    init(&made, 1).unwrap();
+    let secrets = ["device.key", "spare-device.key", "token"];
+    for written in 0..=secrets.len() {
+        let killed = TempDir::new().unwrap();
+        fs::copy(made.path().join("cluster.toml"), killed.path().join("unfinished-cluster.toml")).unwrap();
+        for name in &secrets[..written] {
+            fs::copy(made.path().join(name), killed.path().join(name)).unwrap();
+        }
+        assert!(matches!(Device::open_with(&killed, offline()), Err(Error::NotADevice(_))));
+        let id = init(&killed, 2).unwrap();
+        assert_eq!(Device::open_with(&killed, offline()).unwrap().id(), id);
+    }
+    fs::copy(made.path().join("device.key"), folder.path().join("device.key")).unwrap();
+    assert!(matches!(init(&folder, 2), Err(Error::Exists(_))));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
+#[test]
 fn a_bad_cluster_file_is_named_and_no_folder_is_made() {
     let scratch = TempDir::new().unwrap();
     let (file, folder) = (scratch.path().join("wrong.toml"), scratch.path().join("tablet"));
