@@ -6,4 +6,4 @@
 
 **Fix.** The folder must still be missing after the file has been found.
 
-**Test.** `threads_that_need_the_same_new_folder_all_get_it` in `crates/disk`. It races 8 threads 500 times, and does not force the order.
+**Test.** `a_folder_that_another_thread_has_just_made…` in `crates/disk` forces the order. A first test raced 8 threads 500 times, and passed without the fix.

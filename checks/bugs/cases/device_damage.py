@@ -43,7 +43,7 @@ def retry_saves_a_part_of_a_damaged_batch(rig: Rig) -> Seen:
 
 @case(30)
 def damage_to_an_old_commit_drops_new_writes_as_saved(rig: Rig) -> Seen:
-    """The commit took a saved batch out of the outbox, whose numbers three new writes have. The control flips no bit."""
+    """The commit took a saved batch out of the outbox, and new writes have its numbers. The control flips no bit."""
     nodes = rig.start()
     link = Link()
     office, tablet = rig.device("office"), rig.device("tablet", ["order", "note"], link=link)

@@ -247,21 +247,3 @@ fn a_disk_outlives_a_folder_that_its_path_led_through() {
     real.replace("log", b"kept").unwrap();
     assert_eq!(shadow.read("log").unwrap().unwrap(), b"kept");
 }
-
-#[test]
-fn threads_that_need_the_same_new_folder_all_get_it() {
-    let folder = tempfile::TempDir::new().unwrap();
-    let (disk, start) = (RealDisk::open(folder.path()).unwrap(), std::sync::Barrier::new(8));
-    let create_all = |thread| {
-        let create = |round| {
-            start.wait();
-            disk.create(&format!("{round}/deep/down/{thread}")).inspect(|_| std::thread::yield_now()).err()
-        };
-        Vec::from_iter((0..500).filter_map(create))
-    };
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..8).map(|thread| scope.spawn(move || create_all(thread))));
-        let errors = Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
-        assert!(errors.is_empty(), "{errors:?}");
-    });
-}

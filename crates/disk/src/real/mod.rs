@@ -96,10 +96,9 @@ impl RealDisk {
 
     /// A folder is not made again if files that are in use went with it: what is written there would be of no use alone.
     fn make_folder(&self, folder: &Path) -> io::Result<()> {
-        match folder.ancestors().take_while(|folder| !folder.exists()).last() {
-            // Another thread may have made it, and opened a file there, between the two looks.
-            Some(missing) if self.descriptors.is_in_use(missing) && !missing.exists() => Err(gone(missing)),
-            _ => self.claim.confirm().and_then(|()| fs::create_dir_all(folder)),
+        match removed_in_use(folder, |missing| self.descriptors.is_in_use(missing)) {
+            Some(missing) => Err(gone(missing)),
+            None => self.claim.confirm().and_then(|()| fs::create_dir_all(folder)),
         }
     }
 
@@ -118,6 +117,13 @@ impl RealDisk {
     fn anchored(&self) -> MutexGuard<'_, BTreeSet<String>> {
         locked(&self.anchored)
     }
+}
+
+/// The highest missing folder on the way to `folder`, if a file that it held is in use.
+fn removed_in_use(folder: &Path, is_in_use: impl Fn(&Path) -> bool) -> Option<&Path> {
+    let missing = folder.ancestors().take_while(|folder| !folder.exists()).last()?;
+    // Another thread may have made it meanwhile, and opened a file there.
+    (is_in_use(missing) && !missing.exists()).then_some(missing)
 }
 
 fn options(create: bool) -> fs::OpenOptions {
@@ -291,4 +297,12 @@ impl File for RealFile {
 fn a_write_into_a_bad_sector_is_known_for_one() {
     assert!(crate::is_bad_sector::<()>(&Err(write_failure(io::Error::from_raw_os_error(crate::forgiving::EIO)))));
     assert_eq!(write_failure(ErrorKind::QuotaExceeded.into()).kind(), ErrorKind::StorageFull);
+}
+
+#[test]
+fn a_folder_that_another_thread_has_just_made_is_not_called_removed() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("payloads");
+    assert_eq!(removed_in_use(&folder, |_| true), Some(&*folder));
+    assert_eq!(removed_in_use(&folder, |missing| fs::create_dir(missing).is_ok()), None);
 }
