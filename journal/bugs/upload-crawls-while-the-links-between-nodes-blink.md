@@ -12,4 +12,4 @@
 
 **Test.** `uploads::an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink` in `crates/replica`. Its three cases took 171, 112 and over 200 s, and now take 49, 42 and 48 s.
 
-**Cost.** An owner that stays cut off is sent 1 s more of an upload, or up to 30 s more just after a blink.
+**Cost.** An owner that stays cut off is sent 1 s more of an upload, or up to 30 s more just after a blink. That was [a bug](an-upload-stays-with-an-owner-that-is-cut-off-again.md).

@@ -123,7 +123,7 @@ impl Intake {
         };
         let why = match gathered {
             // The parts are kept, and the device comes back to them if this node is soon in touch again.
-            Gathered::Some(..) if self.isolation.is_lasting(shared, peers, space) => Rebuff::Unavailable,
+            Gathered::Some(..) if self.isolation.is_lasting(shared, peers, space, None) => Rebuff::Unavailable,
             Gathered::Some(changes, bytes) => return shared.replies.gathered(conn, space, batch, (changes, bytes)),
             Gathered::All(all) => {
                 shared.replies.gathered(conn, space, batch, (batch.changes, 0));
@@ -212,7 +212,10 @@ impl Intake {
                     Some(cleared) => {
                         self.log(shared, payloads, (conn, standing), cleared, (&offered, foresight), Vec::new())
                     }
-                    None => rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable),
+                    None => {
+                        self.isolation.note_rebuffed(shared, peers, space, &offered);
+                        rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable)
+                    }
                 }
             }
             look_ahead(shared, space, queue, share);

@@ -1,49 +1,94 @@
 //! When a node that has lost touch with its co-owners sends unfinished uploads on to another.
 //!
 //! It cannot tell whether the others are any better off. If all links blink, the device loses its time going round the
-//! owners, and the bytes that only this node has. So the node waits a little, and longer if it was out of touch just before.
+//! owners, and the bytes that only this node has. So the node waits a little. It waits long only if, the last time,
+//! an upload kept coming back to it, which shows that the others were no better off.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::SpaceId;
-use instep_wire::Now;
+use instep_model::{ChangeId, Payload, SpaceId};
+use instep_wire::{Now, Offered, Record};
 
 use crate::{peers::Peers, shared::Shared};
 
+/// The wait at first, the longest that short blinks alone make it, and the longest of all.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+const BLINK_PATIENCE: Duration = Duration::from_millis(2500);
 const MOST_PATIENCE: Duration = Duration::from_secs(30);
+/// An upload that is back sooner than this says nothing, since its device may have yet to reach the other owners.
+const ROUND_OF_OWNERS: Duration = Duration::from_secs(2);
+/// How many uploads that were turned away are looked out for.
+const WATCHED: usize = 64;
 /// How long the node goes by its last time out of touch.
 const MEMORY: Duration = Duration::from_secs(60);
 
+#[derive(Default)]
 struct Spell {
     /// When it began, unless it is over.
     since: Option<Now>,
     patience: Duration,
     /// When it last held up an upload.
     felt_at: Now,
+    /// When uploads were first turned away in it, and whether one has come back.
+    turned_away: BTreeMap<ChangeId, Now>,
+    has_seen_return: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Isolation(BTreeMap<SpaceId, Spell>);
 
 impl Isolation {
-    /// Whether the node has been alone for too long to keep an upload of the space.
-    pub fn is_lasting(&mut self, shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
-        let now = shared.now;
-        is_alone(shared, peers, space) && {
-            let spell = self.0.entry(space).or_insert(Spell { since: None, patience: LEAST_PATIENCE, felt_at: now });
-            spell.felt_at = now;
-            now >= *spell.since.get_or_insert(now) + spell.patience
+    /// Whether the node has been alone for too long to keep what is arriving for the space. An `upload` is named by the last
+    /// change of its batch.
+    pub fn is_lasting(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, upload: Option<ChangeId>) -> bool {
+        let Some(spell) = self.feel(shared, peers, space) else { return false };
+        let is_lasting = spell.since.is_some_and(|since| shared.now >= since + spell.patience.max(LEAST_PATIENCE));
+        upload.filter(|_| is_lasting).inspect(|upload| spell.note_turned_away(*upload, shared.now));
+        is_lasting
+    }
+
+    /// Takes in an offer that is turned away for want of a co-owner's answer.
+    pub fn note_rebuffed(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, offered: &Offered) {
+        let is_large = |record: &Record| matches!(record.change.payload, Payload::Large { .. });
+        for upload in offered.batches().filter(|batch| batch.iter().any(is_large)).map(super::last_id) {
+            self.feel(shared, peers, space).into_iter().for_each(|spell| spell.note_turned_away(upload, shared.now));
         }
+    }
+
+    /// The spell that the node is in, if it is alone.
+    fn feel(&mut self, shared: &Shared, peers: &Peers, space: SpaceId) -> Option<&mut Spell> {
+        let spell = is_alone(shared, peers, space).then(|| self.0.entry(space).or_default())?;
+        (spell.since, spell.felt_at) = (spell.since.or(Some(shared.now)), shared.now);
+        Some(spell)
     }
 
     pub fn keep_time(&mut self, shared: &Shared, peers: &Peers) {
         self.0.retain(|space, spell| {
-            if let Some(since) = spell.since.take_if(|_| !is_alone(shared, peers, *space)) {
-                spell.patience = (2 * shared.now.saturating_sub(since)).clamp(spell.patience, MOST_PATIENCE);
+            if spell.since.is_some() && !is_alone(shared, peers, *space) {
+                spell.end(shared.now);
             }
             shared.now < spell.felt_at + MEMORY
         });
+    }
+}
+
+impl Spell {
+    fn note_turned_away(&mut self, upload: ChangeId, now: Now) {
+        if let Some(first) = self.turned_away.get(&upload) {
+            self.has_seen_return |= now >= *first + ROUND_OF_OWNERS;
+        } else if self.turned_away.len() < WATCHED {
+            self.turned_away.insert(upload, now);
+        }
+    }
+
+    fn end(&mut self, now: Now) {
+        let twice = 2 * now.saturating_sub(self.since.take().unwrap_or(now));
+        let were_others_better = !std::mem::take(&mut self.turned_away).is_empty();
+        self.patience = match std::mem::take(&mut self.has_seen_return) {
+            true => twice.min(MOST_PATIENCE),
+            false if were_others_better => twice.min(BLINK_PATIENCE),
+            false => twice.min(BLINK_PATIENCE).max(self.patience),
+        };
     }
 }
 

@@ -91,7 +91,9 @@ impl Intake {
         self.gathering.keep_time(shared.now);
         self.isolation.keep_time(shared, peers);
         // The rest of an upload had better go to an owner that can save it, and which has most of what has come so far.
-        let stranded = self.uploads.abandon_in(|space| self.paused || self.isolation.is_lasting(shared, peers, space));
+        let stranded = self
+            .uploads
+            .abandon_in(|space, last| self.paused || self.isolation.is_lasting(shared, peers, space, Some(last)));
         turn_away(shared, stranded, Rebuff::Unavailable);
         let is_overdue =
             |key: &PayloadKey, asked| shared.now >= asked + HOLD_AGAIN || is_alone(shared, peers, key.space);

@@ -195,9 +195,9 @@ impl Uploads {
         names.into_iter().filter(|(conn, _)| chosen(*conn)).filter_map(|name| self.remove(name)).collect()
     }
 
-    /// Takes out the batches of the chosen spaces.
-    pub fn abandon_in(&mut self, mut chosen: impl FnMut(SpaceId) -> bool) -> Vec<Parked> {
-        let names = self.parked.iter().filter(|(_, batch)| chosen(batch.space)).map(|(name, _)| *name);
+    /// Takes out the batches that are chosen by their spaces and last changes.
+    pub fn abandon_in(&mut self, mut chosen: impl FnMut(SpaceId, ChangeId) -> bool) -> Vec<Parked> {
+        let names = self.parked.iter().filter(|((_, last), batch)| chosen(batch.space, *last)).map(|(name, _)| *name);
         Vec::from_iter(names).into_iter().filter_map(|name| self.remove(name)).collect()
     }
 

@@ -97,6 +97,35 @@ fn an_upload_or_a_long_batch_leaves_an_owner_that_is_cut_off_from_the_others() {
     }
 }
 
+#[test]
+fn an_upload_leaves_an_owner_that_is_cut_off_for_the_second_time_in_a_minute() {
+    let mut depot = Depot::new(2);
+    let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
+    let others = Vec::from_iter(world.owners(crew.space).into_iter().filter(|owner| *owner != home));
+    let set_cuts = |world: &mut World, host, is_cut| {
+        others.iter().flat_map(|other| [(host, *other), (*other, host)]).for_each(|(a, b)| world.set_cut(a, b, is_cut))
+    };
+    world.set_link(crew, link(2000));
+    for bytes in [2_000_000, 7_000_000] {
+        // Whichever owner it has turned to, the tablet begins at its own.
+        set_cuts(world, crew.host, true);
+        world.crash(crew, Crash::Kill);
+        world.start(crew);
+        world.sync(crew);
+        set_cuts(world, crew.host, false);
+        let before = world.traffic(crew).bytes_up;
+        let change = world.try_create(crew, "order", Some(bytes)).unwrap().change;
+        world.run_for(secs(2));
+        set_cuts(world, home, true);
+        world.run_for(secs(17));
+        world.wait_until("it is saved", secs(100), |world| world.is_saved(change));
+        let sent = world.traffic(crew).bytes_up - before;
+        assert!(sent < bytes + 5 * 250_000, "{sent} for {bytes}");
+        set_cuts(world, home, false);
+        world.run_for(secs(6));
+    }
+}
+
 /// Writes a batch that takes 200 s of the link, and once 60% of it is up, cuts its owner off from the others for a while. Gives the
 /// time from then until it is saved.
 fn save_past_a_cut_off_owner(dark: Duration, are_all_dark: bool) -> Duration {
@@ -157,6 +186,7 @@ fn an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink() 
         }
         (took, secs(limit_s))
     });
+    println!("{times:?}");
     assert!(times.iter().all(|(took, limit)| took < limit), "{times:?}");
 }
 
