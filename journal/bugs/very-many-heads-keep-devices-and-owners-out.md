@@ -14,6 +14,6 @@ Neither end takes one such message for a peer that ignores flow control. Between
 
 **Cost.** The streams of other spaces on that connection wait behind it.
 
-**Left.** If the heads change between cuts that come faster than the message, it starts again each time.
+**Left.** Heads that changed between cuts [started again each time](heads-that-change-start-again-after-each-cut.md).
 
 **Tests.** `a_message_of_any_length…` in `crates/feed/tests`, `a_batch_takes_more_heads…` in `crates/wire/tests`, and the two cases `large_data/heads_past_the_limit…` in `checks/bugs`.

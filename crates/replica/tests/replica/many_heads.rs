@@ -67,8 +67,8 @@ fn the_cluster_saves_an_edit_of_300_heads() {
     assert_eq!(world.heads(*office, first.object), Heads::one(edit[0].change));
 }
 
-/// Whether 2,000 heads, which take 26 s of the link, come down although it is cut every 10 s.
-fn heads_outlast_cuts(is_edited: bool) -> bool {
+/// Whether 2,000 heads, which take 26 s of the link, come down although it is cut every 10 s, and get so many `edits` each time.
+fn heads_outlast_cuts(edits: usize) -> bool {
     let mut edge = Edge::new((20, 300));
     let Depot { world, office, crew, .. } = &mut edge.depot;
     let (office, crew, first) = (*office, *crew, world.create(*office, "photo"));
@@ -79,15 +79,14 @@ fn heads_outlast_cuts(is_edited: bool) -> bool {
     (0..30).any(|_| {
         world.run_for(secs(10));
         world.drop_connections(crew, None);
-        is_edited.then(|| world.write_batch(office, vec![fork()]).unwrap());
+        (0..edits).for_each(|_| _ = world.write_batch(office, vec![fork()]).unwrap());
         world.replica(crew).entry(crew.space, first.object).is_ok_and(|entry| entry.heads.len() >= 2000)
     })
 }
 
-/// A known issue: the heads are one message, which goes on after a cut only if it is still the same.
 #[test]
-#[should_panic(expected = "heads that change start again after each cut")]
 fn heads_that_are_longer_than_a_connection_lasts_come_down_although_they_change() {
-    assert!(heads_outlast_cuts(false));
-    assert!(heads_outlast_cuts(true), "heads that change start again after each cut");
+    assert!(heads_outlast_cuts(0));
+    assert!(heads_outlast_cuts(1), "heads that change start again after each cut");
+    assert!(heads_outlast_cuts(10));
 }
