@@ -162,7 +162,8 @@ impl<S: Side> StoreOf<S> {
         self.backlog.types.extend(self.index.catalog.from(0).map(|(number, _)| (number, Vec::new())));
         while self.is_indexing() {
             self.index_backlog(&mut { UPGRADE_STEP })?;
-            self.commit()?;
+            // A step that stayed in memory and did not fit would keep all later commits from the disk.
+            self.commit_written()?;
             while let Some(job) = self.index.next_job(false) {
                 job.run();
             }

@@ -42,6 +42,7 @@ impl<S: Side> StoreOf<S> {
         if let Err(error) = store.finish_upgrade() {
             tracing::warn!(%error, "cannot index the long histories yet");
             store.rollback();
+            store.sync().ok();
         }
         Ok(store)
     }

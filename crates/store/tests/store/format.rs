@@ -88,6 +88,17 @@ fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_s
     check::<ContentFiles>(2, "aged-device");
 }
 
+#[test]
+fn an_upgrade_that_does_not_fit_leaves_no_commit_that_holds_up_later_ones() {
+    for free_bytes in (0..16).map(|kib| kib << 10) {
+        let disk = SimDisk::new(0);
+        load(&fixture_dir(2, "aged-device"), "store", &disk);
+        disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+        let store = device(&disk, 1 << 20);
+        assert_eq!(store.synced(), store.committed(), "with {free_bytes} bytes free");
+    }
+}
+
 /// The fixture has three trees of three changes. The second has a tombstone in the middle, and the third ends with one.
 #[test]
 fn tombstones_of_an_earlier_format_are_known_before_and_after_the_upgrade() {
