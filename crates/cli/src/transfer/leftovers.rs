@@ -4,7 +4,7 @@
 //! without such a lock, here or in a folder above, is a dead export's.
 
 use std::{
-    ffi::OsStr,
+    ffi::{OsStr, OsString},
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -41,11 +41,9 @@ impl Mark {
 
     /// Removes what dead exports have left in `folder`, below `root`. What cannot be removed does no harm.
     pub fn clear_away(&self, root: &Dir, folder: &Path) {
-        for entry in root.read_dir(Path::new(".").join(folder)).into_iter().flatten().flatten() {
-            let name = entry.file_name();
+        for name in names_in(root, folder).unwrap_or_default() {
             if mark_of(&name).is_some_and(|mark| mark != self.name && self.is_dead(mark, folder)) {
-                let path = folder.join(name);
-                drop(root.remove_file(&path).or_else(|_| root.remove_dir_all(&path)));
+                drop(remove_all(root, &folder.join(name)));
             }
         }
     }
@@ -62,6 +60,22 @@ impl Drop for Mark {
     fn drop(&mut self) {
         drop(fs::remove_file(self.root.join(format!("{}{LOCK_SUFFIX}", self.name))));
     }
+}
+
+/// Removes a file, or a folder with all that is in it. It follows no link.
+pub fn remove_all(root: &Dir, path: &Path) -> io::Result<()> {
+    match root.remove_file(path) {
+        Err(_) if root.symlink_metadata(path)?.is_dir() => {
+            names_in(root, path)?.iter().try_for_each(|name| remove_all(root, &path.join(name)))?;
+            root.remove_dir(path)
+        }
+        removed => removed,
+    }
+}
+
+/// Lists a whole folder before anything in it is removed: ntfs-3g would skip entries otherwise.
+fn names_in(root: &Dir, folder: &Path) -> io::Result<Vec<OsString>> {
+    root.read_dir(Path::new(".").join(folder))?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 /// Whether this is the name of a hidden file or folder of an export.

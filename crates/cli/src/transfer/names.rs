@@ -90,7 +90,7 @@ impl Names {
     /// Removes the claims, and returns the folders in which any were made.
     pub fn release(&mut self) -> Vec<PathBuf> {
         let folders = std::mem::take(&mut self.folders);
-        folders.iter().for_each(|folder| drop(self.root.remove_dir_all(folder.join(&self.mark.name))));
+        folders.iter().for_each(|folder| drop(leftovers::remove_all(&self.root, &folder.join(&self.mark.name))));
         folders.iter().map(|folder| Path::new(".").join(folder)).collect()
     }
 
@@ -136,7 +136,12 @@ fn first_free<T>(name: &[u8], id: TreeId, mut claim: impl FnMut(&OsStr) -> io::R
         let variant = |suffix: String| [&name[..name.len().min(NAME_BYTES - suffix.len())], suffix.as_bytes()].concat();
         suffixes.map(variant).find_map(|name| claim(OsStr::from_bytes(&name)).transpose()).expect("they never end")
     };
-    attempt(name).or_else(|refusal| attempt(&portable(name)).map_err(|_| refusal))
+    attempt(name).or_else(|refusal| {
+        let name = portable(name);
+        // Windows keeps some plain names for its devices, such as `con` and `aux.c`.
+        let unreserved = [format!("%{:02X}", name[0]).as_bytes(), &name[1..]].concat();
+        attempt(&name).or_else(|_| attempt(&unreserved)).map_err(|_| refusal)
+    })
 }
 
 /// A name with no special meaning. `.` and `..`, the dot of what looks like a draft, and the zero byte are spelled as
@@ -163,12 +168,13 @@ fn portable(name: &[u8]) -> Vec<u8> {
 #[test]
 fn the_file_system_says_which_names_are_the_same_and_which_it_refuses() {
     let mut taken = BTreeSet::new();
-    let mut like_fat = |name: &OsStr| match name.to_str().filter(|name| !name.contains(':') && name.len() < 144) {
+    let is_allowed = |name: &&str| !name.contains(':') && name.len() < 144 && !name.starts_with("aux.");
+    let mut like_fat = |name: &OsStr| match name.to_str().filter(is_allowed) {
         Some(name) => Ok(taken.insert(name.trim_end_matches('.').to_lowercase()).then(|| name.to_string())),
         None => Err(ErrorKind::InvalidInput.into()),
     };
     let (long, cut) = (format!("{}.md", "x".repeat(200)), format!("{}.md", "x".repeat(61)));
-    let cases: [(&[u8], &str); 7] = [
+    let cases: [(&[u8], &str); 8] = [
         (b"Bridge.jpg", "Bridge.jpg"),
         (b"bridge.jpg", "bridge.jpg~01010101"),
         (b"bridge.jpg.", "bridge.jpg.~02020202"),
@@ -176,6 +182,7 @@ fn the_file_system_says_which_names_are_the_same_and_which_it_refuses() {
         (b"10:30.TXT", "10%3A30.TXT~04040404"),
         (b"caf\xe9.", "caf%E9%2E"),
         (long.as_bytes(), &cut),
+        (b"aux.c", "%61ux.c"),
     ];
     for (id, (name, expected)) in (0..).zip(cases) {
         assert_eq!(first_free(name, TreeId([id; 32]), &mut like_fat).unwrap(), expected);
