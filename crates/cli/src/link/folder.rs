@@ -15,17 +15,21 @@
 //!
 //! Whoever can read a file can lock it, and so pose as the host. So `api/` is open only to those who can read the token.
 
+mod announcement;
+
 use std::{
     fs::{self, File, OpenOptions, Permissions, TryLockError},
     io,
     net::SocketAddr,
-    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail};
 use instep_api::{Code, VERSION};
 
+pub use self::announcement::Announcement;
+use self::announcement::{Own, TAKES_WRITES};
 use super::RESTART;
 use crate::{exit::failure, ownership::why_read_only};
 
@@ -41,20 +45,6 @@ pub struct Address {
     pub pass: String,
     /// It does not while it waits to stop.
     pub takes_writes: bool,
-}
-
-/// The host's entry in the folder, which counts until it is dropped.
-pub struct Announcement(File);
-
-/// The first byte of an announcement.
-const TAKES_WRITES: &str = "+";
-const TAKES_READS: &str = "-";
-
-impl Announcement {
-    /// Has clients keep their new writes for the next host.
-    pub fn end_writes(self) -> Option<Self> {
-        self.0.write_all_at(TAKES_READS.as_bytes(), 0).ok().map(|()| self)
-    }
 }
 
 /// What one command at a time does, since it acts on what it has read.
@@ -84,6 +74,7 @@ pub struct Folder {
     /// Why this process must not write in it, if it must not.
     pub read_only: Option<&'static str>,
     locks: PathBuf,
+    own: Own,
 }
 
 impl Folder {
@@ -105,7 +96,7 @@ impl Folder {
             // A client that must not write in the folder cannot make these, and takes turns too.
             [Turn::Select, Turn::Import].iter().for_each(|turn| drop(open_to_write(&locks.join(turn.file()))));
         }
-        Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks })
+        Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks, own: Own::default() })
     }
 
     /// Fails unless this process may write in the folder.
@@ -163,30 +154,14 @@ impl Folder {
             .to_string()
     }
 
-    /// Tells clients the host's address. The file is overwritten in place, at a fixed width, so that a device whose
-    /// disk is full can still be read and narrowed.
-    pub fn announce(&self, socket: SocketAddr, salt: &str) -> Result<Announcement> {
-        let path = self.locks.join("address");
-        let announce = || {
-            let file = open_to_write(&path)?;
-            file.write_all_at(format!("{:127}\n", format!("{TAKES_WRITES} {socket} {salt}")).as_bytes(), 0)?;
-            file.lock()?;
-            io::Result::Ok(Announcement(file))
-        };
-        announce().with_context(|| format!("cannot write {}", path.display()))
+    /// Tells clients the host's address.
+    pub fn announce(&self, socket: SocketAddr, salt: &str) -> Announcement {
+        Announcement::new(self.locks.join("address"), socket, salt, &self.own)
     }
 
     /// The address of the host, if there is one.
     pub fn address(&self) -> Result<Option<Address>> {
-        let file = match File::open(self.locks.join("address")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            file => file?,
-        };
-        let text = match file.try_lock_shared() {
-            Ok(()) => return Ok(None),
-            Err(TryLockError::WouldBlock) => io::read_to_string(file)?,
-            Err(TryLockError::Error(error)) => return Err(error.into()),
-        };
+        let Some(text) = announcement::read(&self.locks.join("address"), &self.own)? else { return Ok(None) };
         let [takes, socket, salt] = Vec::from_iter(text.split_whitespace())[..] else {
             bail!("this is instep {VERSION}, but the device is served by an older one: {RESTART}");
         };

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{PermissionsExt, symlink},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -51,6 +51,25 @@ fn a_host_that_is_interrupted_serves_reads_until_a_write_has_ended() {
     assert!(host.0.try_wait().unwrap().is_none() && address()[1..] == serving[1..]);
     writing.unlock().unwrap();
     assert_eq!(host.0.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn a_device_is_served_although_its_address_cannot_be_written() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let address = cluster.path("tablet/api/address");
+    // Like a bad sector, this fails each write until it is replaced.
+    fs::remove_file(&address).and_then(|()| symlink("nowhere/address", &address)).unwrap();
+    device.pipe("put - --type order", "{}").text();
+    assert!(address.is_file());
+
+    // Like a quota, this lets no file be made.
+    fs::remove_file(&address).and_then(|()| fs::create_dir(&address)).unwrap();
+    device.pipe("put - --type order", "{}").text();
+    let api = device.serve();
+    assert_eq!(api.call("GET").json(200)["present"], 2);
+    fs::remove_dir(&address).unwrap();
+    assert_eq!(device.run("status --json").json()["present"], 2);
 }
 
 #[test]

@@ -1,0 +1,120 @@
+//! The file in which a host tells its clients where it is.
+//!
+//! The device is needed most when its disk is full or going bad, so a host starts without this file if it has to. Its own
+//! process knows the address anyway, and a thread writes the file as soon as it can, and again if it turns unreadable.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    net::SocketAddr,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    thread,
+    time::Duration,
+};
+
+use super::open_to_write;
+use crate::output::note;
+
+/// The first byte of the text.
+pub const TAKES_WRITES: &str = "+";
+const TAKES_READS: &str = "-";
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// The host's entry in the folder, which counts until it is dropped.
+pub struct Announcement(Arc<Mutex<Entry>>);
+
+/// The announcement of this process, if it has one.
+#[derive(Default)]
+pub struct Own(Mutex<Weak<Mutex<Entry>>>);
+
+struct Entry {
+    path: PathBuf,
+    /// `None` once it has ended.
+    text: Option<String>,
+    /// Locked, and with that text.
+    file: Option<File>,
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Entry {
+    /// The file is overwritten in place, at a fixed width, which takes no room on most disks. A bad sector needs a new one.
+    fn write(&mut self) -> io::Result<()> {
+        self.file = None;
+        let Some(text) = &self.text else { return Ok(()) };
+        let write = || {
+            let file = open_to_write(&self.path)?;
+            file.write_all_at(text.as_bytes(), 0)?;
+            file.lock().map(|()| file)
+        };
+        self.file = Some(write().or_else(|error| fs::remove_file(&self.path).or(Err(error)).and_then(|()| write()))?);
+        Ok(())
+    }
+
+    fn mend(&mut self) {
+        let is_readable = |_: &File| File::open(&self.path).and_then(|file| file.read_exact_at(&mut [0], 0)).is_ok();
+        if !self.file.as_ref().is_some_and(is_readable) {
+            self.write().ok();
+        }
+    }
+}
+
+impl Announcement {
+    pub fn new(path: PathBuf, socket: SocketAddr, salt: &str, own: &Own) -> Self {
+        let text = format!("{:127}\n", format!("{TAKES_WRITES} {socket} {salt}"));
+        let mut entry = Entry { path, text: Some(text), file: None };
+        if let Err(error) = entry.write() {
+            note(format_args!("warning: other commands wait until {} can be written: {error}", entry.path.display()));
+        }
+        let entry = Arc::new(Mutex::new(entry));
+        let watched = Arc::downgrade(&entry);
+        *locked(&own.0) = watched.clone();
+        let watch = move || {
+            while let Some(()) = watched.upgrade().map(|entry| locked(&entry).mend()) {
+                thread::sleep(LOOK_EVERY);
+            }
+        };
+        thread::Builder::new().name("instep-address".into()).spawn(watch).ok();
+        Self(entry)
+    }
+
+    /// Has clients keep their new writes for the next host.
+    pub fn end_writes(self) -> Option<Self> {
+        let mut entry = locked(&self.0);
+        entry.text.iter_mut().for_each(|text| text.replace_range(..1, TAKES_READS));
+        let is_told = entry.file.as_ref().is_some_and(|file| file.write_all_at(TAKES_READS.as_bytes(), 0).is_ok());
+        drop(entry);
+        is_told.then_some(self)
+    }
+}
+
+impl Drop for Announcement {
+    /// The thread may have the entry for a moment longer, and must not write in the next host's time.
+    fn drop(&mut self) {
+        let mut entry = locked(&self.0);
+        (entry.text, entry.file) = (None, None);
+    }
+}
+
+/// What the host has announced, if there is one that can be found.
+pub fn read(path: &Path, own: &Own) -> io::Result<Option<String>> {
+    let entry = locked(&own.0).upgrade();
+    if let Some(text) = entry.and_then(|entry| locked(&entry).text.clone()) {
+        return Ok(Some(text));
+    }
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let text = match file.try_lock_shared() {
+        Ok(()) => return Ok(None),
+        Err(TryLockError::WouldBlock) => io::read_to_string(file),
+        Err(TryLockError::Error(error)) => return Err(error),
+    };
+    // The host is about to write it again.
+    if instep_disk::is_bad_sector(&text) { Ok(None) } else { text.map(Some) }
+}
