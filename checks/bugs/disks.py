@@ -90,6 +90,14 @@ class Exfat(Disk):
         shell("mount", "-i", "-o", "remount", self.path)
 
 
+class Ntfs(Disk):
+    """With the names that Windows takes."""
+
+    def _make(self) -> None:
+        self._make_image("mkntfs", "-qFf")
+        shell("lowntfs-3g", "-o", "ignore_case,windows_names", self.image, self.path)
+
+
 class Fuse(IntEnum):
     FORGET = 2
     GETATTR = 3

@@ -8,8 +8,10 @@
 
 **Fix.** Only an fsync of the commits fails a write, and one reading of the mark decides both ways. The withdrawal is a commit that reads nothing and is exempt from the store's limit. It also takes the write's key, and any place on the refused list. Closing and aborting use it too, and a callback's panic stops the device cleanly.
 
-**Left.** If the disk fails an fsync and then takes no write until the process ends, the write may be there at the next opening. Nothing can record its failure on such a disk, and giving no answer would be a hang.
-No order of writes helps. Whichever is the last that decides a write, it can reach the disk and still be reported as failed, and the disk is then just as it is after a confirmed write and a crash. The same holds for a refusal that the disk does not take.
-`outcomes::a_failed_write_is_gone_even_if_the_disk_then_takes_no_write` is expected to fail.
+**What that left.** The write came back if the disk took no write after its fsync, or if both copies of the withdrawal were damaged.
+For the first, "failed" was the wrong answer, and is now given only once the withdrawal is durable: see [the decision](../unconfirmed-calls.md).
+For the second, the withdrawal is fsynced in both copies and asks for a flush, which drops the write's commit and its record together.
 
-**Test.** `outcomes::a_flush_that_fails…` and `a_failed_write_is_gone…` in `crates/replica`; `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.
+**Cost.** One flush for each failed fsync that had writes waiting. Until that flush, damage to both copies of the withdrawal can still bring the write back.
+
+**Test.** `outcomes::a_flush_that_fails…` and `a_failed_write_is_gone…` in `crates/replica`; `driver::commits::tests` and `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.

@@ -10,6 +10,6 @@
 
 **Cost.** If damage to both copies takes a keyed write from a device that has never synced, its key is free only after the first sync.
 
-**Left.** A folder of 0.7.0 that is damaged before its upgrade has no stored name until it syncs, so `export` can still pass there.
+That left folders of 0.7.0 which are damaged before their upgrade, and so have no name stored. `export` now goes by `only_own_writes` in the status, which any trace of a sync or of a loss makes false.
 
-**Test.** `damage::a_device_that_has_lost_all_its_stubs…` in `crates/replica`.
+**Test.** `damage::a_device_that_has_lost_all_its_stubs…` and `a_folder_that_has_lost_all_its_stubs…` in `crates/replica`.

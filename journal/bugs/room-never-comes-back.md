@@ -8,7 +8,9 @@
 
 **Fix.** Leases are noted in a file, which the next opening checks. Clearing a long write asks for a flush. Opening tells merges the types. The clean-up keeps by payload.
 
-**Left.** The notes are not fsynced, so a power cut can still strand a payload, as can a kill just after a discard. Narrowing its type frees it.
-Fsyncing the notes would add two fsyncs to each large write, and still miss discards. Deleting every file that no record names would, after damage to the index, delete payloads that the cluster may ask for. Neither was built, and `the_payloads_of_a_write_that_a_power_cut…` is expected to fail.
+That left a payload after a power cut, or after a kill just after a discard. So the notes are now fsynced, and kept until the write is durable. A discard or a withdrawal names its payload in its own commit.
+Deleting every file that no record names would need neither. But after damage to the index it would delete payloads that the cluster may ask for.
 
-**Test.** `leases::the_payloads_of_a_write_that_a_kill…`, `a_long_write_that_is_given_up…` and `narrowing_frees_an_objects_other…`.
+**Cost.** One more fsync for each large payload that is written, and another for each file of notes.
+
+**Test.** `leases::the_payloads_of_a_write_that_a_kill…`, `the_payloads_of_a_write_that_a_power_cut…`, `a_crash_at_any_point…`, `a_long_write_that_is_given_up…` and `narrowing_frees_an_objects_other…`.

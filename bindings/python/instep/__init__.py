@@ -93,6 +93,7 @@ StorageFull = _error("StorageFull")
 TimedOut = _error("TimedOut")
 TooLarge = _error("TooLarge")
 TypeNotSelected = _error("TypeNotSelected")
+Unconfirmed = _error("Unconfirmed")
 UnsavedWrites = _error("UnsavedWrites")
 
 # UniFFI gives lengths 31 bits.
@@ -205,6 +206,7 @@ __all__ = [
     "TimedOut",
     "TooLarge",
     "TypeNotSelected",
+    "Unconfirmed",
     "UnsavedChange",
     "UnsavedPage",
     "UnsavedWrites",

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from catalogue import Seen, case
-from disks import Btrfs, Disk, Exfat, Ext4
+from disks import Btrfs, Disk, Exfat, Ext4, FaultyDisk, Ntfs
 from processes import Device, noise
 from rig import Rig
 from waits import NEVER, after, aside, has_answered, need, shell, timed, waited
@@ -269,6 +269,41 @@ def on_exfat_sound_files_are_called_removed(rig: Rig) -> Seen:
     readable = sum(map(tablet.has, objects))
     seen = f"sync returned: {is_synced}; a write gives {status}; {readable} of 200 objects can be read"
     return (is_synced, status, readable) != (True, 200, 200), seen
+
+
+@case(20)
+def export_to_ntfs_leaves_a_hidden_folder(rig: Rig) -> Seen:
+    """The control exports to a tmpfs."""
+    rig.start()
+    stick, tablet = rig.disk(Disk if rig.is_control else Ntfs, 64), rig.device("tablet")
+    tablet.fill("photo", 700, 10)
+    rig.instep("export", stick.path / "copy", "-d", tablet.data)
+    left = [path.name for path in stick.path.rglob(".instep-*")]
+    return bool(left), f"it has left {left}"
+
+
+@case(15)
+def bad_sector_in_the_address_fails_every_command(rig: Rig) -> Seen:
+    rig.start()
+    disk = rig.disk(FaultyDisk, 64)
+    tablet = rig.device("tablet", disk=disk)
+    tablet.stop()
+    if not rig.is_control:
+        disk.spoil(tablet.data / "api" / "address", 0)
+    ran = rig.attempt("status", "-d", tablet.data)
+    return ran.code != 0, f"`status` exits with {ran.code}: {ran.error}"
+
+
+@case(15)
+def select_takes_effect_although_it_has_failed(rig: Rig) -> Seen:
+    """In the control the disk works."""
+    rig.start()
+    tablet = rig.device("tablet", ["order", "photo"])
+    with tablet.faulty_fsyncs("delay_enter=1ms" if rig.is_control else "error=EIO"):
+        status, reply = tablet.call("PUT", tablet.base, {"types": ["order"]})
+        types = tablet.status()["types"]
+    is_false = status != 200 and reply["error"] != "unconfirmed" and types == ["order"]
+    return is_false, f"the answer was {status} {reply.get('error')}, and it selects {types}"
 
 
 def _takes_batch(device: Device, kind: str, count: int, size: int) -> bool:

@@ -123,6 +123,8 @@ pub struct Status {
     pub in_step: bool,
     /// Every object of the space is in the index.
     pub index_complete: bool,
+    /// The device has never reached the space, and has lost nothing: it holds all of its own writes, and no others.
+    pub only_own_writes: bool,
     /// The selection.
     pub types: Types,
     /// Objects that are here in full.
@@ -167,6 +169,7 @@ impl Status {
             connected: status.connected,
             in_step: status.in_step,
             index_complete: status.index_complete,
+            only_own_writes: status.only_own_writes,
             types: status.types.into(),
             present: status.present,
             pending: status.pending,

@@ -43,6 +43,8 @@ pub enum Code {
     BadRange,
     /// The disk failed.
     Internal,
+    /// The disk has not confirmed the request, so it may or may not have been done.
+    Unconfirmed,
     /// The device is stopping, or has too many event streams open.
     Unavailable,
     /// The disk is full.
@@ -62,7 +64,7 @@ impl Code {
             Self::Deleted | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
-            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Internal | Self::Unconfirmed => StatusCode::INTERNAL_SERVER_ERROR,
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
         }
@@ -101,6 +103,7 @@ impl From<Error> for ApiError {
             Error::TooLarge(_) => Code::TooLarge,
             Error::Invalid(_) | Error::ReadOnly => Code::Invalid,
             Error::StorageFull => Code::StorageFull,
+            Error::Unconfirmed(_) => Code::Unconfirmed,
             Error::TimedOut => Code::TimedOut,
             Error::Closed => Code::Unavailable,
             _ => Code::Internal,
@@ -117,7 +120,7 @@ impl From<std::io::Error> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        if self.error == Code::Internal {
+        if self.error.status() == StatusCode::INTERNAL_SERVER_ERROR {
             tracing::error!("a request failed: {self}");
         }
         let mut response = (self.error.status(), Json(&self)).into_response();

@@ -69,6 +69,9 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
             Some("an admin can run `instep space grant SPACE DEVICE --role writer`; `instep device id` prints DEVICE"),
         ),
         Some(Code::TimedOut) => (6, Some("`instep status` shows whether the device is connected")),
+        Some(Code::Unconfirmed) => {
+            (8, Some("once the disk works again, look whether it was done before you repeat it"))
+        }
         Some(Code::StorageFull) => (1, Some("free some space, or keep fewer types with `instep select --remove TYPE`")),
         _ => (other_exit_code(&error), None),
     };

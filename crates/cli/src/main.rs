@@ -29,7 +29,8 @@ Examples:
 Exit codes:
   0 done   1 failed   2 bad usage or input   3 not found   4 not on this device
   5 not selected or not permitted   6 timed out
-  7 written, but the result could not be printed   130, 143 interrupted";
+  7 written, but the result could not be printed   8 the disk left the outcome unknown
+  130, 143 interrupted";
 
 /// A replicated object store in which each device keeps only the object types it needs.
 #[derive(Parser)]

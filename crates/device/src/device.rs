@@ -122,7 +122,7 @@ impl Device {
 
     /// Durably discards where each feed left off, so that the next connection compares ranges.
     pub fn forget_cursors(&self) -> Result<()> {
-        self.driver.commit(|replica, now| Ok((replica.forget_cursors(now)?, ())))
+        self.driver.set(Replica::forget_cursors)
     }
 
     /// Finishes the writes in progress, stops, and unlocks the folder. Later calls on any clone fail.
@@ -130,7 +130,8 @@ impl Device {
         self.driver.stop(Stop::Cleanly)
     }
 
-    /// Stops with no last fsync or goodbye, and unlocks the folder. Writes that are not durable yet fail.
+    /// Stops with no goodbye, and unlocks the folder. Writes that are not durable yet fail. It makes a last fsync only
+    /// if a call is waiting for one.
     pub fn abort(&self) {
         let _ = self.driver.stop(Stop::Abruptly);
     }

@@ -10,8 +10,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed.
 ///
-/// A write that fails has changed nothing, and can be made again. The exception is a disk that fails an fsync and takes
-/// nothing more until the device has stopped or lost power: it may keep the write.
+/// A call that fails has changed nothing, and can be made again. If the disk leaves that unknown, the error is
+/// [`Error::Unconfirmed`].
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -51,6 +51,11 @@ pub enum Error {
     /// The disk is full. Everything resumes once there is room.
     #[error("the device's disk is full")]
     StorageFull,
+    /// The disk has failed two fsyncs in a row, or the device has stopped before one, so nobody knows what is stored. The
+    /// next opening has all that the call did, or nothing of it. It is safe to repeat a keyed write, or any call that is
+    /// no write.
+    #[error("the disk has not confirmed this, so it may or may not have been done: {0}")]
+    Unconfirmed(String),
     /// The cluster refused a change. It is listed by [`Space::refused`](crate::Space::refused), and can be retried.
     #[error("the cluster refused the change: {0}")]
     Refused(String),
@@ -101,6 +106,7 @@ impl Error {
             Self::TooLarge(_) => "too_large",
             Self::Invalid(_) | Self::NotADevice(_) | Self::Exists(_) | Self::ReadOnly => "invalid",
             Self::StorageFull => "storage_full",
+            Self::Unconfirmed(_) => "unconfirmed",
             Self::Refused(_) => "refused",
             Self::TimedOut => "timed_out",
             Self::EventsMissed => "events_missed",

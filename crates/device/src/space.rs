@@ -14,7 +14,7 @@ use crate::{
     ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query,
     RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
     batch::{Batch, Closed},
-    driver::{Driver, Topic},
+    driver::{Driver, Effect, Topic},
 };
 
 /// The most objects listed under one hold of the lock.
@@ -55,13 +55,13 @@ impl Space {
 
     /// Changes the selection. Durable on return; works offline.
     pub fn select(&self, types: Selection) -> Result<()> {
-        self.driver.commit(|replica, now| Ok((replica.select(self.id, types, now)?, ())))
+        self.driver.set(|replica, now| replica.select(self.id, types, now))
     }
 
     /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
     /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
     pub fn leave(&self) -> Result<()> {
-        let freed = self.driver.commit_in_core(|core, now| {
+        let freed = self.driver.commit(Effect::Setting, |core, now| {
             let commit = core.replica.leave(self.id, now)?;
             core.waiters.forget_space(self.id);
             Ok((commit, core.waiters.begin(Topic::Left(self.id))))
@@ -75,12 +75,12 @@ impl Space {
 
     /// Keeps one object of a skipped type, read-only, and keeps it current.
     pub fn pin(&self, object: TreeId) -> Result<()> {
-        self.driver.commit(|replica, now| Ok((replica.pin(self.id, object, true, now)?, ())))
+        self.driver.set(|replica, now| replica.pin(self.id, object, true, now))
     }
 
     /// Stops keeping a pinned object.
     pub fn unpin(&self, object: TreeId) -> Result<()> {
-        self.driver.commit(|replica, now| Ok((replica.pin(self.id, object, false, now)?, ())))
+        self.driver.set(|replica, now| replica.pin(self.id, object, false, now))
     }
 
     /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned, also
@@ -132,7 +132,7 @@ impl Space {
     /// with [`Error::Refused`] while that change is on the refused list.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
         let batch = self.stage([Write::create(ty.parse()?, content)])?;
-        self.driver.commit(|replica, now| batch.commit_keyed(key, replica, now))
+        self.driver.write(|replica, now| batch.commit_keyed(key, replica, now))
     }
 
     /// Changes an object, on top of the heads that the device holds.
@@ -157,7 +157,7 @@ impl Space {
     /// are stored, so keep those to some dozens where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
         let batch = self.stage(writes)?;
-        self.driver.commit(|replica, now| batch.commit(replica, now))
+        self.driver.write(|replica, now| batch.commit(replica, now))
     }
 
     /// [`Space::batch`], safe to repeat. The last write starts an object, and `key` is that write's as in
@@ -165,7 +165,7 @@ impl Space {
     #[doc(hidden)]
     pub fn batch_keyed(&self, key: &str, writes: Vec<Write<'_>>) -> Result<Vec<Written>> {
         let batch = self.stage_then(writes, Batch::close_for_key)?;
-        self.driver.commit(|replica, now| batch.commit_once(key, replica, now))
+        self.driver.write(|replica, now| batch.commit_once(key, replica, now))
     }
 
     /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
@@ -179,7 +179,7 @@ impl Space {
         self.driver.update(|core, now| {
             let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
-            core.when_durable(commit, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
+            core.when_durable(commit, Effect::Write, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
             Ok(written.remove(0))
         })
     }
@@ -259,7 +259,7 @@ impl Space {
         let mut retry = self.driver.read(|replica| replica.begin_retry(self.id))?;
         loop {
             self.driver.wait_for_disk()?;
-            self.driver.commit(|replica, now| Ok((replica.retry_slice(&mut retry, now)?, ())))?;
+            self.driver.set(|replica, now| replica.retry_slice(&mut retry, now))?;
             if retry.is_done() {
                 return Ok(());
             }
@@ -268,7 +268,7 @@ impl Space {
 
     /// Takes a change off the refused list, and frees its payload.
     pub fn discard_refused(&self, change: ChangeId) -> Result<()> {
-        self.driver.commit(|replica, _| Ok((replica.discard_refused(self.id, change)?, ())))
+        self.driver.set(|replica, _| replica.discard_refused(self.id, change))
     }
 }
 
@@ -527,7 +527,7 @@ impl Space {
             }
         }
         if after != Some(&cursor) {
-            self.driver.commit(|replica, now| Ok((replica.make_durable(now), ())))?;
+            self.driver.make_durable()?;
         }
         Ok((objects, cursor))
     }

@@ -41,6 +41,8 @@ pub struct Status {
     pub in_step: bool,
     /// Every object of the space is in the index.
     pub index_complete: bool,
+    /// The device has never reached the space, and has lost nothing: it holds all of its own writes, and no others.
+    pub only_own_writes: bool,
     /// The selection.
     pub types: Selection,
     /// Objects that are here in full.
@@ -87,6 +89,7 @@ impl Status {
             node,
             in_step: status.in_step,
             index_complete: status.index_complete,
+            only_own_writes: status.only_own_writes,
             types: status.selection,
             present: status.counts.present,
             pending: status.counts.pending,

@@ -59,6 +59,9 @@ pub enum InstepError {
     /// The device no longer knows what has changed since the cursor. Begin again without one.
     #[error("{0}")]
     CursorExpired(String),
+    /// The disk has not confirmed the call, so it may or may not have been done.
+    #[error("{0}")]
+    Unconfirmed(String),
 }
 
 impl<E: Into<Error>> From<E> for InstepError {
@@ -76,6 +79,7 @@ impl<E: Into<Error>> From<E> for InstepError {
             Error::TooLarge(_) => Self::TooLarge,
             Error::Invalid(_) | Error::NotADevice(_) | Error::Exists(_) => Self::Invalid,
             Error::StorageFull => Self::StorageFull,
+            Error::Unconfirmed(_) => Self::Unconfirmed,
             Error::Refused(_) => Self::Refused,
             Error::TimedOut => Self::TimedOut,
             Error::EventsMissed => Self::EventsMissed,

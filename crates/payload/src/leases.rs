@@ -4,12 +4,15 @@
 //! needed. So a write holds a [`Lease`] on each file until its record is stored, and every removal goes through a [`Sweep`],
 //! which spares whatever has been leased, filed or found here since it began.
 //!
-//! A kill can part a file from its record too. So a device notes each lease in a file under `leases/`, for the next opening.
+//! A crash can part a file from its record too. So a device notes each lease in a file under `leases/`, for the next opening.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use instep_disk::Disk;
@@ -25,11 +28,12 @@ const NOTES: &str = "leases";
 /// A file of notes goes with the last of its leases, so it takes only this many: overlapping writes may never all end.
 const LEASES_PER_FILE: usize = 1024;
 
-/// A file that names some leased payloads, one to a line.
+/// A file that names some leased payloads, one to a line. It is removed when it is dropped.
 #[derive(Debug)]
-struct Notes {
+pub struct Notes {
     disk: Arc<dyn Disk>,
     path: String,
+    is_name_durable: AtomicBool,
 }
 
 impl Drop for Notes {
@@ -98,7 +102,7 @@ pub struct Lease {
     files: Files,
     key: PayloadKey,
     on_drop: Ending,
-    _notes: Option<Arc<Notes>>,
+    notes: Option<Arc<Notes>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -117,18 +121,23 @@ impl Lease {
         let mut state = state.unwrap_or_else(PoisonError::into_inner);
         state.spare(&path);
         *state.held.entry(path).or_default() += 1;
-        Self { files: files.clone(), key, on_drop: Ending::Abandon, _notes: None }
+        Self { files: files.clone(), key, on_drop: Ending::Abandon, notes: None }
     }
 
     /// Notes it for the next opening. The path of its `draft` gives a name that no other opening uses.
     pub(crate) fn noted(mut self, draft: &str) -> Self {
-        self._notes = self.files.note_lease(draft.rsplit('/').next().unwrap_or_default(), &self.key);
+        self.notes = self.files.note_lease(draft.rsplit('/').next().unwrap_or_default(), &self.key);
         self
     }
 
     /// The payload.
     pub fn key(&self) -> &PayloadKey {
         &self.key
+    }
+
+    /// What lets the next opening find the file. Keep that until the change is durable.
+    pub fn notes(&self) -> Option<Arc<Notes>> {
+        self.notes.clone()
     }
 
     /// Says that no stored change can have this payload, because its tree is new. A failure then frees the file at once.
@@ -242,17 +251,23 @@ impl Files {
         self.sweep().remove_space(space)
     }
 
-    /// The note is not fsynced, and may fail: without it a crash only wastes room.
+    /// The note is durable before the payload has its name. It may fail: without it a crash only wastes room.
     fn note_lease(&self, name: &str, key: &PayloadKey) -> Option<Arc<Notes>> {
         let mut noting = self.leases.noting.lock().unwrap_or_else(PoisonError::into_inner);
         let notes = noting.notes.upgrade().filter(|_| noting.lines < LEASES_PER_FILE).unwrap_or_else(|| {
-            let notes = Arc::new(Notes { disk: self.disk.clone(), path: format!("{NOTES}/{name}") });
+            let (disk, path) = (self.disk.clone(), format!("{NOTES}/{name}"));
+            let notes = Arc::new(Notes { disk, path, is_name_durable: false.into() });
             *noting = Noting { notes: Arc::downgrade(&notes), lines: 0, bytes: 0 };
             notes
         });
         let (line, at) = (hex::encode(instep_wire::encode(key)) + "\n", noting.bytes);
         (noting.lines, noting.bytes) = (noting.lines + 1, at + line.len() as u64);
-        self.disk.open_or_create(&notes.path).and_then(|file| file.write_at(at, line.as_bytes())).ok()?;
+        let file = self.disk.open_or_create(&notes.path).ok()?;
+        file.write_at(at, line.as_bytes()).ok()?;
+        drop(noting);
+        if file.sync().is_ok() && !notes.is_name_durable.load(Ordering::Acquire) {
+            notes.is_name_durable.store(self.disk.sync_dir(NOTES).is_ok(), Ordering::Release);
+        }
         Some(notes)
     }
 

@@ -15,7 +15,7 @@ mod window;
 
 pub use fetcher::{Fetcher, Output, Setback, is_fsync};
 pub use files::{DamagedPayload, Files};
-pub use leases::{Lease, Sweep};
+pub use leases::{Lease, Notes, Sweep};
 pub use shares::Share;
 pub use stream::{Draft, Reader, Writer};
 pub use window::{Flight, Window};

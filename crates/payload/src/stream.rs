@@ -128,18 +128,20 @@ impl Draft {
     /// Files it under a tree, durably. Do this before storing the change that names it.
     pub fn lease(self, space: SpaceId, ty: &TypeName, tree: TreeId) -> io::Result<Lease> {
         let Scratch { files, path } = &self.scratch;
-        let lease = Lease::take(files, PayloadKey { space, ty: ty.clone(), tree, hash: self.hash, len: self.len });
-        let lease = lease.noted(path);
+        let lease = Lease::take(files, self.key(space, ty, tree)).noted(path);
         files.publish(&[(path.clone(), lease.key())])?;
         Ok(lease)
     }
 
     /// [`Draft::lease`], where nothing else removes payloads meanwhile.
     pub fn keep(self, space: SpaceId, ty: &TypeName, tree: TreeId) -> io::Result<PayloadKey> {
-        let lease = self.lease(space, ty, tree)?;
-        let key = lease.key().clone();
-        lease.hand_over();
+        let (Scratch { files, path }, key) = (&self.scratch, self.key(space, ty, tree));
+        files.publish(&[(path.clone(), &key)])?;
         Ok(key)
+    }
+
+    fn key(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> PayloadKey {
+        PayloadKey { space, ty: ty.clone(), tree, hash: self.hash, len: self.len }
     }
 }
 

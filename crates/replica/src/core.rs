@@ -15,7 +15,7 @@ use instep_store::device::Store;
 use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::rngs::StdRng;
 
-pub(crate) use self::room::{DiskRoom, Level};
+pub(crate) use self::room::{Claim, DiskRoom, Level};
 use crate::{
     Commit, Config, Error, Event, Output, Result, Stager,
     links::Links,

@@ -50,7 +50,8 @@ pub enum Event {
     /// Every commit up to this one is fsynced.
     Durable(Commit),
     /// An fsync failed. Every write that was not yet durable is withdrawn, and none is taken until the disk works again.
-    /// Other commits stay, and the replica keeps trying.
+    /// Other commits stay, and the replica keeps trying. A crash can undo the withdrawal until
+    /// [`Replica::last_commit`](crate::Replica::last_commit) is durable.
     StorageFailed {
         /// Whether the cause is a full disk.
         full: bool,

@@ -37,6 +37,8 @@ impl Replica {
             return Err(Error::NotHeld("the outbox is being repaired, and may hold unsaved writes"));
         }
         let commit = core.transact_freeing(|core| remove_stored(&mut core.store, id))?;
+        core.room.note_claim(id, Default::default());
+        core.tend_backlog_reserve(false);
         space.end_session(core);
         space.drop_stashed(core, |_, _| true);
         space.reclaim.interrupt();

@@ -42,6 +42,8 @@ pub(crate) enum Table {
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.
     Discarded = b'd',
+    /// A tree id and a hash; the key of that large payload, whose change was discarded or withdrawn, until it is removed.
+    Dropped = b'g',
     /// A type's name, a zero byte and an application's key; what was created with that key.
     Keys = b'i',
     /// No name, and the extent of the log of changed objects; or a big-endian number, and that note of it.
@@ -62,7 +64,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 16] = [
+    pub const OF_A_SPACE: [Self; 17] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -75,6 +77,7 @@ impl Table {
         Self::Verdicts,
         Self::Refused,
         Self::Discarded,
+        Self::Dropped,
         Self::Keys,
         Self::Changed,
         Self::Outdated,

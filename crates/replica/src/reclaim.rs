@@ -11,10 +11,15 @@ use std::{
 
 use instep_disk::Ticket;
 use instep_model::TypeName;
-use instep_store::Stub;
+use instep_store::{Stub, device::Store};
 use instep_wire::{PayloadKey, TreeRef};
 
-use crate::{Replica, Result, core::Core, space::Space};
+use crate::{
+    Replica, Result,
+    core::Core,
+    meta::{self, Table},
+    space::Space,
+};
 
 #[derive(Debug)]
 struct Running {
@@ -23,7 +28,7 @@ struct Running {
     ticket: Ticket<io::Result<()>>,
 }
 
-/// Nothing of this is stored: every skipped type is due again when the replica opens.
+/// Every skipped type is due again when the replica opens, and so are the payloads that are stored as dropped.
 #[derive(Debug, Default)]
 pub(crate) struct Reclaim {
     due: BTreeSet<TypeName>,
@@ -66,6 +71,12 @@ impl Reclaim {
     }
 }
 
+/// Has the next opening look at the large payload, if any, of a change that the open commit drops. A crash may come before
+/// the file is removed.
+pub(crate) fn store_dropped_payload(store: &mut Store, key: Option<&PayloadKey>) -> Result<()> {
+    key.map_or(Ok(()), |key| Table::Dropped.put(store, key.space, &[key.tree.0, key.hash.0].concat(), key))
+}
+
 impl Replica {
     /// Removes the payloads of writes that a crash has cut off. Where damage leaves any doubt, they stay.
     pub(crate) fn remove_stranded_payloads(&self) {
@@ -106,6 +117,14 @@ fn remove(core: &Core, key: &PayloadKey) {
 }
 
 impl Space {
+    /// Takes up the removals that an earlier opening may have left undone.
+    pub fn load_dropped_payloads(&mut self, core: &Core) -> Result<()> {
+        for entry in Table::Dropped.scan(&core.store, self.id) {
+            self.reclaim.note_payload(meta::decode(&entry?.1).ok().as_ref());
+        }
+        Ok(())
+    }
+
     pub fn reclaim_payloads(&mut self, core: &mut Core) {
         self.free_remains(core);
         let reclaim = &mut self.reclaim;
@@ -123,10 +142,11 @@ impl Space {
         {
             return;
         }
-        for key in std::mem::take(&mut reclaim.payloads) {
-            if !self.needs_payload(core, &key).unwrap_or(true) {
-                remove(core, &key);
-            }
+        let payloads = std::mem::take(&mut reclaim.payloads);
+        payloads.iter().filter(|key| !self.needs_payload(core, key).unwrap_or(true)).for_each(|key| remove(core, key));
+        // If this fails, the next opening only looks again.
+        if !payloads.is_empty() && Table::Dropped.scan(&core.store, self.id).next().is_some() {
+            core.commit(|core| Table::Dropped.clear(&mut core.store, self.id)).ok();
         }
         if !self.reclaim.due.is_empty() {
             self.remove_skipped_payloads(core);

@@ -151,6 +151,8 @@ impl Space {
             self.held_records(core, &members, &stub)?.iter().for_each(|record| self.members.apply(&record.change));
         }
         self.load_outbox(core)?;
+        self.load_dropped_payloads(core)?;
+        core.room.note_claim(id, self.outbox.claim);
         store.types(id).for_each(|(ty, _)| self.reclaim.note(ty, !self.joined.selection.contains(ty)));
         self.meter.moved = true;
         self.refresh_overlays(core, false)
@@ -176,7 +178,10 @@ impl Space {
                 space.advance_syncs(core)
             });
         }
+        core.room.note_claim(self.id, self.outbox.claim);
+        core.tend_backlog_reserve(self.outbox.changes.len() > self.outbox.unsaved.len() && core.links.is_up());
         self.store_verdicts(core);
+        self.forget_confirmed(core);
         self.reclaim_payloads(core);
         self.tell_untold(core);
         self.report_progress(core);

@@ -127,6 +127,7 @@ impl Space {
             digest: self.digest(core)?,
             in_step,
             index_complete,
+            only_own_writes: self.has_only_own_writes(core),
             selection: self.joined.selection.clone(),
             counts,
             unsaved: self.outbox.unsaved.len() as u64,

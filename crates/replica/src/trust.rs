@@ -31,6 +31,20 @@ impl Space {
         }
     }
 
+    /// Whether the outbox is all that the device has ever had of the space. Damage can take any one sign of more.
+    pub fn has_only_own_writes(&self, core: &Core) -> bool {
+        let has_synced = self.stored_name.is_some()
+            || self.joined.index_complete
+            || !self.cursors.is_empty()
+            || core.store.types(self.id).next().is_some();
+        let has_lost = self.must_reload
+            || self.is_outdated
+            || !self.unheeded.is_empty()
+            || core.store.has_lost_commit()
+            || core.store.has_lost_metadata();
+        !has_synced && !has_lost
+    }
+
     pub fn load_outdated(&mut self, store: &Store) -> Result<()> {
         self.is_outdated = undamaged(Table::Outdated.get(store, self.id, &[]))?.is_some();
         Ok(())

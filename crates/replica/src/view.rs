@@ -248,6 +248,8 @@ pub struct Status {
     pub in_step: bool,
     /// Whether the device has ever had the whole index. Until then it never says "no such object".
     pub index_complete: bool,
+    /// The device has never reached the space, and has lost nothing: it holds all of its own writes, and no others.
+    pub only_own_writes: bool,
     /// The selected types.
     pub selection: Selection,
     /// Objects by state.

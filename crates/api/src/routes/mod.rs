@@ -41,7 +41,7 @@ const FAILURES: [(Code, &str); 10] = [
     (Code::NotHeld, "`not_held`, `timed_out`, `key_reused` or `unsaved_writes`"),
     (Code::Deleted, "`deleted` or `cursor_expired`"),
     (Code::TooLarge, "`too_large`"),
-    (Code::Internal, "`internal`"),
+    (Code::Internal, "`internal` or `unconfirmed`"),
     (Code::Unavailable, "`unavailable`"),
     (Code::StorageFull, "`storage_full`"),
 ];

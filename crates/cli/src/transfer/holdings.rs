@@ -1,12 +1,9 @@
 //! All objects of some types, or an error. An export must leave none out, and an import must not take one for new.
 
-use std::collections::HashSet;
-
 use anyhow::{Result, ensure};
 use instep_api::{
     Code,
-    bodies::{Content, Contents, State, Status, UnsavedChanges},
-    limits::PAGE_ITEMS,
+    bodies::{Content, Contents, State, Status},
 };
 
 use crate::{
@@ -35,15 +32,7 @@ impl<'a> Holdings<'a> {
 
     /// [`Holdings::of`], if the device has never reached the space and holds nothing but its own writes.
     pub fn of_offline_work(space: &'a Space, status: &'a Status, is_wanted: impl Fn(&str) -> bool) -> Result<Self> {
-        let mut written = HashSet::new();
-        if status.name.is_none() {
-            space.each_page(space.get("/unsaved").query("limit", PAGE_ITEMS), |page: UnsavedChanges| {
-                written.extend(page.changes.iter().map(|change| change.object));
-                Ok(())
-            })?;
-        }
-        let known = status.present + status.pending + status.skipped;
-        ensure!(known > 0 && known <= written.len() as u64, failure(Code::NotHeld, INCOMPLETE));
+        ensure!(status.only_own_writes && !status.by_type.is_empty(), failure(Code::NotHeld, INCOMPLETE));
         Self::listed(space, status, is_wanted)
     }
 

@@ -7,10 +7,11 @@ use instep_replica::{Commit, Now, Output, PREPARE_JOB, Replica};
 use tokio::sync::Notify;
 
 use super::{
-    Waiters, is_fsync,
+    Waiters,
+    commits::{Effect, OnDurable, Setback},
+    is_fsync,
     jobs::Jobs,
     links::{Input, Links},
-    waiters::OnDurable,
 };
 use crate::{Result, Status, clock::Clock};
 
@@ -46,11 +47,11 @@ impl Core {
         Ok(Status::new(status, self.links.traffic(), failure.as_deref()))
     }
 
-    pub(crate) fn when_durable(&mut self, commit: Commit, then: OnDurable) {
+    pub(crate) fn when_durable(&mut self, commit: Commit, effect: Effect, then: OnDurable) {
         if commit <= self.replica.durable() {
-            self.waiters.end_commit(then, Ok(()))
+            self.waiters.end_commit((then, Ok(())))
         } else {
-            self.waiters.await_commit(commit, then)
+            self.waiters.await_commit(commit, effect, then)
         }
     }
 
@@ -110,17 +111,25 @@ impl Core {
         }
     }
 
-    /// Tells the writes that are durable so, and withdraws the others, which then fail as closed.
+    /// Tells the calls that are durable so, and withdraws the other writes, which then fail as closed.
     pub(super) fn decide_writes(&mut self) {
-        let ((now, _), durable) = (self.clock.read(), self.replica.withdraw_unconfirmed());
-        self.waiters.tell(instep_replica::Event::Durable(durable), &self.replica, now);
+        let durable = self.replica.withdraw_unconfirmed();
+        self.tell_durable(durable);
+        self.waiters.note_setback(Setback::Closed, &self.replica);
+        // Without this fsync, a power cut could bring back what has just been withdrawn.
+        if self.waiters.awaits_commits() && self.replica.flush().is_ok() {
+            self.tell_durable(self.replica.durable());
+        }
+    }
+
+    fn tell_durable(&mut self, durable: Commit) {
+        self.waiters.tell(instep_replica::Event::Durable(durable), &self.replica, self.clock.read().0);
     }
 
     /// Makes every commit durable, and tells those who wait for that. No other work is started.
     pub(super) fn flush(&mut self) -> Result<()> {
         let flushed = self.replica.flush();
         self.decide_writes();
-        // If the disk works again, not even a power cut brings back what has just been withdrawn.
         flushed.inspect_err(|_| drop(self.replica.flush()))?;
         let ((now, _), waiters) = (self.clock.read(), &mut self.waiters);
         while let Some(output) = self.replica.poll(now) {

@@ -4,6 +4,7 @@
 //! time; a slice ends early for a thread that waits. Nobody waits under it: a writer leaves a note in [`Waiters`], and
 //! outside either does the fsync or sleeps, so all who write during one fsync share the next.
 
+mod commits;
 mod core;
 mod fair_lock;
 mod jobs;
@@ -37,6 +38,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    commits::Effect,
     core::Core,
     fair_lock::locked,
     waiters::{Topic, Wait, Waiters},
@@ -228,7 +230,7 @@ impl Driver {
             return Ok(found);
         }
         // If the fsync fails, the write has been withdrawn.
-        self.commit(|replica, now| Ok((replica.make_durable(now), found))).or_else(|_| read())
+        self.make_durable().map(|()| found).or_else(|_| read())
     }
 
     /// [`Driver::read`], unless that would have to wait.
@@ -258,20 +260,34 @@ impl Driver {
         Ok(())
     }
 
-    /// Makes a commit, and waits until it is durable.
-    pub(crate) fn commit<T>(&self, change: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
-        self.commit_in_core(|core, now| change(&mut core.replica, now))
+    /// Changes what the device keeps, and waits until that is durable.
+    pub(crate) fn set(&self, change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>) -> Result<()> {
+        self.commit(Effect::Setting, |core, now| Ok((change(&mut core.replica, now)?, ())))
     }
 
-    /// [`Driver::commit`], for a change that needs more than the replica.
-    pub(crate) fn commit_in_core<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<(Commit, T)>) -> Result<T> {
+    /// Makes a write, and waits until it is durable.
+    pub(crate) fn write<T>(&self, write: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
+        self.commit(Effect::Write, |core, now| write(&mut core.replica, now))
+    }
+
+    /// Waits until all commits so far are durable.
+    pub(crate) fn make_durable(&self) -> Result<()> {
+        self.commit(Effect::Nothing, |core, now| Ok((core.replica.make_durable(now), ())))
+    }
+
+    /// Makes a commit, and waits until it is durable.
+    pub(crate) fn commit<T>(
+        &self,
+        effect: Effect,
+        change: impl FnOnce(&mut Core, Now) -> Result<(Commit, T)>,
+    ) -> Result<T> {
         self.ensure_writable()?;
         let (tell, told) = mpsc::sync_channel(1);
         let shared = &*self.shared;
         shared.calls.fetch_add(1, Relaxed);
         let made = shared.update(|core, now| {
             let (commit, value) = change(core, now)?;
-            core.when_durable(commit, Box::new(move |outcome| drop(tell.send(outcome))));
+            core.when_durable(commit, effect, Box::new(move |outcome| drop(tell.send(outcome))));
             Ok((
                 value,
                 core.drain_but_fsync(now)

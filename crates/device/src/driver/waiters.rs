@@ -1,8 +1,7 @@
 //! Passes the replica's events to whoever waits for them: blocked calls, the observer and the event log.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
-    io,
+    collections::{BTreeMap, HashMap},
     sync::{
         Arc,
         mpsc::{self, RecvTimeoutError},
@@ -13,11 +12,11 @@ use std::{
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Commit, Event as Told, Link, Now, Replica};
 
-use super::Signal;
+use super::{
+    Signal,
+    commits::{Commits, Effect, Ended, OnDurable, Setback},
+};
 use crate::{Error, Event, Observer, Progress, Result, SyncId, events::EventLog};
-
-/// Is told, once, whether a commit became durable.
-pub(super) type OnDurable = Box<dyn FnOnce(Result<()>) + Send>;
 
 /// What a call can wait for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,10 +56,9 @@ struct Reported {
     progress: Option<Progress>,
 }
 
-/// Dropping it ends every wait with [`Error::Closed`].
+/// Dropping it ends every wait with an error.
 pub(crate) struct Waiters {
-    /// In order of commit.
-    commits: VecDeque<(Commit, OnDurable)>,
+    commits: Commits,
     /// One for each blocked thread.
     waits: BTreeMap<(Topic, u64), mpsc::SyncSender<Result<()>>>,
     waits_begun: u64,
@@ -73,7 +71,7 @@ pub(crate) struct Waiters {
 impl Waiters {
     pub(super) fn new(observer: Option<Observer>, log: Arc<EventLog>, signal: Arc<Signal>) -> Self {
         Self {
-            commits: VecDeque::new(),
+            commits: Commits::default(),
             waits: BTreeMap::new(),
             waits_begun: 0,
             reported: HashMap::new(),
@@ -83,19 +81,21 @@ impl Waiters {
         }
     }
 
-    pub(super) fn await_commit(&mut self, commit: Commit, then: OnDurable) {
-        self.commits.push_back((commit, then));
+    pub(super) fn await_commit(&mut self, commit: Commit, effect: Effect, then: OnDurable) {
+        self.commits.add(commit, effect, then);
     }
 
-    pub(super) fn end_commit(&self, then: OnDurable, outcome: Result<()>) {
+    pub(super) fn awaits_commits(&self) -> bool {
+        !self.commits.is_empty()
+    }
+
+    pub(super) fn end_commit(&self, (then, outcome): Ended) {
         self.signal.call_back(|| then(outcome));
     }
 
-    /// Tells the outcome of the commits up to `last`.
-    fn end_commits(&mut self, last: Commit, outcome: impl Fn() -> Result<()>) {
-        while let Some((_, then)) = self.commits.pop_front_if(|(commit, _)| *commit <= last) {
-            self.end_commit(then, outcome());
-        }
+    /// Takes in that the `replica` has withdrawn the writes that are not durable.
+    pub(super) fn note_setback(&mut self, setback: Setback, replica: &Replica) {
+        self.commits.note_setback(&setback, replica.last_commit()).into_iter().for_each(|ended| self.end_commit(ended));
     }
 
     pub(crate) fn begin(&mut self, topic: Topic) -> Wait {
@@ -112,11 +112,12 @@ impl Waiters {
 
     pub(super) fn tell(&mut self, told: Told, replica: &Replica, now: Now) {
         match told {
-            Told::Durable(durable) => self.end_commits(durable, || Ok(())),
+            Told::Durable(durable) => {
+                self.commits.note_durable(durable).into_iter().for_each(|ended| self.end_commit(ended))
+            }
             Told::StorageFailed { full, reason } => {
                 tracing::warn!(reason, "the device cannot write to its disk");
-                let error = || if full { Error::StorageFull } else { Error::Io(io::Error::other(reason.clone())) };
-                self.end_commits(Commit(u64::MAX), || Err(error()));
+                self.note_setback(if full { Setback::Full } else { Setback::Disk(reason) }, replica);
             }
             Told::Changed { space, ty, objects } => {
                 let topics: Vec<_> = self.awaited_objects().filter(|object| objects.contains(object)).collect();
@@ -208,7 +209,7 @@ impl Waiters {
 
 impl Drop for Waiters {
     fn drop(&mut self) {
-        self.end_commits(Commit(u64::MAX), || Err(Error::Closed));
+        self.commits.give_up().into_iter().for_each(|ended| self.end_commit(ended));
         self.log.close();
     }
 }

@@ -58,6 +58,32 @@ fn a_key_creates_one_object_whatever_happens_between_the_calls() {
 }
 
 #[test]
+fn a_key_tells_a_tombstone_from_empty_bytes() {
+    let (_folder, _device, space) = alone();
+    let kinds = [Kind::Opaque, Kind::Tombstone];
+    for (key, [first, other]) in [("a", kinds), ("b", [kinds[1], kinds[0]])] {
+        let create = |kind| space.create_keyed("note", key, Content::new(kind, ""));
+        assert_eq!(create(first).unwrap(), create(first).unwrap());
+        assert!(matches!(create(other), Err(Error::KeyReused(_))));
+    }
+}
+
+#[test]
+fn a_repeated_write_is_known_to_be_saved_although_its_object_is_not_held() {
+    let site = Site::start();
+    let (device, space) = site.open("tablet", Selection::All);
+    let made = space.create_keyed("note", "form 7", numbered(1)).unwrap();
+    space.change(made.id, numbered(2)).unwrap();
+    space.sync(WAIT).unwrap();
+    space.select(only(["photo"])).unwrap();
+    device.close().unwrap();
+
+    let (_device, space) = site.open_with("tablet", Selection::All, offline());
+    assert_eq!(space.entry(made.id).unwrap().state, instep_device::State::Pending);
+    space.wait_saved(&space.create_keyed("note", "form 7", numbered(1)).unwrap(), WAIT).unwrap();
+}
+
+#[test]
 fn the_changes_since_any_heads_are_those_outside_their_ancestry() {
     let ((_folder, _device, space), mut rng) = (alone(), StdRng::seed_from_u64(1));
     let first = space.create("note", numbered(0)).unwrap();

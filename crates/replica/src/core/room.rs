@@ -1,13 +1,18 @@
 //! What the disk still has room for. As it fills, the device gives up first what is easiest to get again.
 //!
 //! Other programs can fill the disk too, so a file of noise holds a *reserve*. Half of it is given up for small writes
-//! when the disk is full, and the rest only for a step that frees room.
+//! when the disk is full, and the rest only for a step that frees room. A long outbox has a reserve of its own.
+
+mod backlog;
+mod noise;
 
 use std::{io, sync::Arc, time::Duration};
 
 use instep_disk::{Disk, Room};
 use instep_wire::Now;
-use rand::{RngCore, SeedableRng, rngs::StdRng};
+
+pub(crate) use self::backlog::Claim;
+use self::{backlog::BacklogReserve, noise::Noise};
 
 const RESERVE_PATH: &str = "reserve";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -37,9 +42,10 @@ pub(crate) struct DiskRoom {
     level: Level,
     /// The next look is at this time, or once the store has committed this much.
     look_at: (Now, u64),
-    /// How long the reserve should be, and is.
+    reserve: Noise,
+    /// How long that should be.
     whole_bytes: u64,
-    kept_bytes: u64,
+    backlog: BacklogReserve,
     /// Whether a write has been refused since the reserve was last made whole. A quota shows in no other way.
     is_refused: bool,
     refill_at: Now,
@@ -48,9 +54,10 @@ pub(crate) struct DiskRoom {
 
 impl DiskRoom {
     pub fn new(disk: Arc<dyn Disk>, whole_bytes: u64) -> Self {
-        let kept_bytes = disk.open(RESERVE_PATH).and_then(|file| file.len()).unwrap_or(0).min(whole_bytes);
+        let reserve = Noise::open(disk.clone(), RESERVE_PATH, whole_bytes);
+        let backlog = BacklogReserve::new(Noise::open(disk.clone(), backlog::PATH, u64::MAX));
         let (level, look_at, is_refused, refill_at, pause) = Default::default();
-        Self { disk, room: Room::UNKNOWN, level, look_at, whole_bytes, kept_bytes, is_refused, refill_at, pause }
+        Self { disk, room: Room::UNKNOWN, level, look_at, reserve, whole_bytes, backlog, is_refused, refill_at, pause }
     }
 
     /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
@@ -63,7 +70,7 @@ impl DiskRoom {
     }
 
     pub fn is_tight(&self) -> bool {
-        self.room.free_bytes < TIGHT_BYTES || self.kept_bytes < self.whole_bytes
+        self.room.free_bytes < TIGHT_BYTES || self.reserve.bytes() < self.whole_bytes
     }
 
     /// How many bytes of bulk may be on their way.
@@ -73,7 +80,7 @@ impl DiskRoom {
 
     /// Whether a step that takes so many bytes would fit, with the reserve.
     pub fn could_take(&self, bytes: u64) -> bool {
-        self.room.free_bytes.saturating_add(self.kept_bytes) >= bytes
+        self.room.free_bytes.saturating_add(self.reserve.bytes()) >= bytes
     }
 
     /// When to look again, if more room would change anything.
@@ -91,15 +98,16 @@ impl DiskRoom {
 
     pub fn look(&mut self, now: Now) {
         self.room = self.disk.room();
-        let is_full = self.room.free_bytes.saturating_add(self.kept_bytes) < self.whole_bytes + self.whole_bytes / 4;
+        let is_full =
+            self.room.free_bytes.saturating_add(self.reserve.bytes()) < self.whole_bytes + self.whole_bytes / 4;
         if self.room.free_bytes < self.whole_bytes / 8 {
-            self.give_up_to(self.whole_bytes / 2);
-        } else if !is_full && now >= self.refill_at && (self.is_refused || self.kept_bytes < self.whole_bytes) {
+            self.reserve.shrink_to(self.whole_bytes / 2);
+        } else if !is_full && now >= self.refill_at && (self.is_refused || self.reserve.bytes() < self.whole_bytes) {
             self.refill(now);
         }
         self.level = match () {
             () if is_full || self.is_refused => Level::Nothing,
-            () if self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
+            () if self.room.free_bytes < self.room.headroom_bytes() / 2 || self.backlog.is_on_loan(now) => Level::Heads,
             () => Level::Content,
         };
     }
@@ -112,16 +120,12 @@ impl DiskRoom {
             self.refill_at = now + self.pause;
         }
         (self.is_refused, self.level) = (true, Level::Nothing);
-        self.give_up_to(self.whole_bytes / 2);
+        self.reserve.shrink_to(self.whole_bytes / 2);
     }
 
     /// Gives up all of the reserve, for a step that frees more.
     pub fn give_up_reserve(&mut self) {
-        self.give_up_to(0);
-        // A quota can refuse to truncate a file, and still let it be removed.
-        if self.kept_bytes > 0 && self.disk.remove(RESERVE_PATH).is_ok() {
-            self.kept_bytes = 0;
-        }
+        self.reserve.give_up();
     }
 
     /// [`DiskRoom::give_up_reserve`] if a write has been refused lately, for long enough that a flush can use the room.
@@ -132,21 +136,9 @@ impl DiskRoom {
         }
     }
 
-    fn give_up_to(&mut self, bytes: u64) {
-        if bytes < self.kept_bytes && self.disk.open(RESERVE_PATH).and_then(|file| file.truncate(bytes)).is_ok() {
-            self.kept_bytes = bytes;
-        }
-    }
-
-    /// Writes noise, which takes its full length on a disk that compresses too.
     fn refill(&mut self, now: Now) {
-        let mut noise = vec![0; (self.whole_bytes - self.kept_bytes) as usize];
-        StdRng::seed_from_u64(self.kept_bytes).fill_bytes(&mut noise);
-        let written = self.disk.open_or_create(RESERVE_PATH).and_then(|file| {
-            file.write_at(self.kept_bytes, &noise).inspect_err(|_| drop(file.truncate(self.kept_bytes)))
-        });
-        match written {
-            Ok(()) => (self.kept_bytes, self.is_refused) = (self.whole_bytes, false),
+        match self.reserve.grow_to(self.whole_bytes) {
+            Ok(()) => self.is_refused = false,
             Err(error) if error.kind() == io::ErrorKind::StorageFull => self.note_refusal(now),
             Err(_) => (self.is_refused, self.refill_at) = (false, now + LONGEST_PAUSE),
         }

@@ -2,7 +2,7 @@
 //!
 //! The key is stored in the write's own commit, and never leaves the device.
 
-use instep_model::{ChangeId, Heads, Kind, PayloadHash, SpaceId, TreeId};
+use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, SpaceId, TreeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, Target, Written, batches::Binder};
@@ -20,8 +20,34 @@ const KEY_BYTES: usize = 256;
 struct Created {
     object: TreeId,
     change: ChangeId,
-    is_patch: bool,
+    kind: StoredKind,
     payload: PayloadHash,
+}
+
+/// Up to 0.7.0 this was a flag, which the first two stand for.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum StoredKind {
+    NoPatch,
+    Patch,
+    Opaque,
+    Tombstone,
+}
+
+impl Created {
+    fn by(change: &Change) -> Self {
+        let kind = match change.kind {
+            Kind::Patch => StoredKind::Patch,
+            Kind::Opaque => StoredKind::Opaque,
+            Kind::Tombstone => StoredKind::Tombstone,
+        };
+        Self { object: change.tree(), change: change.id(), kind, payload: change.payload.hash() }
+    }
+
+    /// A tombstone and empty bytes have the same payload, so the kind counts too.
+    fn is_repeated_by(&self, new: &Self) -> bool {
+        let is_same_kind = self.kind == new.kind || self.kind == StoredKind::NoPatch && new.kind != StoredKind::Patch;
+        is_same_kind && self.payload == new.payload
+    }
 }
 
 /// What became of a write under a key.
@@ -73,17 +99,22 @@ impl Space {
         };
         // No type's name has a zero byte.
         let (name, change) = ([ty.as_str().as_bytes(), &[0], key.as_bytes()].concat(), &signed.record.change);
-        let (is_patch, payload) = (change.kind == Kind::Patch, change.payload.hash());
-        let new = Created { object: change.tree(), change: change.id(), is_patch, payload };
-        let space = self.id;
+        let (space, new) = (self.id, Created::by(change));
         match self.created_with(core, &name)? {
-            Some(old) if (old.is_patch, old.payload) != (is_patch, payload) => Err(Error::KeyReused(old.object)),
+            Some(old) if !old.is_repeated_by(&new) => Err(Error::KeyReused(old.object)),
             Some(Created { change, .. }) if self.refused.changes.contains_key(&change) => {
                 Err(Error::KeyRefused(change, self.refused.changes[&change].reason.text()))
             }
             // The first write may still be waiting for its fsync.
             Some(Created { object, change, .. }) => {
                 core.check_disk()?;
+                // The cluster shows no object without its first change. Once that is no head, nothing else here tells
+                // an application that waits for it.
+                if !self.outbox.seqs.contains_key(&change)
+                    && self.locate(core, object)?.1.is_some_and(|stub| !stub.is_present())
+                {
+                    core.lately_saved.add(change);
+                }
                 Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }
             None => {

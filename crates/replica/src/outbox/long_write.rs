@@ -178,8 +178,7 @@ impl Space {
             Marks::finish(store, space, tag, &seqs)
         })?;
         self.marks.note_finished(tag, seqs.clone());
-        self.unconfirmed.push(Unconfirmed { commit, seqs, key: None });
-        leases.into_iter().for_each(Lease::hand_over);
+        self.unconfirmed.push(Unconfirmed::new(commit, seqs, leases));
         apart.changes.values_mut().for_each(|queued| queued.commit = commit.0);
         self.outbox.absorb(apart);
         self.offers.go_back_to(first);

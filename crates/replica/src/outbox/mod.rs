@@ -4,6 +4,7 @@
 
 mod batches;
 mod keyed;
+mod leaving;
 mod long_write;
 mod marks;
 mod offers;
@@ -37,7 +38,7 @@ pub use write::{Edit, Target, Written};
 
 use crate::{
     Error, Result,
-    core::Core,
+    core::{Claim, Core},
     meta::{self, Table},
     space::Space,
 };
@@ -56,6 +57,8 @@ pub(crate) enum Lane {
 const LANE_BITS: u32 = 60;
 /// No byte of a commit takes more than 2 to this power of numbers. A long write's mark takes the most.
 const NUMBER_BITS_PER_BYTE: u32 = 16;
+/// What a change's verdict, its entry in the index and the removal of its record take on the disk, in all copies.
+const LEAVING_BYTES: u64 = 320;
 
 impl Lane {
     fn of(seq: Seq) -> Self {
@@ -74,6 +77,8 @@ pub(crate) struct Queued {
     pub parents: Heads,
     pub large: Option<Box<PayloadKey>>,
     is_tombstone: bool,
+    /// The content that has to be stored when it leaves, however little room there is.
+    kept_bytes: u32,
     /// The size of its record.
     pub bytes: u32,
     /// It is not offered until this commit is durable.
@@ -94,11 +99,16 @@ impl Queued {
             parents: change.parents.clone(),
             large,
             is_tombstone: change.kind == Kind::Tombstone,
+            kept_bytes: if change.is_first() { 0 } else { bytes as u32 },
             bytes: bytes as u32,
             commit,
             overlaid: false,
             is_covered: false,
         }
+    }
+
+    fn claim(&self) -> Claim {
+        Claim { record_bytes: self.bytes.into(), leaving_bytes: LEAVING_BYTES + u64::from(self.kept_bytes) }
     }
 
     fn payload_entry(&self, seq: Seq) -> Option<(u64, Seq)> {
@@ -241,6 +251,8 @@ pub(crate) struct Outbox {
     taken: [u64; 3],
     /// How many changes have left for the index since the outbox was last nearly empty, and their bytes.
     drained: (usize, usize),
+    /// Of all its changes.
+    pub claim: Claim,
     pub work: Work,
 }
 
@@ -334,8 +346,10 @@ impl Outbox {
             discarded: _,
             taken: _,
             drained: _,
+            claim,
             work: _,
         } = other;
+        self.claim.add(claim);
         self.changes.extend(changes);
         self.seqs.extend(seqs);
         self.trees.extend(trees);
@@ -363,12 +377,16 @@ impl Outbox {
     }
 
     /// Adds a change whose record is stored. Its tree's overlay is left to the caller.
-    fn insert(&mut self, seq: Seq, ty: &TypeName, queued: Queued) {
+    fn insert(&mut self, seq: Seq, ty: &TypeName, mut queued: Queued) {
         let edited = self.trees.entry(queued.tree).or_insert_with(|| {
             self.types.entry(ty.clone()).or_default().trees.insert(queued.tree);
             let seqs = VecDeque::with_capacity(1);
             Edited { ty: ty.clone(), seqs, overlay: Overlay::default(), detached: 0 }
         });
+        // An object's first change is kept only with a second.
+        let first = edited.seqs.front().filter(|_| edited.seqs.len() == 1).and_then(|first| self.changes.get(first));
+        queued.kept_bytes += first.filter(|first| first.kept_bytes == 0).map_or(0, |first| first.bytes);
+        self.claim.add(queued.claim());
         edited.seqs.insert(edited.seqs.partition_point(|earlier| *earlier < seq), seq);
         edited.detached += usize::from(!queued.overlaid);
         self.payloads.extend(queued.payload_entry(seq));
@@ -378,15 +396,10 @@ impl Outbox {
         self.changes.insert(seq, queued);
     }
 
-    /// Takes out a change and its record. Its tree's overlay is left to the caller.
+    /// Takes out a change that stands alone, and its record. See [`Space::unqueue`].
     fn remove(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
-        let last = self.batches.last_of(seq);
-        if let Some((_, queued)) = self.batches.get(last).zip(self.changes.get(&seq)) {
-            let is_of_tree = |mate: &Seq| self.changes.get(mate).is_some_and(|mate| mate.tree == queued.tree);
-            Vec::from_iter(self.members(last).filter(is_of_tree)).into_iter().for_each(|mate| self.note_proof(mate));
-        }
-        self.batches.dissolve(store, space, last)?;
         let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
+        self.claim.remove(queued.claim());
         Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
         if !self.unsaved.remove(&seq) {
             Table::Verdicts.remove(store, space, &seq.to_be_bytes())?;
@@ -399,12 +412,6 @@ impl Outbox {
             edited.seqs.binary_search(&seq).into_iter().for_each(|at| _ = edited.seqs.remove(at));
         }
         Ok(())
-    }
-
-    /// [`Outbox::remove`], for a change that the index does not cover.
-    fn take_back(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
-        self.changes.get(&seq).map(|queued| queued.tree).into_iter().for_each(|tree| self.upset(tree));
-        self.remove(store, space, seq)
     }
 
     /// Replaces a tree's overlay, or forgets the tree if none of its changes is left.

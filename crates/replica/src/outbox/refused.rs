@@ -16,6 +16,7 @@ use crate::{
     Commit, Error, Event, Refused, Result,
     core::Core,
     meta::{self, Table, undamaged},
+    reclaim::store_dropped_payload,
     space::Space,
 };
 
@@ -315,7 +316,9 @@ impl Space {
         let places = self.refused.order.range((seqs.start, ChangeId([0; 32]))..(seqs.end, ChangeId([0; 32])));
         for id in Vec::from_iter(places.map(|(_, id)| *id)) {
             Table::Refused.remove(&mut core.store, self.id, &id.0)?;
-            self.reclaim.note_payload(self.refused.forget(&id).and_then(|it| it.large).as_deref());
+            let large = self.refused.forget(&id).and_then(|it| it.large);
+            self.reclaim.note_payload(large.as_deref());
+            store_dropped_payload(&mut core.store, large.as_deref())?;
             self.refused.withdrawn.insert(id);
         }
         Ok(())
@@ -334,6 +337,7 @@ impl Space {
             if let Some((record, reason, place)) = &mate {
                 RefusedList::store(&mut core.store, self.id, record, *reason, *place)?;
             }
+            store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
             Table::Discarded.put(&mut core.store, self.id, &id.0, &rejection.place.seq)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
         })?;

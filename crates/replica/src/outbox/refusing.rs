@@ -78,10 +78,8 @@ impl Space {
             let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
             let changes = Some(self.outbox.size(last).changes as u32);
             self.list_refused(core, &record, reason, Place { seq, last, changes })?;
-            self.offers.forget(last);
-            self.offers.note_gone(seq);
         }
-        slice.into_keys().try_for_each(|seq| self.outbox.take_back(&mut core.store, self.id, seq))
+        slice.into_keys().try_for_each(|seq| self.take_back(core, seq))
     }
 
     /// Refuses other keys' writes, those that damage may have brought back, and what it has left of batches, since the
@@ -105,7 +103,7 @@ impl Space {
             let left = self.outbox.batches.get(last).into_iter().flat_map(|_| self.outbox.members(last));
             let left = Vec::from_iter(left.filter(|seq| self.outbox.changes.contains_key(seq)));
             if left.is_empty() || left.iter().any(|seq| !self.outbox.unsaved.contains(seq)) {
-                self.outbox.batches.dissolve(&mut core.store, self.id, last)?;
+                self.dissolve(core, last)?;
             } else {
                 self.refuse(core, left, Reason::BatchDamaged)?;
             }

@@ -265,13 +265,7 @@ impl Space {
     fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &BTreeSet<Seq>) -> Result<bool> {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
         for &seq in covered {
-            let last = self.outbox.batches.last_of(seq);
-            self.offers.forget(last);
-            // The batch is about to dissolve. What is not yet marked as saved was waiting under the batch's name.
-            let mates = self.outbox.batches.get(last).into_iter().flat_map(|_| self.outbox.members(last));
-            mates.filter(|mate| self.outbox.unsaved.contains(mate)).for_each(|mate| self.offers.offer_again(mate));
             self.mark_saved(core, seq);
-            self.offers.note_gone(seq);
             let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];
             let (id, mut is_dropped, (drained, drained_bytes)) = (*id, *overlaid, &mut self.outbox.drained);
             (*drained, *drained_bytes) = (*drained + 1, *drained_bytes + *bytes as usize);
@@ -293,7 +287,7 @@ impl Space {
                 }
             }
             dropped.extend(is_dropped.then_some(id));
-            self.outbox.remove(&mut core.store, self.id, seq)?;
+            self.unqueue(core, seq)?;
         }
         if stub.held.last != held_before {
             self.drain_stash(core, ty, &mut stub)?;
@@ -360,9 +354,7 @@ impl Space {
             // The cluster has lost a part of its batch, so the rest is offered by itself.
             let last = self.outbox.batches.last_of(seq);
             self.outbox.members(last).for_each(|member| self.offers.offer_again(member));
-            self.offers.forget(last);
-            self.offers.note_gone(seq);
-            self.outbox.take_back(&mut core.store, self.id, seq)?;
+            self.take_back(core, seq)?;
         }
         let lane = if ty.is_members() { Lane::LostMembers } else { Lane::Lost };
         for record in &records {

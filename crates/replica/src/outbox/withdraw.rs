@@ -2,13 +2,15 @@
 //!
 //! Their commits stay in the log, and a later fsync would make them durable. So the commit that removes them must not be
 //! able to fail: it reads nothing, needs no room, and is made in the same step as the failure is told.
+//! A flush follows, which drops those commits, so that damage to the withdrawal cannot bring them back.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use instep_model::{SpaceId, TreeId};
+use instep_payload::{Lease, Notes};
 
 use super::Seq;
-use crate::{Commit, Event, Replica, Result, core::Core, meta::Table, space::Space};
+use crate::{Commit, Event, Replica, Result, core::Core, meta::Table, reclaim::store_dropped_payload, space::Space};
 
 /// A write that may not be durable yet, or one run of numbers of a long one.
 #[derive(Debug)]
@@ -17,6 +19,17 @@ pub(crate) struct Unconfirmed {
     pub seqs: Range<Seq>,
     /// Its name among the application's keys.
     pub key: Option<Vec<u8>>,
+    /// If a power cut takes the write back, these tell of its large payloads.
+    _notes: Vec<Arc<Notes>>,
+}
+
+impl Unconfirmed {
+    /// Takes over the large payloads of a write that has been committed.
+    pub fn new(commit: Commit, seqs: Range<Seq>, leases: Vec<Lease>) -> Self {
+        let notes = leases.iter().filter_map(Lease::notes).collect();
+        leases.into_iter().for_each(Lease::hand_over);
+        Self { commit, seqs, key: None, _notes: notes }
+    }
 }
 
 impl Replica {
@@ -25,6 +38,11 @@ impl Replica {
         let durable = self.durable();
         self.withdraw_after(durable);
         durable
+    }
+
+    /// The newest commit, durable or not.
+    pub fn last_commit(&self) -> Commit {
+        Commit(self.core.store.committed())
     }
 
     /// The commit to wait for before handing out what has been read of these objects, if any.
@@ -52,6 +70,7 @@ impl Replica {
                 continue;
             }
             core.store.allow_overflow();
+            core.store.make_durable_twice();
             space.withdraw(core, failed).expect("removing an outbox's worth of keys fits in a commit");
             // The writes are with the system, so without this they would be back after a kill.
             if core.store.commit_written().is_err() {
@@ -59,11 +78,18 @@ impl Replica {
                 core.store.commit_written().unwrap_or_else(|error| tracing::warn!(%error, "cannot write a withdrawal"));
             }
             space.guarded(core, |_, _| Ok(()));
+            core.store.flush_next();
+            core.store.commit().unwrap_or_else(|error| tracing::warn!(%error, "cannot flush after a withdrawal"));
         }
     }
 }
 
 impl Space {
+    /// Forgets the writes that can no longer fail.
+    pub fn forget_confirmed(&mut self, core: &Core) {
+        self.unconfirmed.retain(|write| write.commit.0 > core.store.synced());
+    }
+
     fn withdraw(&mut self, core: &mut Core, failed: Vec<Unconfirmed>) -> Result<()> {
         let mut changed = BTreeMap::<_, Vec<_>>::new();
         for Unconfirmed { seqs, key, .. } in failed {
@@ -74,8 +100,9 @@ impl Space {
                 if let Some(queued) = self.outbox.changes.get(&seq) {
                     self.refused.withdrawn.insert(queued.id);
                     self.reclaim.note_payload(queued.large.as_deref());
+                    store_dropped_payload(&mut core.store, queued.large.as_deref())?;
                     changed.entry(self.outbox.trees[&queued.tree].ty.clone()).or_default().push(queued.tree);
-                    self.outbox.take_back(&mut core.store, self.id, seq)?;
+                    self.take_back(core, seq)?;
                 } else {
                     Table::Outbox.remove(&mut core.store, self.id, &seq.to_be_bytes())?;
                 }

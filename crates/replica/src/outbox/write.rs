@@ -101,9 +101,8 @@ impl Space {
             Ok(core.store.commit_written()?)
         })?;
         core.expect_writes();
-        self.unconfirmed.retain(|earlier| earlier.commit.0 > core.store.synced());
-        self.unconfirmed.push(Unconfirmed { commit, seqs: first..self.outbox.next_seq(Lane::Local), key: None });
-        batch.leases.into_iter().for_each(Lease::hand_over);
+        self.forget_confirmed(core);
+        self.unconfirmed.push(Unconfirmed::new(commit, first..self.outbox.next_seq(Lane::Local), batch.leases));
         self.outbox.batches.bind(&batch.binder);
         self.outbox.trees.reserve(batch.trees.len());
         for (seq, mut queued) in batch.queued {

@@ -448,3 +448,24 @@ fn a_device_that_has_lost_all_its_stubs_knows_that_it_has_synced_and_repeats_no_
     world.sync(crew);
     assert_eq!(create(&mut world).unwrap(), written.object);
 }
+
+#[test]
+fn a_folder_that_has_lost_all_its_stubs_and_has_no_name_stored_does_not_pass_for_one_that_has_never_synced() {
+    let mut alone = Alone::new(0);
+    let status = |alone: &Alone| alone.replica.status(SPACE, alone.now).unwrap();
+    alone.write_patch(note(), json!({})).unwrap();
+    assert!(status(&alone).only_own_writes);
+    alone.list_stranger("note");
+    alone.replica.store_mut().flush_next();
+    alone.replica.store_mut().commit_durably().unwrap();
+    alone.run();
+    let runs = alone.disk.files().into_iter().filter(|(path, _)| path.contains("/stubs-"));
+    runs.for_each(|(path, _)| alone.disk.shared().remove(&path).unwrap());
+    alone.disk.kill();
+    drop(alone.replica);
+    let mut alone = Alone::on(alone.disk);
+    (0..9).for_each(|_| drop(alone.run()));
+    let status = status(&alone);
+    assert_eq!((status.name, status.counts.present + status.counts.pending), (None, 1), "nothing else shows the loss");
+    assert!(!status.only_own_writes);
+}

@@ -266,3 +266,37 @@ fn no_damaged_range_of_keys_lets_a_part_of_a_batch_be_offered() {
         assert_eq!((alone.unsaved(), alone.refused().len()), if left == 3 { (3, 0) } else { (0, left) });
     }
 }
+
+#[test]
+fn what_damage_leaves_of_a_batch_that_was_partly_marked_as_saved_gets_its_verdicts() {
+    let crate::Depot { mut world, space, crew, .. } = crate::Depot::new(8);
+    // Only the cluster knows that it has saved the batch.
+    let mut is_deaf = true;
+    let create = |bytes| (instep_replica::Target::Create(ty("order")), Some(bytes));
+    world.set_free_bytes(crew, Some(500_000));
+    world.intercept(crew, move |message| {
+        is_deaf &= !matches!(message, instep_wire::ToDevice::Started { .. });
+        if let instep_wire::ToDevice::Verdicts { verdicts, .. } = message {
+            verdicts.retain(|_| !is_deaf);
+        }
+    });
+    let batch = world.write_batch(crew, vec![create(10), create(10), create(100_000), create(10)]).unwrap();
+    world.wait_until("it is saved", instep_sim::secs(5), |world| world.is_saved(batch[2].change));
+    world.isolate(crew);
+    world.call(crew, |replica, _| {
+        let store = replica.store_mut();
+        let keys = Vec::from_iter(store.scan_meta(b"o", b"o").map(|entry| entry.unwrap().0));
+        store.put_meta(&[b"v", &keys[0][1..]].concat(), &instep_wire::encode(&batch[0].change)).unwrap();
+        store.remove_meta(&keys[1]).and_then(|()| store.commit_durably()).unwrap();
+    });
+    world.set_free_bytes(crew, None);
+    world.crash(crew, instep_sim::Crash::Kill);
+    world.start(crew);
+    world.run_for(instep_sim::secs(1));
+    let batches = world.call(crew, |replica, _| replica.store_mut().scan_meta(b"b", b"b").count());
+    assert_eq!((batches, world.status(crew).unsaved, world.status(crew).refused), (0, 2, 0));
+    world.heal();
+    world.sync(crew);
+    let state = |change| world.replica(crew).save_state(space, change).unwrap();
+    assert_eq!([batch[2].change, batch[3].change].map(state), [const { instep_replica::SaveState::Saved }; 2]);
+}

@@ -102,7 +102,6 @@ fn a_backlog_that_is_saved_from_a_tight_disk_sets_no_object_back() {
 }
 
 #[test]
-#[should_panic(expected = "all is saved and present")]
 fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
     for (bytes, count) in [(8000, 1), (2000, 50)] {
         let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
@@ -121,4 +120,68 @@ fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
         world.heal();
         world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Limit {
+    Disk,
+    Quota,
+    /// Another program takes all that is free, once the backlog has a third of the disk.
+    Neighbour,
+}
+
+/// Writes batches of `count` changes of so many `bytes` offline, to new objects or to old ones, until the disk is full.
+fn fill_and_save(limit: Limit, (bytes, count): (usize, usize), are_edits: bool) {
+    const ROOM_BYTES: u64 = 50 << 20;
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let tablet = world.join(space, &["order"]);
+    world.set_link(tablet, instep_sim::Link::LAN);
+    let target = |_| match are_edits {
+        true => instep_replica::Target::Append { object: world.create(tablet, "order").object, parents: None },
+        false => instep_replica::Target::Create(ty("order")),
+    };
+    let batch = Vec::from_iter((0..count).map(target).map(|target| (target, Some(bytes))));
+    world.sync(tablet);
+    world.isolate(tablet);
+    let disk = world.disk(tablet).clone();
+    match limit {
+        Limit::Quota => world.set_quota(tablet, ROOM_BYTES),
+        Limit::Disk => world.set_free_bytes(tablet, Some(ROOM_BYTES)),
+        Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * ROOM_BYTES)),
+    }
+    world.crash(tablet, instep_sim::Crash::Kill);
+    world.start(tablet);
+    while disk.used_bytes() < ROOM_BYTES + (2 << 20) && world.write_batch(tablet, batch.clone()).is_ok() {
+        world.run_for(instep_sim::ms(20));
+    }
+    if limit == Limit::Neighbour {
+        world.set_free_bytes(tablet, Some(0));
+    }
+    // Trying again takes whatever room a flush or a merge has freed.
+    for _ in 0..20 {
+        world.run_for(secs(1));
+        while world.write_batch(tablet, batch.clone()).is_ok() {
+            world.run_for(instep_sim::ms(20));
+        }
+    }
+    world.heal();
+    world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+    assert!(disk.files().iter().all(|(path, len)| path != "reserve-for-outbox" || *len == 0));
+}
+
+#[test]
+fn a_backlog_of_edits_or_of_tiny_writes_leaves_a_disk_that_it_has_filled() {
+    fill_and_save(Limit::Disk, (4000, 20), true);
+    fill_and_save(Limit::Disk, (100, 500), false);
+}
+
+#[test]
+fn a_backlog_leaves_a_quota_that_it_has_used_up() {
+    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Quota, (4000, 20), are_edits));
+}
+
+#[test]
+fn a_backlog_leaves_a_disk_that_another_program_has_filled() {
+    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Neighbour, (4000, 20), are_edits));
 }

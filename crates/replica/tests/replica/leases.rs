@@ -160,15 +160,34 @@ fn the_payloads_of_a_write_that_a_kill_cuts_off_go_at_the_next_opening() {
     assert_eq!(alone.payload_files(), 1);
 }
 
-/// An open bug: see journal/bugs/room-never-comes-back.md.
 #[test]
-#[should_panic(expected = "a payload is left")]
 fn the_payloads_of_a_write_that_a_power_cut_cuts_off_go_at_the_next_opening() {
     let alone = Alone::new(6);
     std::mem::forget(alone.file(Target::Create(ty("photo"))));
     alone.disk.lose_unsynced();
     drop(alone.replica);
     assert_eq!(Alone::on(alone.disk).payload_files(), 0, "a payload is left");
+}
+
+#[test]
+fn a_crash_at_any_point_after_a_commit_leaves_no_payload_without_its_change() {
+    for (seed, is_withdrawn) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut alone = Alone::new(seed);
+        alone.write(alone.file(Target::Create(ty("photo")))).unwrap();
+        alone.disk.fail_syncs(is_withdrawn.into());
+        alone.disk.crash_after(if is_withdrawn { seed } else { 0 });
+        (0..3).for_each(|_| drop(alone.run()));
+        // Dropping it would tidy up, as no crash does.
+        std::mem::forget(alone.replica);
+        if is_withdrawn {
+            alone.disk.kill()
+        } else {
+            alone.disk.power_loss()
+        }
+        let mut alone = Alone::on(alone.disk);
+        alone.run();
+        assert_eq!(alone.payload_files(), alone.objects(), "seed {seed}, withdrawn: {is_withdrawn}");
+    }
 }
 
 #[test]

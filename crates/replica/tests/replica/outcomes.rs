@@ -112,22 +112,7 @@ fn a_failed_write_is_gone_even_if_nothing_can_be_read_as_it_fails_and_the_proces
     }
 }
 
-/// An open bug: see journal/bugs/failed-write-is-saved.md.
 #[test]
-#[should_panic(expected = "the failed write is back")]
-fn a_failed_write_is_gone_even_if_the_disk_then_takes_no_write() {
-    let mut alone = Alone::new(1);
-    alone.write_text(10).unwrap();
-    let jobs = alone.turn().0;
-    alone.disk.crash_after(0);
-    jobs.into_iter().for_each(Job::run);
-    assert!(has_failed(&alone.turn().1));
-    assert_eq!(alone.be_killed().objects(), 0, "the failed write is back");
-}
-
-/// An open bug: the failed write stays in the log, and only a later commit takes it back.
-#[test]
-#[should_panic(expected = "the withdrawn write is back")]
 fn a_failed_write_is_gone_even_if_its_withdrawal_is_damaged_in_both_copies() {
     let mut alone = Alone::new(1);
     let failed = alone.write_patch(note(), json!({})).unwrap();

@@ -1,0 +1,106 @@
+//! The calls that wait for an fsync, and what each is told if that fails.
+//!
+//! A failed fsync may have stored all, some or nothing, so it decides no call. The next one writes everything again, with
+//! the withdrawal of the writes. If that succeeds, the writes have failed for good, and all else is done. If it fails too,
+//! nobody can know what the next opening finds, and the calls are told so.
+
+use std::{collections::VecDeque, io};
+
+use instep_replica::Commit;
+
+use crate::{Error, Result};
+
+/// Is told, once, whether a commit became durable.
+pub(super) type OnDurable = Box<dyn FnOnce(Result<()>) + Send>;
+/// A call that is over, and what to tell it.
+pub(super) type Ended = (OnDurable, Result<()>);
+
+/// What a call has done in its commit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    /// It has made changes, which a failed fsync has withdrawn.
+    Write,
+    /// It has changed what the device keeps. That stays after a failed fsync.
+    Setting,
+    /// It only waits for the commits of others.
+    Nothing,
+}
+
+/// Why commits have not become durable.
+#[derive(Debug, Clone)]
+pub(super) enum Setback {
+    Full,
+    Disk(String),
+    Closed,
+}
+
+impl Setback {
+    fn error(&self) -> Error {
+        match self {
+            Self::Full => Error::StorageFull,
+            Self::Disk(reason) => Error::Io(io::Error::other(reason.clone())),
+            Self::Closed => Error::Closed,
+        }
+    }
+}
+
+struct Call {
+    commit: Commit,
+    effect: Effect,
+    setback: Option<Setback>,
+    then: OnDurable,
+}
+
+impl Call {
+    fn give_up(self, setback: &Setback) -> Ended {
+        let error = match self.effect {
+            Effect::Nothing => setback.error(),
+            Effect::Write | Effect::Setting => Error::Unconfirmed(setback.error().to_string()),
+        };
+        (self.then, Err(error))
+    }
+}
+
+/// In order of commit.
+#[derive(Default)]
+pub(super) struct Commits(VecDeque<Call>);
+
+impl Commits {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add(&mut self, commit: Commit, effect: Effect, then: OnDurable) {
+        self.0.push_back(Call { commit, effect, setback: None, then });
+    }
+
+    pub fn note_durable(&mut self, durable: Commit) -> Vec<Ended> {
+        let end = |Call { effect, setback, then, .. }| {
+            (then, setback.filter(|_| effect == Effect::Write).map_or(Ok(()), |setback| Err(setback.error())))
+        };
+        std::iter::from_fn(|| self.0.pop_front_if(|call| call.commit <= durable)).map(end).collect()
+    }
+
+    /// Takes in that all writes which are not durable have been withdrawn, in commits up to `withdrawal`.
+    pub fn note_setback(&mut self, setback: &Setback, withdrawal: Commit) -> Vec<Ended> {
+        let mut ended = Vec::new();
+        for mut call in std::mem::take(&mut self.0) {
+            // Closing has an fsync of its own to come.
+            if call.effect == Effect::Nothing || call.setback.is_some() && !matches!(setback, Setback::Closed) {
+                ended.push(call.give_up(setback));
+            } else {
+                call.setback.get_or_insert_with(|| setback.clone());
+                self.0.push_back(Call { commit: withdrawal, ..call });
+            }
+        }
+        ended
+    }
+
+    /// Ends all calls, since no further fsync will be made.
+    pub fn give_up(&mut self) -> Vec<Ended> {
+        self.0.drain(..).map(|call| call.give_up(&Setback::Closed)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,76 @@
+//! Each call's answer is held against what the device finds at its next opening, on a disk that fails.
+
+use std::sync::Arc;
+
+use instep_disk::SimDisk;
+use instep_model::{ClusterMap, NodeInfo, SecretKey, Selection, SpaceId};
+use instep_net::Endpoint;
+use instep_replica::{Config, Now, Replica};
+
+use crate::{
+    Content, Error, Options, Result, Space,
+    driver::{Driver, Stop},
+    types,
+};
+
+const SPACE: SpaceId = SpaceId([7; 32]);
+
+fn open(disk: &SimDisk) -> (Arc<Driver>, Space) {
+    let key = |number| SecretKey::from_seed([number; 32]);
+    let node =
+        |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
+    let config = Config::new(key(8), ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap());
+    let replica = Replica::open(disk.shared(), config, disk.writes(), Now::ZERO).unwrap();
+    let options = Options { offline: true, ..Options::default() };
+    let driver = Arc::new(Driver::start(replica, Endpoint::new(&key(8)), Arc::default(), options).unwrap());
+    (driver.clone(), Space::new(driver, SPACE))
+}
+
+/// A call, and whether a device shows that it was made.
+type Call = (fn(&Space) -> Result<()>, fn(&Space) -> bool);
+
+const WRITE: Call =
+    (|space| space.create("note", Content::json("{}")).map(drop), |space| space.status().unwrap().unsaved == 1);
+const SELECT: Call = (|space| space.select(Selection::All), |space| space.status().unwrap().types == Selection::All);
+const LEAVE: Call = (Space::leave, |space| space.status().is_err());
+
+/// Makes the call on a disk that `harm` has set to fail, and ends the device with a `crash`. Gives the answer's code.
+fn answer((call, is_made): Call, harm: impl Fn(&SimDisk), crash: fn(&SimDisk)) -> &'static str {
+    let disk = SimDisk::new(0);
+    let (driver, space) = open(&disk);
+    space.select(types(["note"]).unwrap()).unwrap();
+    harm(&disk);
+    let outcome = call(&space);
+    let is_made_at_once = is_made(&space);
+    disk.crash_after(0);
+    driver.stop(Stop::Abruptly).unwrap();
+    disk.fail_syncs(0);
+    crash(&disk);
+    if !matches!(outcome, Err(Error::Unconfirmed(_))) {
+        assert_eq!([is_made_at_once, is_made(&open(&disk).1)], [outcome.is_ok(); 2], "the answer was {outcome:?}");
+    }
+    outcome.map_or_else(|error| error.code(), |()| "done")
+}
+
+#[test]
+fn after_one_failed_fsync_a_write_has_failed_for_good_and_a_setting_is_made() {
+    for crash in [SimDisk::kill, SimDisk::power_loss, SimDisk::lose_unsynced] {
+        let answers = [WRITE, SELECT, LEAVE].map(|call| answer(call, |disk| disk.fail_syncs(1), crash));
+        assert_eq!(answers, ["io", "done", "done"]);
+    }
+}
+
+#[test]
+fn on_a_disk_that_fails_every_fsync_a_call_is_unconfirmed() {
+    for call in [WRITE, SELECT, LEAVE] {
+        assert_eq!(answer(call, |disk| disk.fail_syncs(u32::MAX), SimDisk::kill), "unconfirmed");
+    }
+}
+
+#[test]
+fn whenever_the_disk_stops_taking_writes_a_call_that_has_failed_has_changed_nothing() {
+    for call in [WRITE, SELECT, LEAVE] {
+        let answers = Vec::from_iter((0..4).map(|writes| answer(call, |disk| disk.crash_after(writes), SimDisk::kill)));
+        assert!(answers.contains(&"io") && answers.contains(&"unconfirmed"), "{answers:?}");
+    }
+}

@@ -1,0 +1,134 @@
+//! The room that it takes to empty long outboxes.
+//!
+//! A saved change leaves the outbox only once its heads are stored, and its record frees the disk only in a later merge. So
+//! a backlog that had filled the disk could never leave. As it grows, a file therefore grows beside it, and that room is
+//! lent a little at a time once the changes are saved.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::SpaceId;
+use instep_wire::Now;
+
+use super::{DiskRoom, LONGEST_PAUSE, Level, noise::Noise};
+use crate::core::Core;
+
+pub(super) const PATH: &str = "reserve-for-outbox";
+/// Shorter outboxes do with the ordinary reserve.
+const LEAST_RECORD_BYTES: u64 = 1 << 20;
+/// Each copy of the commit log is freed in segments of 4 MiB.
+const COMMIT_LOG_BYTES: u64 = 8 << 20;
+/// The file grows by this much in a turn, and only while that leaves as much again.
+const STEP_BYTES: u64 = 1 << 20;
+/// The store fits its flushes to the size of the disk. It cannot see a quota, whose room the commits would then take.
+const QUOTA_FLUSH_BYTES: u64 = 2 << 20;
+/// The pause after the disk has refused a step.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// What some queued changes take.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Claim {
+    /// Now, as records.
+    pub record_bytes: u64,
+    /// On their way to the index, at most.
+    pub leaving_bytes: u64,
+}
+
+impl Claim {
+    pub fn add(&mut self, other: Self) {
+        self.record_bytes += other.record_bytes;
+        self.leaving_bytes += other.leaving_bytes;
+    }
+
+    pub fn remove(&mut self, other: Self) {
+        self.record_bytes -= other.record_bytes;
+        self.leaving_bytes -= other.leaving_bytes;
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct BacklogReserve {
+    file: Noise,
+    claims: BTreeMap<SpaceId, Claim>,
+    total: Claim,
+    grow_at: Now,
+    /// Until then the free room is on loan, and is not for content that can be fetched later.
+    lent_until: Now,
+    /// Once a backlog has met a quota, the commit at which the next flush is asked for.
+    flush_at: Option<u64>,
+}
+
+impl BacklogReserve {
+    pub fn new(file: Noise) -> Self {
+        let (claims, total, grow_at, lent_until, flush_at) = Default::default();
+        Self { file, claims, total, grow_at, lent_until, flush_at }
+    }
+
+    pub fn is_on_loan(&self, now: Now) -> bool {
+        now < self.lent_until
+    }
+
+    pub fn note_claim(&mut self, space: SpaceId, claim: Claim) {
+        let old = if claim == Claim::default() { self.claims.remove(&space) } else { self.claims.insert(space, claim) };
+        self.total.remove(old.unwrap_or_default());
+        self.total.add(claim);
+    }
+
+    fn wanted_bytes(&self, overlay_bytes: u64) -> u64 {
+        match self.total {
+            Claim { record_bytes: ..LEAST_RECORD_BYTES, .. } => 0,
+            Claim { record_bytes, leaving_bytes } => {
+                leaving_bytes + (2 * record_bytes).min(COMMIT_LOG_BYTES + 2 * overlay_bytes)
+            }
+        }
+    }
+
+    fn shrink_to(&mut self, bytes: u64) {
+        if bytes == 0 || !self.file.shrink_to(bytes) {
+            self.file.give_up();
+        }
+    }
+}
+
+impl DiskRoom {
+    pub fn note_claim(&mut self, space: SpaceId, claim: Claim) {
+        self.backlog.note_claim(space, claim);
+    }
+}
+
+impl Core {
+    /// Fits the file to the claims. If a space `is_draining`, saved changes of it wait for what its node sends.
+    pub fn tend_backlog_reserve(&mut self, is_draining: bool) {
+        if self.room.backlog.flush_at.is_some_and(|at| self.store.committed() >= at) {
+            self.store.flush_next();
+            if self.store.commit().is_ok() {
+                self.room.backlog.flush_at = Some(self.store.committed() + QUOTA_FLUSH_BYTES);
+            }
+        }
+        let (room, now, overlay_bytes) = (&mut self.room, self.clock.now, self.store.overlay_bytes() as u64);
+        let (wanted, kept) = (room.backlog.wanted_bytes(overlay_bytes), room.backlog.file.bytes());
+        // Enough for a flush, and for the commits that come during it.
+        let loan = 2 * (overlay_bytes + STEP_BYTES);
+        if kept > 0 && is_draining && (room.is_refused || room.room.free_bytes < loan) {
+            room.backlog.flush_at = room.backlog.flush_at.or((room.room.free_bytes >= loan).then_some(0));
+            room.backlog.shrink_to(kept.saturating_sub(loan));
+            (room.backlog.lent_until, room.is_refused) = (now + LONGEST_PAUSE, false);
+        } else if kept > 2 * wanted {
+            room.backlog.shrink_to(wanted);
+        } else if kept < wanted
+            && room.level > Level::Nothing
+            && room.room.free_bytes >= 2 * STEP_BYTES + if is_draining { 2 * loan } else { 0 }
+            && !room.backlog.is_on_loan(now)
+            && self.clock.due(room.backlog.grow_at)
+        {
+            if room.backlog.file.grow_to(kept + STEP_BYTES).is_err() {
+                room.backlog.grow_at = now + PAUSE;
+            }
+        } else {
+            return;
+        }
+        if room.backlog.file.bytes() != kept {
+            room.look(now);
+            self.clock.again();
+        }
+    }
+}
