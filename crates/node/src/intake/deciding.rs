@@ -42,11 +42,13 @@ impl Intake {
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
         let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
         let outdated = standing.and_then(|seen| self.outdating(shared, conn, space, seen));
+        // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
+        let most_types = TYPES_PER_SPACE * if standing.is_some_and(Standing::brings_back) { OWNERS } else { 1 };
         for batch in offered.batches() {
             shared.log.warm(space, done, offered.records[done..].iter());
             let plan = shared.log.plan(space, batch, foresight.from(done));
             done += batch.len();
-            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated), cleared, plan));
+            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated, most_types), cleared, plan));
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
@@ -79,13 +81,15 @@ impl Intake {
         // With its connection, the sender is forgotten. It offers again what it still wants.
         let Some(&Load { sender, .. }) = self.loads.get(&conn) else { return Some(Verdict::Unavailable) };
         let Ok(members) = shared.log.members(space) else { return Some(Verdict::Unavailable) };
-        Some(Standing::of(&members.logged, &sender)).filter(|now| *now != seen).map(Verdict::Outdated)
+        Some(Standing::of(&members.logged, &sender))
+            .filter(|now| *now != seen.bringing_back(false))
+            .map(Verdict::Outdated)
     }
 
     fn decide<'a>(
         &self,
         shared: &mut Shared,
-        (conn, outdated): (ConnId, Option<Verdict>),
+        (conn, outdated, most_types): (ConnId, Option<Verdict>, usize),
         cleared: Clearance<'_>,
         plan: Plan<'a>,
     ) -> Result<Outcome<'a>> {
@@ -117,9 +121,6 @@ impl Intake {
         if !records().all(is_permitted) {
             return refuse(Refusal::NotPermitted);
         }
-        let is_brought_back = sender.is_some_and(|sender| {
-            records().all(|Record { ty, change, .. }| change.author != sender && members.may_write(&sender, ty))
-        });
         // A change of the members stands alone, so that all of a batch is judged by the same members.
         let is_misplaced = |Record { change, .. }: &Record| {
             change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
@@ -144,8 +145,6 @@ impl Intake {
                 shared.close_returning_space(space)?;
             }
         }
-        // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
-        let most_types = if is_brought_back { OWNERS * TYPES_PER_SPACE } else { TYPES_PER_SPACE };
         let types = records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
         if !shared.log.has_room_for(space, types, most_types) {
             return refuse(Refusal::TooManyTypes);

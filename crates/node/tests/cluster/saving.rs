@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use instep_model::{Change, Payload, Role, Root, SpaceId, TypeName};
-use instep_wire::{ConnId, End, Record, Refusal, Verdict};
+use instep_model::{Change, Members, Payload, Role, Root, SpaceId, TypeName};
+use instep_wire::{ConnId, End, Record, Refusal, Standing, ToNode, Verdict, encode};
 
 use crate::{
     client::{first, writer},
@@ -146,14 +146,19 @@ fn a_space_has_a_limit_on_types() {
     assert_eq!(verdicts.pop(), Some(Verdict::Refused(Refusal::TooManyTypes)));
     assert!(verdicts.iter().all(|verdict| *verdict == Verdict::Saved));
 
-    // A writer has another's changes only if they were saved, so it is bringing back what a restore has taken.
-    let grant = cluster.client.set_role(space, &key(77), Some(Role::Writer));
-    cluster.save(0, space, &[grant]);
-    let last = &records[records.len() - 1..];
-    for (sender, verdict) in [(writer(), Verdict::Refused(Refusal::TooManyTypes)), (key(77), Verdict::Saved)] {
-        let conn = cluster.offer_as(&sender, 0, space, last);
-        cluster.until("the verdict", seconds(5), |it| it.verdict(conn, &last[0]) == Some(verdict));
-    }
+    // What a restore has taken comes back all the same, if its sender says that it was saved.
+    let (last, mut bytes) = (&records[records.len() - 1], Vec::new());
+    last.encode(&mut bytes);
+    let mut offer = |standing| {
+        let conn = cluster.connect(0, writer().id());
+        cluster.send(conn, encode(&ToNode::Offer { space, standing: Some(standing), records: bytes.clone().into() }));
+        cluster.until("the verdict", seconds(5), |it| it.verdict(conn, last).is_some());
+        cluster.verdict(conn, last).unwrap()
+    };
+    let strangers = Standing::of(&Members::new(space, admin().id()), &writer().id());
+    let Verdict::Outdated(standing) = offer(strangers) else { panic!("the writer has a standing") };
+    assert_eq!(offer(standing), Verdict::Refused(Refusal::TooManyTypes));
+    assert_eq!(offer(standing.bringing_back(true)), Verdict::Saved);
 }
 
 /// Owners admit types side by side, so a space can pass its limit, and a device has a cursor for each type.

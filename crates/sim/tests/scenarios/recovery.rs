@@ -2,7 +2,8 @@
 
 mod members;
 
-use instep_model::Heads;
+use instep_model::{Heads, Selection, limits::TYPES_PER_SPACE};
+use instep_replica::Target;
 use instep_sim::{Crash, Options, ms, secs};
 use instep_store::{Half, Harm};
 use instep_wire::ToDevice;
@@ -225,4 +226,26 @@ fn a_power_cut_just_after_an_empty_node_has_recovered_is_no_further_loss() {
     world.wait_until("it has recovered", secs(5), |world| world.node(node).status().ready);
     world.crash(node, Crash::WorstPowerLoss);
     assert_eq!(world.verify_disk(node), [""; 0]);
+}
+
+#[test]
+fn an_author_brings_back_a_saved_change_although_its_type_is_now_past_the_limit() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let [author, other] = [(); 2].map(|()| world.join(space, &["order"]));
+    world.try_select(other, Selection::All).unwrap();
+    world.settle();
+    let backups = world.back_up_cluster();
+    world.isolate(other);
+    world.create(author, "order");
+    world.sync(author);
+    world.isolate(author);
+    world.restore_cluster(&backups);
+    world.reconnect(other);
+    let types = (0..TYPES_PER_SPACE).map(|number| (Target::Create(format!("t{number}").parse().unwrap()), None));
+    world.write_batch(other, types.collect()).unwrap();
+    world.sync(other);
+    world.reconnect(author);
+    world.settle();
+    let objects = world.node(world.owners(space)[0]).space(space).unwrap().objects;
+    assert_eq!(objects, TYPES_PER_SPACE as u64 + 1, "a saved change is refused");
 }

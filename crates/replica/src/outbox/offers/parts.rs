@@ -104,7 +104,7 @@ impl Space {
 
     /// The message that asks a node how much of a batch it has.
     pub(super) fn question_about(&self, core: &Core, last: Seq) -> ToNode {
-        let (standing, batch) = (Some(self.standing(core)), self.name_of(last));
+        let (standing, batch) = (Some(self.standing(core, &[last])), self.name_of(last));
         ToNode::OfferPart { space: self.id, standing, batch, after: 0, records: Bytes::new() }
     }
 
@@ -133,7 +133,7 @@ impl Space {
         last: Seq,
         &Parts { name: batch, next: (after, from), .. }: &Parts,
     ) -> Result<(Bytes, Reach)> {
-        let (space, standing, frame_bytes) = (self.id, Some(self.standing(core)), core.links.frame_bytes());
+        let (space, standing, frame_bytes) = (self.id, Some(self.standing(core, &[last])), core.links.frame_bytes());
         let is_long = |seq: &Seq| goes_in_parts(Size::of(&self.outbox.changes[seq]), frame_bytes);
         let mut members = self.outbox.members(last).skip(after as usize).peekable();
         let Some(seq) = members.next_if(|seq| from > 0 || is_long(seq)) else {

@@ -7,7 +7,7 @@ use instep_model::TypeName;
 use instep_wire::{ConnId, Now, Offered, PayloadKey, ShortName, Standing, ToNode, encode, limits::OFFER_CHANGES};
 
 use super::{LOOKS, Offers, Seq, Stage, choosing::Round, parts::goes_in_parts, read_encoded};
-use crate::{Result, core::Core, route::Backoff, space::Space};
+use crate::{Result, core::Core, outbox::Lane, route::Backoff, space::Space};
 
 /// With this many batches waiting for verdicts, later ones are gathered into fewer offers. A node checks one signature in
 /// five times the time that it takes among thirty, and has more to do for each offer besides.
@@ -93,10 +93,12 @@ impl Space {
         Ok(())
     }
 
-    /// This device's standing, by the later of what it has been told and what it holds.
-    pub(super) fn standing(&self, core: &Core) -> Standing {
+    /// This device's standing for an offer of these batches, by the later of what it has been told and what it holds.
+    pub(super) fn standing(&self, core: &Core, lasts: &[Seq]) -> Standing {
         let held = Standing::of(&self.members, &core.config.key.id());
-        self.offers.told_standing.filter(|(then, _)| *then == held).map_or(held, |(_, told)| told)
+        let standing = self.offers.told_standing.filter(|(then, _)| *then == held).map_or(held, |(_, told)| told);
+        let was_saved = |last: &Seq| Lane::of(*last) != Lane::Local || !self.outbox.unsaved.contains(last);
+        standing.bringing_back(lasts.iter().any(was_saved))
     }
 
     /// Whether the subscription has yet to reach a node.
@@ -180,7 +182,7 @@ impl Space {
             if records.len() < frame_bytes && long.is_none() {
                 self.offers.gathered_at = round.now + self.offers.gathering(round.now);
             }
-            let standing = Some(self.standing(core));
+            let standing = Some(self.standing(core, &lasts));
             self.send_for(
                 core,
                 round.conn,
