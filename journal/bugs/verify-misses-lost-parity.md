@@ -11,9 +11,11 @@ stripes of a sweep and leave its last, and those then waited a day for the scrub
 
 A folder of 0.7.0 has no note, so there every stripe up to the last sound one is checked.
 
-**Left.** While the log is longer than the note, a power cut may have torn the rewrite of the last stripe. So that is reported only if it is missing or cut short, not if it is overwritten. Telling the two apart takes a durable mark before each rewrite, which was not built.
-Parity that a folder of 0.7.0 lacks at its end may never have been made. In both cases the next start makes it, whatever `verify` said.
+The last stripe is written again as it grows, and a power cut may tear that. `verify` first excused it whenever the log was longer than the note, and so missed damage to a node that was stopped just after a write.
+The file `parity/growing` now says durably that a rewrite has begun, and only such a one is excused.
 
-**Cost.** `verify` reads the log once more.
+**No fix** for whole stripes that are cut off the end of the parity in a folder of 0.7.0. That folder is, bit for bit, the one of a sound node that was stopped before its parity had followed its log. Reporting it would fail the backups of sound nodes. The next start makes the parity.
 
-**Test.** `parity::verify_tells…` in `crates/node/tests/cluster`, of which `…is_overwritten` is expected to fail.
+**Cost.** `verify` reads the log once more. The job that adds parity makes one more small fsync, at most every 2 s.
+
+**Test.** `parity::verify_…` in `crates/node/tests/cluster`, of which `…is_gone_from_a_folder_of_0_7_0` is expected to fail.

@@ -106,9 +106,10 @@ impl Store {
         let (log, end) = (self.side.log.segments().clone(), self.noted_parity().unwrap_or(unnoted));
         let Some(parity) = log.parity() else { return Ok(0) };
         let (mut first, mut count) = (None, 0);
+        let is_growing = end < self.log_end() && (is_of_0_7_0 || parity.may_have_grown_past(end)?);
         for stripe in 0..end.div_ceil(STRIPE_BYTES) {
             // The last stripe's parity is written again as it grows. A power cut may tear that, but not shorten the file.
-            let may_be_torn = end < self.log_end() && stripe == end / STRIPE_BYTES;
+            let may_be_torn = is_growing && stripe == end / STRIPE_BYTES;
             if !(if may_be_torn { parity.reaches(stripe) } else { parity.protects(&log, stripe, end) })? {
                 (first, count) = (first.or(Some(stripe)), count + 1);
             }

@@ -69,9 +69,7 @@ fn verify_tells_if_the_parity_of_a_growing_stripe_is_cut_off() {
     assert!(misses_parity(&disk));
 }
 
-/// An open bug: see journal/bugs/verify-misses-lost-parity.md.
 #[test]
-#[should_panic(expected = "damage passes for a torn write")]
 fn verify_tells_if_the_parity_of_a_growing_stripe_is_overwritten() {
     let (disk, len) = stopped_after_a_write();
     disk.flip_byte(PARITY, len - 1);
@@ -79,7 +77,22 @@ fn verify_tells_if_the_parity_of_a_growing_stripe_is_overwritten() {
 }
 
 #[test]
-fn verify_tells_of_damaged_parity_in_a_folder_of_0_7_0() {
+fn verify_takes_no_power_cut_in_the_rewrite_of_a_growing_stripe_for_damage() {
+    let (disk, _) = stopped_after_a_write();
+    let before = disk.snapshot();
+    for writes in (0..8).flat_map(|writes| [writes; 8]) {
+        disk.rewind(&before);
+        let store = instep_store::Store::open(disk.shared(), instep_store::Config::node(0)).unwrap();
+        disk.crash_after(writes);
+        store.sweep_job(0..store.log_end(), true).unwrap().0.run();
+        disk.power_loss();
+        drop(store);
+        assert!(!misses_parity(&disk), "after {writes} writes");
+    }
+}
+
+/// The folder of a node whose parity is complete, without what later releases note of that.
+fn folder_of_0_7_0() -> SimDisk {
     let (mut cluster, _) = covered();
     cluster.stop(0);
     let disk = cluster.machines[0].disk.clone();
@@ -88,8 +101,24 @@ fn verify_tells_of_damaged_parity_in_a_folder_of_0_7_0() {
     store.commit_durably().unwrap();
     drop(store);
     assert!(!misses_parity(&disk));
+    disk
+}
+
+#[test]
+fn verify_tells_of_damaged_parity_in_a_folder_of_0_7_0() {
+    let disk = folder_of_0_7_0();
     disk.flip_byte(PARITY, 10);
     assert!(misses_parity(&disk));
+}
+
+/// A known issue with no fix: the folder is then, bit for bit, a sound one whose parity had yet to follow the log.
+#[test]
+#[should_panic(expected = "it passes for parity that was never made")]
+fn verify_tells_if_the_last_stripe_of_parity_is_gone_from_a_folder_of_0_7_0() {
+    let disk = folder_of_0_7_0();
+    let file = disk.open(PARITY).unwrap();
+    file.truncate(file.len().unwrap() / 3 * 2).unwrap();
+    assert!(misses_parity(&disk), "it passes for parity that was never made");
 }
 
 #[test]

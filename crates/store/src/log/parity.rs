@@ -31,11 +31,15 @@ pub const STRIPE_BYTES: u64 = (DATA_BLOCKS * BLOCK_BYTES) as u64;
 const HEAD_BYTES: usize = 4 * (1 + DATA_BLOCKS + PARITY_BLOCKS) + 8;
 const STORED_BYTES: u64 = (HEAD_BYTES + PARITY_BLOCKS * BLOCK_BYTES) as u64;
 const FILE_STRIPES: u64 = 1024;
+/// The file that says how far the last stripe to be written again was to reach. Only that write can have been torn.
+const GROWING: &str = "growing";
 
 /// The parity of one log. Any thread may mend with it, and one at a time may write it.
 #[derive(Debug)]
 pub struct Parity {
     files: Arc<Segments>,
+    disk: Arc<dyn Disk>,
+    dir: String,
     salt: u64,
     /// The stripes that had too many bad blocks when they were last tried.
     hopeless: Mutex<BTreeSet<u64>>,
@@ -72,8 +76,8 @@ impl Mended {
 impl Parity {
     pub fn new(disk: Arc<dyn Disk>, dir: &str, salt: u64) -> Self {
         let (files, (hopeless, mended_blocks)) =
-            (Segments::new(disk, dir.into(), FILE_STRIPES * STORED_BYTES), Default::default());
-        Self { files, salt, hopeless, mended_blocks }
+            (Segments::new(disk.clone(), dir.into(), FILE_STRIPES * STORED_BYTES), Default::default());
+        Self { files, disk, dir: dir.into(), salt, hopeless, mended_blocks }
     }
 
     /// How many blocks have been written back.
@@ -133,10 +137,13 @@ impl Parity {
     pub fn cover(&self, stripe: u64, bytes: &[u8], are_partly_lost: bool) -> io::Result<bool> {
         locked(&self.hopeless).remove(&stripe);
         let data = self.checks(bytes);
-        if let Some(head) = self.head(stripe)?.filter(|head| head.len >= bytes.len())
-            && (are_partly_lost || head.data == data && head.parity == self.checks(&self.parity_blocks(stripe)?))
-        {
-            return Ok(false);
+        match self.head(stripe)? {
+            Some(head) if head.len < bytes.len() => self.note_growth(stripe * STRIPE_BYTES + bytes.len() as u64)?,
+            Some(_) if are_partly_lost => return Ok(false),
+            Some(head) if head.data == data && head.parity == self.checks(&self.parity_blocks(stripe)?) => {
+                return Ok(false);
+            }
+            _ => {}
         }
         let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
         let last = (!rest.is_empty()).then(|| padded(rest));
@@ -148,6 +155,24 @@ impl Parity {
         seal(&mut stored, 0, self.salt ^ stripe);
         stored.extend(parity);
         self.files.write(stripe * STORED_BYTES, &stored).map(|()| true)
+    }
+
+    /// Durably says that sound parity is about to be overwritten with some that reaches to `end`.
+    fn note_growth(&self, end: Offset) -> io::Result<()> {
+        let file = self.disk.open_or_create(&format!("{}/{GROWING}", self.dir))?;
+        let mut bytes = end.to_le_bytes().to_vec();
+        seal(&mut bytes, 0, self.salt);
+        if file.len()? == 0 {
+            self.disk.sync_dir(&self.dir)?;
+        }
+        file.write_at(0, &bytes).and_then(|()| file.sync())
+    }
+
+    /// Whether a write may have begun that takes a stripe beyond `end`.
+    pub fn may_have_grown_past(&self, end: Offset) -> io::Result<bool> {
+        let Some(bytes) = self.disk.read(&format!("{}/{GROWING}", self.dir))? else { return Ok(false) };
+        let noted = unseal(&bytes, self.salt).and_then(|it| it.try_into().ok()).map(u64::from_le_bytes);
+        Ok(noted.is_none_or(|noted| noted > end))
     }
 
     /// Whether the files are long enough to have a stripe.
