@@ -226,6 +226,8 @@ class Scenario:
                 node.stop()
                 node.start()
             self.retired.create("order", 1500)
+        self.cluster.wait_until_whole()
+        self.cluster.operate("status")
         latecomer.revoke(client.space)
         client.device.revoke(client.space)
         self.rig.attempt("open", "cluster", "open", self.cluster.folder)

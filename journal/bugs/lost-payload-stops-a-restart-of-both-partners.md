@@ -1,13 +1,23 @@
-# One lost payload stops a space if both pledged owners restart at once (open)
+# One lost payload stops a space if both pledged owners restart at once
 
 **Found by** a model testing the core.
 
-**Symptom.** A payload is lost everywhere, one owner is dead, and the other two are pledged. Either can restart alone. If both do, they wait until the dead one is back or given up, and now say so.
+**Symptom.** A payload is lost everywhere, one owner is dead, and the other two are pledged. Either can restart alone. If both do, they waited until the dead one was back or given up.
 
-**Cause.** [Witnesses](lost-payload-blocks-replacing-a-dead-node.md) are kept in memory, so after both restarts only the dead holder's answer can show that the payload is lost.
+**Cause.** [Witnesses](lost-payload-blocks-replacing-a-dead-node.md) were kept in memory, so after both restarts only the dead holder's answer could show that the payload is lost.
 
-**Not fixed.** Storing the finding is wrong on an old disk. That both lack the payload is not enough either: one may have been wiped, and the other never have had room. What should work is to store with each note
-whether it was given without any excuse of room, and to let the holder of such a note testify even while it is starting, without that making the asker a witness.
-Neither model has both pledges and searches, so nothing could check that argument, and a mistake in it would give up a saved payload.
+**Fix.** The ledger names, for each space, the set of lacking payloads if all of them are lost (`payloads/recollection.rs`). One disk's word is worth nothing, since it may be old. But at most one of the two has lost data.
+So if both recall the loss, and each has the other's note, then one is a true witness that holds the other's note, which was proof already.
+A node erases the entry, durably, before it goes without a payload of that space for lack of room. Otherwise a note given then would pass for proof.
 
-**Test.** `payloads::a_lost_payload_holds_up_no_restart_of_both…` in the simulator's scenarios, which is expected to fail.
+| other option | why not |
+|---|---|
+| believe a stored finding | an old disk has not seen the payload come back |
+| take it for lost if both lack it | one may have been wiped, and the other never have had room |
+| store each lost payload | there can be millions |
+
+Neither model has both pledges and searches, so only this argument and the simulator check it.
+
+**Cost.** 40 bytes of the ledger for each such space. The two still wait if they restart within a second of the finding.
+
+**Test.** `payloads::a_lost_payload_holds_up_no_restart_of_both…` and `an_old_disk_that_recalls_a_loss…` in the simulator's scenarios.

@@ -4,6 +4,6 @@
 
 **Cause.** The list that `cluster status` had shown counted as complete although a former node had spaces to hand over. The only other guard lasted for one run of `open`.
 
-**Fix.** A list is not complete while a former node waits. Since one may call only after the list was shown, `open` also marks the kept list as incomplete before it trusts one. Its refusal now names the spaces.
+**Fix.** A list is not complete while a former node waits. Since one may call only after the list was shown, the list also says which handovers had ended, and `open` refuses once after any other. Its refusal names the spaces.
 
 **Test.** `restoring::spaces_that_removed_nodes_hand_over_after_open_has_given_up_are_not_opened_unseen`.

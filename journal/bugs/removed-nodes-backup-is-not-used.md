@@ -15,7 +15,7 @@ and `open` refuses once, so that the members are checked afterwards.
 | take only changes whose authors may still write | a change that was saved just beside its author's revocation would be lost, with all that follows it |
 | dial the old address | the replacement usually has it |
 
-**Left.** A former node that has been silent for a minute is no longer waited for. One whose old peers have all left needs the newest cluster file to find the cluster.
+**Left.** A former node whose old peers have all left needs the newest cluster file to find the cluster.
 
-**Test.** `the_backup_of_a_node_that_a_later_backups_map_has_removed…` in `crates/node/tests/cluster/recovery/closures.rs`, and `the_backups_of_removed_nodes…` in `crates/cli/tests/restoring`.
+**Test.** `the_backup_of_a_node_that_a_later_backups_map_has_removed…` in `crates/node/tests/cluster/recovery/former_nodes.rs`, and `the_backups_of_removed_nodes…` in `crates/cli/tests/restoring`.
 The first was expected to fail before. It now gives the old nodes the newest file, has large payloads, and has the operator trust one of them.

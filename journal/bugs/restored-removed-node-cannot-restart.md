@@ -7,5 +7,3 @@
 **Fix.** While it may hold the last copy of a space, it takes the address from the last map that had it. Any other removed node is still refused.
 
 **Test.** `restoring::removed_nodes_that_were_restored_start_again_and_hand_over`.
-
-**Left.** Such a node logs that it can be switched off as soon as it learns of its removal, which is before its handover.

@@ -10,4 +10,4 @@
 
 **No fix** for a process that is resumed from a snapshot of the node's memory. It has the same boot and is whole already, so each peer hears exactly what it would hear if the third owner were down, and has to go on.
 
-**Test.** `a_peer_that_restarts_does_not_count…` in `crates/node/tests/cluster/twins.rs`.
+**Test.** `a_peer_that_restarts_does_not_count…` in `crates/node/tests/cluster/twins.rs`. `a_process_from_a_snapshot…` there is expected to fail.

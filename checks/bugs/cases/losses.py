@@ -70,19 +70,26 @@ def genuine_node_exits_as_a_twin(rig: Rig) -> Seen:
     return not genuine.is_running(), f"the genuine node runs: {genuine.is_running()}; the twin: {twin.is_running()}"
 
 
-@case(130, is_by_name=True)
-def half_of_a_handover_is_opened_in_silence(rig: Rig) -> Seen:
-    """A removed node with the only backup is down for 65 s in its handover. In the control it is back after 20 s."""
-    *staying, gone = rig.start(5)
-    space = rig.spaces_owned_by((0, 1, 4))[0]
+def _remove_the_last_node_after_its_backup(rig: Rig, nodes: int, objects: int, size: int) -> str:
+    """Returns a space that it had, and of which no device has a copy."""
+    gone = rig.start(nodes)[-1]
+    space = rig.spaces_owned_by((0, 1, gone.index))[0]
     writer = rig.device("writer", spaces=[space])
-    writer.fill("order", 3000, 8000)
+    writer.fill("order", objects, size)
     writer.flush()
     writer.wipe()
     need(rig.is_healthy(60), "the cluster is healthy")
     gone.back_up()
     rig.ready()
-    rig.instep("cluster", "remove-node", rig.cluster, 4)
+    rig.instep("cluster", "remove-node", rig.cluster, gone.index)
+    return space
+
+
+@case(130, is_by_name=True)
+def half_of_a_handover_is_opened_in_silence(rig: Rig) -> Seen:
+    """A removed node with the only backup is down for 65 s in its handover. In the control it is back after 20 s."""
+    space = _remove_the_last_node_after_its_backup(rig, 5, 3000, 8000)
+    *staying, gone = rig.nodes
     gone.stop()
     owners = rig.owners(space)
     (other,) = (node for node in staying if node not in owners)
@@ -120,19 +127,11 @@ def half_of_a_handover_is_opened_in_silence(rig: Rig) -> Seen:
     return is_open and is_short, f"the cluster is open: {is_open}; objects of 3000: {objects()}"
 
 
-@case(40, is_by_name=True)
+@case(40)
 def only_backup_of_a_removed_node_is_not_used(rig: Rig) -> Seen:
     """The nodes of the map start empty. It is a race. In the control they too start with --recover."""
-    *staying, gone = rig.start(4)
-    space = rig.spaces_owned_by((0, 1, 3))[0]
-    writer = rig.device("writer", spaces=[space])
-    writer.fill("order", 50, 100)
-    writer.flush()
-    writer.wipe()
-    need(rig.is_healthy(60), "the cluster is healthy")
-    gone.back_up()
-    rig.ready()
-    rig.instep("cluster", "remove-node", rig.cluster, 3)
+    space = _remove_the_last_node_after_its_backup(rig, 4, 50, 100)
+    *staying, gone = rig.nodes
     for node in rig.nodes:
         node.wipe()
     gone.restore()

@@ -54,6 +54,8 @@ pub(crate) struct Ledger {
     pub saved: Offset,
     /// The large payload of every record before this is on this disk.
     pub payloads_held: Offset,
+    /// An offset, and how many of the records before it lack theirs. That still tells of later ones if one never comes.
+    pub payloads_lacked: (Offset, u64),
     /// How far each peer's log is in this one, newest boot first.
     pub cursors: BTreeMap<(NodeIndex, Lane), Vec<Position>>,
     /// How much of its log each peer has said is durable.
@@ -86,6 +88,8 @@ pub(crate) struct Ledger {
     pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
     /// Where each space begins on the lanes that are not yet read to the end.
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
+    /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
+    pub lost_payloads: BTreeMap<SpaceId, u64>,
 }
 
 impl Ledger {
@@ -101,6 +105,7 @@ impl Ledger {
             synced: 0,
             saved: 0,
             payloads_held: 0,
+            payloads_lacked: (0, 0),
             cursors: BTreeMap::new(),
             witnessed: BTreeMap::new(),
             owed: BTreeSet::new(),
@@ -117,6 +122,7 @@ impl Ledger {
             old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),
             floors: BTreeMap::new(),
+            lost_payloads: BTreeMap::new(),
         }
     }
 

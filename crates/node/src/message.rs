@@ -62,8 +62,8 @@ pub(crate) enum Message {
     Kept { question: Now, keys: Vec<PayloadKey> },
     /// Follower: asks whether the shipper has a large payload that does not come.
     WhetherHeld(PayloadKey),
-    /// Shipper: the answer, or `None` if its disk cannot tell.
-    Holding(PayloadKey, Option<instep_rules::Holding>),
+    /// Shipper: the answer, or `None` if its disk cannot tell; and whether its ledger has the loss and the follower's note.
+    Holding(PayloadKey, Option<instep_rules::Holding>, bool),
     /// Shipper: it has got this payload, which it may have denied.
     Arrived(PayloadKey),
     /// The follower asks for parts of a large payload, and the shipper answers.

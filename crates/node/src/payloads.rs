@@ -3,11 +3,14 @@
 //!
 //! `roll` and `patrol` find what is missing, and `lacks` keeps all of that. A few thousand are fetched at a time. If one does not come,
 //! `searches` asks the other holders where it is, and if none has it, `appeals` asks the devices.
+//! `absentees` says which peers that are away may be needed for them.
 
+mod absentees;
 mod appeals;
 mod lacks;
 mod orphans;
 mod patrol;
+mod recollection;
 mod roll;
 mod searches;
 mod third_copies;
@@ -20,7 +23,7 @@ use std::{
 };
 
 use appeals::Appeals;
-use instep_model::{DeviceId, NodeIndex, Payload, SpaceId};
+use instep_model::{DeviceId, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
 use instep_rules::{Finding, Search};
 use instep_store::{Entry, Offset, Result};
@@ -412,6 +415,9 @@ impl Payloads {
         let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
         idle.iter().for_each(|key| self.search(shared, peers, key));
         self.appeals.advance(shared, peers, &self.lacks, devices);
+        self.note_losses(shared);
+        let known = self.roll.unknown_from().into_iter().fold(shared.ledger.saved, Offset::min);
+        shared.ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
         if self.newly_lost > 0 && shared.now >= self.warn_at {
             tracing::error!(count = self.newly_lost, "no node has these large payloads; asking the devices for them");
             (self.newly_lost, self.warn_at) = (0, shared.now + WARN_EVERY);
@@ -454,24 +460,6 @@ impl Payloads {
     /// How many of a space's no holder has.
     pub fn lost_count(&self, space: SpaceId) -> u64 {
         self.lacks.count(space, Finding::Lost) as u64
-    }
-
-    /// The co-owners that are out of reach, and without whose answer about a payload a start cannot end.
-    pub fn awaited_holders(&self, shared: &Shared, peers: &Peers) -> BTreeSet<NodeIndex> {
-        let is_owed = |space, start| {
-            self.lacks.finding(space, start) != Some(Finding::Lost) && !self.is_third_copy(shared, (space, start))
-        };
-        let stuck =
-            self.missing.iter().filter(|(key, it)| it.is_stuck && it.starts.iter().any(|at| is_owed(key.space, *at)));
-        let places = stuck.map(|(key, _)| shared.peek_place(key.space)).filter(|it| !peers.is_whole(shared.me(), it));
-        let co_owners = places.flat_map(|place| place.co_owners(shared.me()));
-        co_owners.filter(|peer| peers.link_to(*peer).is_none() && !peers.is_gone(shared, *peer)).collect()
-    }
-
-    /// The co-owners that the next start would need, since the node has no room for a payload that they have.
-    pub fn relied_on(&self, shared: &Shared) -> BTreeSet<NodeIndex> {
-        let spaces = self.lacks.spaces().filter(|space| self.lacks.has_any_elsewhere(*space));
-        spaces.flat_map(|space| shared.peek_place(space).co_owners(shared.me())).collect()
     }
 
     pub fn lacking(&self) -> Lacking<'_> {

@@ -91,6 +91,7 @@ impl Report<'_> {
             recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: waits.into_iter().map(for_room).collect(),
+            only_holders: self.saver.payloads.only_holders(shared, peers).into_iter().collect(),
             can_restart_without,
             storage_full: self.saver.timers.is_disk_failing(),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
@@ -100,6 +101,7 @@ impl Report<'_> {
             transition: self.saver.transition_status().filter(|_| !ledger.is_removed()),
             proposals: ledger.agreement.proposals.values().cloned().collect(),
             removed: ledger.is_removed(),
+            offers_backup: shared.offered_loss().is_some(),
             spaces: places.len() as u64,
             closed_spaces: places.iter().filter(|place| shared.is_closed(place.space)).count() as u64,
             closure: ledger.losses.closure().clone(),
@@ -215,7 +217,7 @@ impl Saver {
             Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
             Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
             Ok(AdminRequest::Trust(id)) => {
-                self.former.trust(id);
+                self.former.trust(&mut self.shared, &mut self.peers, id);
                 Ok(status(self))
             }
             Ok(AdminRequest::GiveUp(node)) => {
@@ -234,7 +236,8 @@ impl Saver {
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
         let retired: Vec<_> = self.shared.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
-        let holders = self.payloads.awaited_holders(&self.shared, &self.peers);
+        let mut holders = self.payloads.awaited_holders(&self.shared, &self.peers);
+        holders.extend(self.payloads.only_holders(&self.shared, &self.peers));
         let is_needed = |peer: &&NodeIndex| {
             (self.peers.standing.awaited.contains(peer) || holders.contains(peer))
                 && !self.shared.ledger.pledges.given_up.contains(peer)

@@ -292,7 +292,9 @@ impl Saver {
             }
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
-            Message::Holding(key, holding) => self.payloads.hear_holder(shared, peers, lane.0, &key, holding),
+            Message::Holding(key, holding, recalls_loss) => {
+                self.payloads.hear_holder(shared, peers, lane.0, &key, (holding, recalls_loss));
+            }
             Message::Used { question, keys } => self.payloads.orphans.answered(conn, question, &keys),
             Message::Kept { question, keys } => self.payloads.hear_of_kept(conn, question, &keys),
             Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
@@ -331,7 +333,8 @@ impl Saver {
             }
             Message::WhetherHeld(key) => {
                 let holding = self.payloads.holding(shared, peers, lane.0, &key);
-                shared.send(conn, &Message::Holding(key, holding));
+                let recalls_loss = self.payloads.recalls_loss(shared, lane.0, &key);
+                shared.send(conn, &Message::Holding(key, holding, recalls_loss));
             }
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));

@@ -71,7 +71,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         ledger.lossy = true;
         ledger.owed = ledger.peers().collect();
         // A backup taken file by file may lack payloads that its ledger counts on.
-        ledger.payloads_held = 0;
+        (ledger.payloads_held, ledger.payloads_lacked) = Default::default();
         ledger.pledges.notes.clear();
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];

@@ -16,8 +16,10 @@ pub struct Status {
     pub recovering: bool,
     /// The peers whose logs it has yet to read to the end since it started or lost data.
     pub awaited: Vec<NodeIndex>,
-    /// For whom it waits before it votes in all its spaces, and why.
+    /// For whom it waits before it votes in all its spaces or ends a step of the map, and why.
     pub waits: Vec<Wait>,
+    /// The absent peers that may have the only copy of a large payload.
+    pub only_holders: Vec<NodeIndex>,
     /// The absent peers that it can restart without, since its other co-owners hold its notes.
     pub can_restart_without: Vec<NodeIndex>,
     /// Whether it is refusing writes because its disk is full or failing.
@@ -32,8 +34,10 @@ pub struct Status {
     pub transition: Option<Transition>,
     /// The successors of the newest map that have been proposed, and of which none has been chosen yet.
     pub proposals: Vec<ClusterMap>,
-    /// Whether the node has left the cluster, and can be switched off.
+    /// Whether the node has left the cluster. It can then be switched off, unless it [offers a backup](Self::offers_backup).
     pub removed: bool,
+    /// Whether it has left with spaces that a restored cluster may lack, and that cluster has yet to be opened with them.
+    pub offers_backup: bool,
     /// How many spaces it has.
     pub spaces: u64,
     /// How many of those admit no device until they are opened.
@@ -44,7 +48,7 @@ pub struct Status {
     pub has_loss: bool,
     /// How many closed spaces it has yet to hand over, since its backup is from before they moved.
     pub handing_over: u64,
-    /// The restored nodes that the map leaves out, and that have yet to hand over closed spaces.
+    /// The restored nodes that the map leaves out, and whose backups have yet to be taken in.
     pub former_nodes: Vec<FormerNode>,
     /// In how many of those that it owns it has yet to catch up, or may lack a change that was saved over 3 s ago.
     pub spaces_behind: u64,
@@ -91,6 +95,8 @@ pub struct FormerNode {
     pub id: DeviceId,
     /// Whether an operator has [trusted](AdminRequest::Trust) it.
     pub is_trusted: bool,
+    /// Whether it is connected.
+    pub is_calling: bool,
 }
 
 /// A peer that a node waits for.
@@ -247,7 +253,8 @@ pub enum AdminRequest {
     /// No node is to wait for this one until one of the present proposals has been chosen, so that the map which leaves
     /// it out can follow that. Answered by [`AdminReply::Status`].
     GiveUp(NodeIndex),
-    /// Has this node take closed spaces from one of its [`Status::former_nodes`], until it restarts or they are opened.
+    /// Has the cluster take closed spaces from one of the [`Status::former_nodes`] that is calling this node, until they
+    /// are opened. If it has come after an opening, that closes every space.
     /// Answered by [`AdminReply::Status`].
     Trust(DeviceId),
     /// Lets devices into the closed spaces, if this names all the [losses](Closure::losses) that close them. One node is

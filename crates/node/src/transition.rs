@@ -50,6 +50,8 @@ impl Saver {
         if let Some(peer) = known.filter(|_| !ledger.confirmed)
             && self.peers.all_guess_alike(&self.shared, peer, theirs)
         {
+            // Only a map after the first is guessed at, so the cluster has run, and every node has lost all that it had.
+            self.peers.confirm_loss(&mut self.shared);
             self.adopt(self.shared.ledger.layout.clone());
         }
         is_node
@@ -235,7 +237,8 @@ impl Saver {
             }
         }
         if departs {
-            ledger.losses.leave((keeps_all && !finishes).then_some(LossId(ledger.boots.current().0)));
+            let loss = LossId(ledger.boots.current().0).beside(b"left");
+            ledger.losses.leave((keeps_all && !finishes).then_some(loss));
         }
         if departs && !finishes && !shared.log.spaces().is_empty() {
             tracing::warn!(

@@ -55,6 +55,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     let is_of_0_7_0 = Imprint::load(&store).is_none();
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
     let (mut places, mut first_unsound, mut is_damaged) = (Placements::default(), None, false);
+    let ((counted_to, known_absent), mut absent) = (ledger.payloads_lacked, 0);
     for record in store.read_log(0) {
         let Record { offset, end, entry } = record?;
         if entry == Entry::Damaged {
@@ -67,14 +68,20 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         if error.kind() != ErrorKind::NotFound || offset < ledger.payloads_held {
             report.add(format!("a payload of object {} cannot be read: {error}", key.tree));
             first_unsound.get_or_insert(offset);
+        } else if offset < counted_to {
+            absent += 1;
         }
+    }
+    if absent > known_absent {
+        report.add(format!("{absent} large payloads are missing, and the node has known of only {known_absent}"));
+        first_unsound.get_or_insert(ledger.payloads_held);
     }
     report.add_mended(&store);
     if !is_damaged && let stripes @ 1.. = store.check_parity(is_of_0_7_0)? {
         report.add(format!("{stripes} MiB of the log have lost their parity; the node will make it again"));
     }
     if let Some(offset) = first_unsound {
-        ledger.payloads_held = ledger.payloads_held.min(offset);
+        (ledger.payloads_held, ledger.payloads_lacked) = (ledger.payloads_held.min(offset), (0, 0));
         file.save(&ledger).map_err(Error::Ledger)?;
     }
     if is_damaged {

@@ -16,6 +16,11 @@ impl Holders {
         others.0 & !self.0 == 0
     }
 
+    /// Whether any of `others` is among these.
+    pub fn meets(self, others: Self) -> bool {
+        others.0 & self.0 != 0
+    }
+
     /// Whether there are none.
     pub fn is_empty(self) -> bool {
         self.0 == 0
@@ -177,6 +182,6 @@ impl Search {
 
     /// Whether any of these holders has the payload, by its last word.
     pub fn is_held_by_any(&self, holders: Holders) -> bool {
-        self.has.0 & holders.0 != 0
+        self.has.meets(holders)
     }
 }

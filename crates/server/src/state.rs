@@ -95,8 +95,14 @@ fn log_differences(old: &Status, new: &Status) {
     if new.map.version != old.map.version {
         info!(version = new.map.version, nodes = new.map.nodes.len(), "a new map is in force");
     }
-    if new.removed && !old.removed {
-        info!("this node has left the cluster, and can be switched off");
+    match (new.removed, new.offers_backup) {
+        both if both == (old.removed, old.offers_backup) => {}
+        (false, _) => {}
+        (true, false) => info!("this node has left the cluster, and can be switched off"),
+        (true, true) => warn!(
+            "this node has left the cluster; if that has been restored, keep this node running until `cluster open` has \
+             taken in its spaces"
+        ),
     }
 }
 

@@ -31,6 +31,10 @@ fn ask(client: &instep_net::Client, node: &NodeInfo, request: &AdminRequest) -> 
     Some(status)
 }
 
+fn require_birth_times(shell: &Shell) {
+    fs::metadata(shell.path("d0")).unwrap().created().expect("set TMPDIR to a file system that keeps birth times");
+}
+
 fn in_shell(shell: &Shell, script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).current_dir(shell.path("")).status().unwrap().success());
 }
@@ -52,9 +56,7 @@ fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened(
 
     // With no flag, only the folders' birth times tell this from a restart.
     in_shell(&shell, "rm -r d0 d1 d2; cp -a backup/. .");
-    if fs::metadata(shell.path("d0")).unwrap().created().is_err() {
-        return eprintln!("this file system keeps no birth times");
-    }
+    require_birth_times(&shell);
     let _first = [0, 1].map(&start);
     let is_closed = || shell.command("cluster status c").output().unwrap().stdout.windows(5).any(|it| it == b"\"old\"");
     wait_for("the space to be listed", || is_closed().then_some(()));
@@ -135,6 +137,30 @@ fn removed_nodes_that_were_restored_start_again_and_hand_over() {
 }
 
 #[test]
+fn removed_nodes_that_have_gone_away_are_waited_for_until_the_loss_is_accepted_and_are_taken_in_when_they_return() {
+    let shell = Shell::new();
+    let (mut nodes, _ports) = restore_with_removed_nodes(&shell);
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let client = instep_net::Client::new(admin, read_cluster(&shell.path("c/cluster.toml")).unwrap());
+    let former = read_cluster(&shell.path("backup/cluster.toml")).unwrap().nodes.remove(1);
+    let status = || ask(&client, &former, &AdminRequest::Status);
+    nodes.drain(..3);
+    shell.fails(1, "cluster open c", "nodes {0, 1, 2} have gone away");
+    assert_eq!(
+        shell.run("cluster open c --accept-loss"),
+        "the cluster is open to devices; spaces that were closed: 0\n"
+    );
+
+    nodes.push(restore(&shell, 1));
+    wait_for("it to call", || (former_nodes(&shell) == json!([1])).then_some(()));
+    assert!(status().unwrap().offers_backup);
+    shell.fails(1, "cluster open c", "which have left the map");
+    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+    wait_for("it to be needed no more", || status().filter(|it| !it.offers_backup));
+}
+
+#[test]
 fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
     let shell = Shell::new();
     let _restored = restore_with_removed_nodes(&shell);
@@ -177,6 +203,9 @@ fn a_space_that_comes_back_after_the_operator_has_looked_is_not_opened_unseen() 
     bring_back("south");
     shell.fails(1, "cluster open c", "\"south\" had not been listed");
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 2\n");
+    // The command is repeated, with no look in between.
+    bring_back("west");
+    shell.fails(1, "cluster open c", "\"west\" had not been listed");
 }
 
 #[test]
@@ -206,6 +235,22 @@ fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     let nodes = Vec::from_iter(map.nodes.iter().map(|node| (node.index, &*node.zone)));
     assert_eq!((map.version, nodes), (5, vec![(0, ""), (2, ""), (4, ""), (5, "east")]));
+}
+
+#[test]
+fn map_commands_that_are_started_together_take_turns() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    let ports = [(); 4].map(|()| reserve_port());
+    let add = |(_, address): &(_, _)| shell.command(&format!("cluster add-node c {address}")).spawn().unwrap();
+    let commands = Vec::from_iter(ports[..3].iter().map(add));
+    assert_eq!(Vec::from_iter(commands.into_iter().map(|mut it| it.wait().unwrap().code())), [Some(0); 3]);
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    assert_eq!((map.version, Vec::from_iter(map.nodes.iter().map(|node| node.index))), (4, Vec::from_iter(0..6)));
+
+    // As if it had come second to a removal.
+    shell.run("cluster remove-node c 0");
+    shell.fails(1, &format!("cluster replace-node c 0 --address {}", ports[3].1), "no node is at");
 }
 
 #[test]
@@ -298,9 +343,7 @@ fn snapshots_that_are_copied_over_the_folders_close_the_spaces_if_they_lack_a_re
     shell.run(&format!("space create old {ACCESS}"));
     shell.run(&format!("space grant old {stolen} --role writer {ACCESS}"));
     shell.run("cluster status c --wait 30");
-    if fs::metadata(shell.path("d0")).unwrap().created().is_err() {
-        return eprintln!("this file system keeps no birth times");
-    }
+    require_birth_times(&shell);
     let all = nodes.each_ref().map(|node| node.child.id().to_string()).join(" ");
     let stop = format!("kill -STOP {all}; for node in {all}; do {UNTIL_STOPPED}; done");
     in_shell(&shell, &format!("{stop}; mkdir backup; cp -a d0 d1 d2 backup; kill -CONT {all}"));
@@ -321,9 +364,7 @@ fn backups_of_a_release_that_left_no_mark_close_the_spaces_and_its_own_folders_d
         shell.json("cluster status c --wait 30")["closed"] == true
     };
     assert!(!is_closed_after("true") && !is_closed_after("rm -f d?/born-*"));
-    if fs::metadata(shell.path("d0")).unwrap().created().is_err() {
-        return eprintln!("this file system keeps no birth times");
-    }
+    require_birth_times(&shell);
     assert!(is_closed_after("rm d?/born-*; tar --mtime yesterday -cf all.tar d?; rm -r d?; tar -xf all.tar"));
 }
 

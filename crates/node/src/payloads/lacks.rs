@@ -26,6 +26,8 @@ pub(super) fn holders(place: &Placement, chosen: impl Fn(NodeIndex) -> bool) -> 
 pub(super) struct Lacks {
     /// No map or set in here is empty.
     spaces: BTreeMap<SpaceId, BTreeMap<Finding, BTreeSet<Offset>>>,
+    /// For each of those spaces, a short name for the set of its records.
+    marks: BTreeMap<SpaceId, u64>,
     /// How many have been found lost so far.
     pub losses: u64,
 }
@@ -39,21 +41,35 @@ impl Lacks {
         if self.finding(space, start) != Some(finding) {
             self.remove(space, start);
             self.spaces.entry(space).or_default().entry(finding).or_default().insert(start);
+            self.toggle_mark(space, start);
             self.losses += u64::from(finding == Finding::Lost);
         }
     }
 
     pub fn remove(&mut self, space: SpaceId, start: Offset) {
+        if self.finding(space, start).is_some() {
+            self.toggle_mark(space, start);
+        }
         let Some(findings) = self.spaces.get_mut(&space) else { return };
         findings.retain(|_, starts| !(starts.remove(&start) && starts.is_empty()));
         if findings.is_empty() {
             self.spaces.remove(&space);
+            self.marks.remove(&space);
         }
+    }
+
+    fn toggle_mark(&mut self, space: SpaceId, start: Offset) {
+        *self.marks.entry(space).or_default() ^= xxhash_rust::xxh3::xxh3_64(&start.to_le_bytes());
+    }
+
+    pub fn mark(&self, space: SpaceId) -> u64 {
+        self.marks.get(&space).copied().unwrap_or(0)
     }
 
     /// Forgets all findings, and all but the `kept` spaces.
     pub fn start_over(&mut self, kept: impl Fn(SpaceId) -> bool) {
         self.spaces.retain(|space, _| kept(*space));
+        self.marks.retain(|space, _| kept(*space));
         for findings in self.spaces.values_mut() {
             *findings = BTreeMap::from([(Finding::Owed, std::mem::take(findings).into_values().flatten().collect())]);
         }
@@ -73,8 +89,9 @@ impl Lacks {
         self.spaces.get(&space).and_then(|findings| findings.get(&finding)).map_or(0, BTreeSet::len)
     }
 
-    pub fn has_any_elsewhere(&self, space: SpaceId) -> bool {
-        self.spaces.get(&space).into_iter().flat_map(BTreeMap::keys).any(|it| matches!(it, Finding::Elsewhere(_)))
+    /// Those that any of a space's records have.
+    pub fn findings(&self, space: SpaceId) -> impl Iterator<Item = Finding> {
+        self.spaces.get(&space).into_iter().flat_map(BTreeMap::keys).copied()
     }
 
     fn all(&self) -> impl Iterator<Item = &BTreeSet<Offset>> {
@@ -87,6 +104,11 @@ impl Lacks {
 
     pub fn len(&self) -> usize {
         self.all().map(BTreeSet::len).sum()
+    }
+
+    /// It counts from the end, since few records are later than that.
+    pub fn count_before(&self, end: Offset) -> usize {
+        if end == 0 { 0 } else { self.all().map(|starts| starts.len() - starts.range(end..).count()).sum() }
     }
 
     /// The first and the last record of a space that this node, as one of the `owners`, may not go on without.

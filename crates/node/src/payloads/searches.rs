@@ -29,14 +29,12 @@ impl Payloads {
     pub fn holding(&mut self, shared: &Shared, peers: &Peers, asker: NodeIndex, key: &PayloadKey) -> Option<Holding> {
         self.third_copies.keep(key);
         let (layout, place) = (&shared.ledger.layout, shared.peek_place(key.space));
-        let is_noted = |third: NodeIndex| shared.ledger.pledges.notes.contains(&(asker, third));
         // A note from its own disk counts only once the node is whole.
-        let holds_note =
-            place.is_owner(asker) && peers.is_whole(shared.me(), &place) && place.co_owners(shared.me()).any(is_noted);
+        let holds_note = shared.has_note_of(asker, key.space) && peers.is_whole(shared.me(), &place);
         Some(match (self.files.holds(key)?, self.witness.testifies(key, layout)) {
             (true, _) => Holding::Has,
             (false, false) => Holding::Lacks,
-            (false, true) if holds_note && !layout.is_sealed() => Holding::LostForBoth,
+            (false, true) if holds_note => Holding::LostForBoth,
             (false, true) => Holding::Lost,
         })
     }
@@ -54,18 +52,20 @@ impl Payloads {
         self.untried.append(&mut self.excused);
     }
 
-    /// Takes a `peer`'s word on whether it has a payload, which is `None` if it cannot tell.
+    /// Takes a `peer`'s word on whether it has a payload, which is `None` if it cannot tell, and whether it recalls its loss.
     pub fn hear_holder(
         &mut self,
         shared: &mut Shared,
         peers: &Peers,
         peer: NodeIndex,
         key: &PayloadKey,
-        holding: Option<Holding>,
+        (holding, recalls_loss): (Option<Holding>, bool),
     ) {
+        let is_proved = recalls_loss && self.recalls_loss(shared, peer, key);
         let Some(missing) = self.missing.get_mut(key).filter(|it| it.search.is_asking()) else { return };
         let holder = holders(&shared.place(key.space), |node| node == peer);
         match holding {
+            Some(Holding::Lacks | Holding::Lost) if is_proved => missing.search.hear(holder, Holding::LostForBoth),
             Some(holding) => missing.search.hear(holder, holding),
             None => missing.search.pass_over(holder),
         }
@@ -112,6 +112,9 @@ impl Payloads {
             self.witness.note_lost(key, layout);
         } else if missing.search.is_held_by_any(others) {
             self.witness.forget(key);
+        }
+        if matches!(finding, Finding::Elsewhere(_)) {
+            shared.forget_lost_payloads(key.space);
         }
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
         missing.search_at = shared.now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };

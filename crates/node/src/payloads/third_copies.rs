@@ -147,7 +147,7 @@ impl Payloads {
     }
 
     /// Their files become remains, which go once their room is of use. The node asks for them again when it is whole.
-    fn give_up(&mut self, shared: &Shared, spare: BTreeMap<PayloadKey, Offset>) {
+    fn give_up(&mut self, shared: &mut Shared, spare: BTreeMap<PayloadKey, Offset>) {
         if !spare.is_empty() {
             tracing::warn!(
                 count = spare.len(),
@@ -155,6 +155,7 @@ impl Payloads {
             );
         }
         for (key, start) in spare {
+            shared.forget_lost_payloads(key.space);
             self.fetcher.disown(&key);
             if self.files.lacks(&key) {
                 let co_owners = holders(&shared.peek_place(key.space), |node| node != shared.me());

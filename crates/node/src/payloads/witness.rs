@@ -1,6 +1,6 @@
 //! The payloads that this node has found lost and has not had since, which it can testify to when a holder is away.
 //!
-//! None of this is stored: a node that starts may be on an old disk, and cannot know what it has had.
+//! A node that starts is no witness: it may be on an old disk, and cannot know what it has had. See `recollection`.
 
 use std::collections::BTreeMap;
 

@@ -87,9 +87,7 @@ fn a_ledger_of_an_earlier_release_beside_a_mark_shows_a_copy() {
     use crate::ledger::LedgerFile;
     let folder = tempfile::tempdir().unwrap();
     let disk: Arc<dyn Disk> = Arc::new(instep_disk::RealDisk::open(folder.path()).unwrap());
-    if disk.born("").unwrap().is_none() {
-        return eprintln!("this file system keeps no birth times");
-    }
+    assert!(disk.born("").unwrap().is_some(), "set TMPDIR to a file system that keeps birth times");
     let mark = Birthmark::new(disk.clone());
     let shows_a_copy = || mark.shows_a_copy(LedgerFile::open(&*disk).unwrap().0.was_old).unwrap();
     let old = include_bytes!("../../tests/fixtures/ledger-format-2");

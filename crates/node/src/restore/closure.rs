@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use instep_model::{ClusterMap, NodeIndex, SpaceId, limits};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId, limits};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -35,17 +35,36 @@ pub struct Closure {
     maps: Vec<ClusterMap>,
     /// The spaces that no node had any more, and that a device has brought back.
     spaces: BTreeMap<LossId, SpaceId>,
+    /// The keys of the restored nodes that have left the map, and whose backups an operator is having taken in.
+    trusted: BTreeMap<LossId, DeviceId>,
+    /// One of those has come after the cluster was opened. Nobody remembers which spaces that was for, so all are closed.
+    is_total: bool,
 }
 
 impl Closure {
     /// Whether it closes nothing.
     pub fn is_empty(&self) -> bool {
-        self.nodes.is_empty() && self.spaces.is_empty()
+        self.losses().next().is_none()
     }
 
     /// What [`crate::AdminRequest::Open`] has to name to end it.
     pub fn losses(&self) -> impl Iterator<Item = LossId> {
-        self.nodes.keys().chain(self.spaces.keys()).copied()
+        self.nodes.keys().chain(self.spaces.keys()).copied().chain(self.handovers())
+    }
+
+    /// Those of them that stand for the backup of a node that has left the map.
+    pub fn handovers(&self) -> impl Iterator<Item = LossId> {
+        self.trusted.keys().copied()
+    }
+
+    /// Whether closed spaces are taken from this former node.
+    pub(crate) fn trusts(&self, id: &DeviceId) -> bool {
+        self.trusted.values().any(|trusted| trusted == id)
+    }
+
+    /// Names a former node's handover for this very closure. A larger one may need more, or need it again.
+    pub(crate) fn receipt(&self, id: &DeviceId) -> u64 {
+        self.losses().fold(0, |receipt, loss| xxh3_64_with_seed(&id.0, receipt ^ loss.0))
     }
 
     /// The nodes that have lost data.
@@ -66,7 +85,8 @@ impl Closure {
     /// [`Closure::closes`], for a caller that may know the space's `owners` under a map already.
     pub(crate) fn closes_given(&self, space: &SpaceId, owners: impl Fn(&ClusterMap) -> Owners) -> bool {
         let has_lost = |owner: &NodeIndex| self.nodes.values().any(|node| node == owner);
-        self.spaces.values().any(|closed| closed == space)
+        self.is_total
+            || self.spaces.values().any(|closed| closed == space)
             || self.maps.iter().any(|map| owners(map).into_iter().filter(has_lost).count() >= QUORUM)
     }
 
@@ -74,6 +94,8 @@ impl Closure {
     pub fn merge(&mut self, other: &Self) {
         self.nodes.extend(&other.nodes);
         self.spaces.extend(&other.spaces);
+        self.trusted.extend(&other.trusted);
+        self.is_total |= other.is_total;
         for map in &other.maps {
             if !self.maps.contains(map) {
                 self.maps.push(map.clone());
@@ -101,6 +123,10 @@ pub(crate) struct Losses {
     births: BTreeMap<NodeIndex, Option<LossId>>,
     /// Whether this node has yet to hand over closed spaces.
     pub is_handing_over: bool,
+    /// The former nodes that have called while the closure stood. Each is waited for, however long it stays away.
+    callers: BTreeMap<DeviceId, NodeIndex>,
+    /// A [receipt](Closure::receipt) for each of their handovers that has ended.
+    receipts: BTreeSet<u64>,
 }
 
 impl Losses {
@@ -126,7 +152,56 @@ impl Losses {
     /// Forgets what was closed under the maps that had this node, which is leaving. If it may have the last copies of some
     /// spaces, it keeps a `loss` for good, and so goes on asking the cluster what is closed there.
     pub fn leave(&mut self, loss: Option<LossId>) {
-        (self.own, self.closure) = (loss.map(|id| OwnLoss { id, is_certain: true }), Closure::default());
+        self.own = loss.map(|id| OwnLoss { id, is_certain: true });
+        self.end_closure();
+    }
+
+    /// Whether the cluster may lack what a former node has. That tells of its `loss` once it knows that it has left.
+    pub fn wants_backup(&self, loss: Option<LossId>) -> bool {
+        !self.closure.is_empty() || self.has_opened_without(loss)
+    }
+
+    fn has_opened_without(&self, loss: Option<LossId>) -> bool {
+        !self.opened.is_empty() && loss.is_some_and(|loss| !self.is_opened(loss))
+    }
+
+    pub fn is_opened(&self, loss: LossId) -> bool {
+        self.opened.contains(&loss)
+    }
+
+    /// Notes a former node's call, and the `receipt` that it shows once it has handed over.
+    pub fn note_call(&mut self, (id, index): (DeviceId, NodeIndex), loss: Option<LossId>, receipt: Option<u64>) {
+        self.callers.extend((!self.closure.is_empty()).then_some((id, index)));
+        if self.closure.trusts(&id) && loss.is_some() {
+            // With a new loss it may be on another backup.
+            self.trust((id, index), loss);
+            self.receipts.extend(receipt.filter(|receipt| *receipt == self.closure.receipt(&id)));
+        }
+    }
+
+    /// Has a former node's backup taken in. Devices must not see half of that, so it closes an open cluster again.
+    pub fn trust(&mut self, (id, index): (DeviceId, NodeIndex), loss: Option<LossId>) {
+        let is_known = loss.map_or(self.closure.trusts(&id), |loss| self.closure.trusted.contains_key(&loss));
+        if self.wants_backup(loss) && !is_known {
+            self.closure.is_total |= self.has_opened_without(loss);
+            self.closure.trusted.insert(loss.unwrap_or(LossId(self.closure.receipt(&id))), id);
+            self.callers.insert(id, index);
+        }
+    }
+
+    /// Whether a former node has handed over all that is closed.
+    pub fn has_taken_in(&self, id: &DeviceId) -> bool {
+        self.receipts.contains(&self.closure.receipt(id))
+    }
+
+    /// The former nodes that have called.
+    pub fn callers(&self) -> impl Iterator<Item = (DeviceId, NodeIndex)> {
+        self.callers.iter().map(|(id, index)| (*id, *index))
+    }
+
+    /// Whether the other knows the same of former nodes.
+    pub fn has_calls_of(&self, other: &Self) -> bool {
+        self.callers == other.callers && self.receipts == other.receipts
     }
 
     /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.
@@ -152,15 +227,21 @@ impl Losses {
         let Some(own) = self.own.filter(|own| own.is_certain || theirs.is_certain) else { return };
         let both = [(own, me), (theirs, peer)];
         let has_lost = |loser: &(OwnLoss, NodeIndex)| self.is_real(layout, *loser);
-        let is_news = |(loss, _): &(OwnLoss, NodeIndex)| !self.closure.nodes.contains_key(&loss.id);
         let maps = [layout.origin(), layout.target()];
-        if both.iter().all(has_lost)
-            && both.iter().any(is_news)
-            && maps.iter().any(|map| map.may_share_a_space(me, peer))
-        {
-            let nodes = both.map(|(loss, node)| (loss.id, node));
-            self.close(&Closure { nodes: nodes.into(), maps: maps.map(Clone::clone).into(), ..Closure::default() });
+        if both.iter().all(has_lost) && maps.iter().any(|map| map.may_share_a_space(me, peer)) {
+            self.close_under(maps, both.map(|(loss, node)| (loss.id, node)).into());
         }
+    }
+
+    fn close_under(&mut self, maps: [&ClusterMap; 2], mut nodes: BTreeMap<LossId, NodeIndex>) {
+        if nodes.keys().all(|loss| self.closure.nodes.contains_key(loss)) {
+            // They have first met under their backups' map, and this one may give them more spaces together. That is a
+            // further loss, which no earlier look has covered. All who find it give it the same name.
+            let map = maps.into_iter().find(|map| !self.closure.maps.contains(map));
+            let Some((map, (first, node))) = map.zip(self.closure.nodes.first_key_value()) else { return };
+            nodes.insert(first.beside(&map.hash().0), *node);
+        }
+        self.close(&Closure { nodes, maps: maps.map(Clone::clone).into(), ..Closure::default() });
     }
 
     /// Closes a space that the cluster has lost altogether.
@@ -172,7 +253,10 @@ impl Losses {
     pub fn merge(&mut self, theirs: &Self) {
         theirs.births.iter().for_each(|(node, birth)| self.note_birth(*node, *birth));
         self.open(theirs.opened.iter().copied());
-        self.close(&theirs.closure);
+        if self.close(&theirs.closure) {
+            self.callers.extend(&theirs.callers);
+            self.receipts.extend(&theirs.receipts);
+        }
     }
 
     /// Ends the closure if all its losses have now been opened. One that has grown since the operator looked may close
@@ -182,13 +266,20 @@ impl Losses {
         self.opened.extend(losses.filter(|loss| known.insert(*loss)));
         self.opened.drain(..self.opened.len().saturating_sub(OPENED));
         if self.closure.losses().all(|loss| known.contains(&loss)) {
-            self.closure = Closure::default();
+            self.end_closure();
         }
     }
 
-    fn close(&mut self, closure: &Closure) {
-        if closure.losses().any(|loss| !self.opened.contains(&loss)) {
+    fn end_closure(&mut self) {
+        (self.closure, self.callers, self.receipts) = Default::default();
+    }
+
+    /// Returns false if all of it has been opened.
+    fn close(&mut self, closure: &Closure) -> bool {
+        let stands = closure.losses().any(|loss| !self.is_opened(loss));
+        if stands {
             self.closure.merge(closure);
         }
+        stands
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Its backup may have their only copy, but nobody dials it, and its key may have leaked. So it calls the cluster's nodes,
 //! and shows a signed map that had it. They tell it what is closed, and take nothing from it until an operator trusts it.
+//! That it has called, is trusted and has finished are stored facts among the [`Losses`], so only the links are kept here.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,20 +23,19 @@ use crate::{
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A link that is silent for this long is closed. An answer may wait behind parcels.
 const SILENCE: Duration = Duration::from_secs(10);
-/// For how long one that has gone silent is still waited for, since it may be restarting.
-const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
-    /// From the former node: a map that had it, and the losses of the closure whose spaces it has all handed over.
+    /// From the former node: a map that had it, its [loss](Shared::offered_loss), and a
+    /// [receipt](super::Closure::receipt) once it has handed over all that it knows to be closed.
     Ask {
         map: ClusterMap,
-        done_with: Vec<LossId>,
+        loss: Option<LossId>,
+        receipt: Option<u64>,
     },
     Answer {
         view: Box<View>,
         losses: Losses,
-        is_trusted: bool,
     },
 }
 
@@ -50,10 +50,9 @@ struct Call {
 /// The other end.
 struct Caller {
     index: NodeIndex,
-    conn: Option<ConnId>,
+    conn: ConnId,
     heard: Now,
-    is_trusted: bool,
-    done_with: Vec<LossId>,
+    loss: Option<LossId>,
 }
 
 #[derive(Default)]
@@ -71,6 +70,15 @@ fn map_to_call(shared: &Shared) -> Option<&ClusterMap> {
     map.filter(|_| ledger.losses.may_hold_last_copies() && ledger.last_own_map().is_some())
 }
 
+impl Shared {
+    /// The loss under which a node that has left the map offers its backup, until the cluster has been opened with that.
+    pub fn offered_loss(&self) -> Option<LossId> {
+        let losses = &self.ledger.losses;
+        let is_due = |loss: &LossId| !losses.is_opened(*loss) || !losses.closure().is_empty();
+        losses.own.filter(|_| self.ledger.is_removed()).map(|own| own.id).filter(is_due)
+    }
+}
+
 impl Former {
     /// The link on which an owner takes this node's parcels.
     pub fn link_to(&self, owner: NodeIndex) -> Option<ConnId> {
@@ -82,19 +90,28 @@ impl Former {
     }
 
     fn caller_on(&self, conn: ConnId) -> Option<(&DeviceId, &Caller)> {
-        self.callers.iter().find(|(_, caller)| caller.conn == Some(conn))
+        self.callers.iter().find(|(_, caller)| caller.conn == conn)
     }
 
-    /// Those that have closed spaces to hand over to this node's cluster.
+    /// Those whose backups may have what this node's cluster lacks.
     pub fn waiting(&self, shared: &Shared) -> Vec<FormerNode> {
-        let closure = shared.ledger.losses.closure();
-        let callers =
-            self.callers.iter().filter(|(_, it)| !closure.is_empty() && !closure.losses().eq(it.done_with.clone()));
-        callers.map(|(id, it)| FormerNode { index: it.index, id: *id, is_trusted: it.is_trusted }).collect()
+        let losses = &shared.ledger.losses;
+        let calling =
+            self.callers.iter().filter(|(_, it)| losses.wants_backup(it.loss)).map(|(id, it)| (*id, it.index));
+        let describe = |(id, index)| FormerNode {
+            index,
+            id,
+            is_trusted: losses.closure().trusts(&id),
+            is_calling: self.callers.contains_key(&id),
+        };
+        let all = BTreeMap::from_iter(losses.callers().chain(calling));
+        all.into_iter().filter(|(id, _)| !losses.has_taken_in(id)).map(describe).collect()
     }
 
-    pub fn trust(&mut self, id: DeviceId) {
-        self.callers.entry(id).and_modify(|caller| caller.is_trusted = true);
+    pub fn trust(&self, shared: &mut Shared, peers: &mut Peers, id: DeviceId) {
+        if let Some(&Caller { index, loss, .. }) = self.callers.get(&id) {
+            peers.change_losses(shared, |losses| losses.trust((id, index), loss));
+        }
     }
 
     pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, node: (NodeIndex, DeviceId)) {
@@ -106,7 +123,7 @@ impl Former {
 
     /// Returns whether it was one of these links.
     pub fn closed(&mut self, conn: ConnId) -> bool {
-        let was_caller = self.callers.values_mut().any(|caller| caller.conn.take_if(|it| *it == conn).is_some());
+        let was_caller = self.callers.extract_if(.., |_, caller| caller.conn == conn).next().is_some();
         self.calls.remove(&conn).is_some() || was_caller
     }
 
@@ -118,13 +135,11 @@ impl Former {
             return Vec::new();
         }
         self.ask_at = now + ASK_EVERY;
-        self.callers.retain(|_, caller| caller.conn.is_some() || now < caller.heard + REMEMBERED_FOR);
-        self.callers.values_mut().for_each(|caller| caller.is_trusted &= !losses.closure().is_empty());
         let nodes = map_to_call(shared).map(|map| map.nodes.clone()).unwrap_or_default();
         if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
-            let is_done = shared.ledger.is_removed() && !losses.is_handing_over;
-            let done_with = losses.closure().losses().filter(|_| is_done).collect();
-            let frame = Message::Former(Box::new(Note::Ask { map, done_with })).frame();
+            let loss = shared.offered_loss();
+            let receipt = (!losses.is_handing_over).then(|| losses.closure().receipt(&shared.ledger.id));
+            let frame = Message::Former(Box::new(Note::Ask { map, loss, receipt })).frame();
             self.calls.keys().for_each(|conn| shared.send_frame(*conn, frame.clone()));
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
@@ -134,7 +149,7 @@ impl Former {
         let is_over = |call: &Call| now >= call.heard + SILENCE || nodes.iter().all(|node| node.id != call.node.1);
         let over = self.calls.iter().filter(|(_, call)| is_over(call)).map(|(conn, _)| *conn);
         let silent = self.callers.values().filter(|caller| now >= caller.heard + SILENCE);
-        let ended = over.chain(silent.filter_map(|caller| caller.conn)).collect();
+        let ended = over.chain(silent.map(|caller| caller.conn)).collect();
         for node in nodes.into_iter().filter(|node| self.calls.values().all(|call| call.node.1 != node.id)) {
             peers.dial_node(shared, Dial::Former(node.index), node);
         }
@@ -146,15 +161,16 @@ impl Saver {
     /// Answers a former node. Returns false if the key is none.
     pub(crate) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
         let (shared, callers) = (&mut self.shared, &mut self.former.callers);
-        let Note::Ask { map, done_with } = note else { return false };
+        let Note::Ask { map, loss, receipt } = note else { return false };
         let (layout, known) = (&shared.ledger.layout, callers.get(&id));
         let is_former = layout.index_of(&id).is_none() && (known.is_some() || map.is_signed_by(&layout.map.admin));
         let Some(node) = map.node_with_id(&id).filter(|_| is_former) else { return false };
-        let (index, is_trusted) = known.map_or((node.index, false), |it| (it.index, it.is_trusted));
-        let earlier = callers.insert(id, Caller { index, conn: Some(conn), heard: shared.now, is_trusted, done_with });
-        let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone(), is_trusted };
+        let index = known.map_or(node.index, |it| it.index);
+        let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, loss });
+        self.peers.change_losses(shared, |losses| losses.note_call((id, index), loss, receipt));
+        let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone() };
         shared.send(conn, &Message::Former(Box::new(answer)));
-        if let Some(earlier) = earlier.and_then(|it| it.conn).filter(|it| *it != conn) {
+        if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
             shared.outputs.push_back(Output::Close { conn: earlier });
             self.forget_source(earlier, Vec::new());
         }
@@ -164,7 +180,8 @@ impl Saver {
     /// Takes a message at either end of such a link. Returns false if it has no place there.
     pub(crate) fn hear_on_former_link(&mut self, conn: ConnId, message: Message) -> bool {
         let now = self.shared.now;
-        if let Some((&id, &Caller { is_trusted, .. })) = self.former.caller_on(conn) {
+        if let Some((&id, _)) = self.former.caller_on(conn) {
+            let is_trusted = self.shared.ledger.losses.closure().trusts(&id);
             match message {
                 Message::Former(note) => return self.answer_former_node(conn, id, *note),
                 Message::HandOver(parcel) if is_trusted => return self.take_parcel(conn, *parcel),
@@ -177,12 +194,12 @@ impl Saver {
         call.heard = now;
         match message {
             Message::Former(note) => {
-                let Note::Answer { view, losses, is_trusted } = *note else { return false };
+                let Note::Answer { view, losses } = *note else { return false };
                 let sender = call.node.1;
-                call.is_trusted = is_trusted;
+                call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
                 self.compare_views(sender, &view);
                 if self.shared.ledger.is_removed() {
-                    self.peers.change_losses(&mut self.shared, |own| own.merge(&losses));
+                    self.learn_what_is_closed(&losses);
                 }
             }
             Message::HandedOver { name, is_saved } => self.handover.hear(&mut self.shared, conn, name, is_saved),
@@ -191,5 +208,19 @@ impl Saver {
             _ => return false,
         }
         true
+    }
+
+    /// An operator can open the cluster in the middle of this node's handover. The rest then needs a loss that has not
+    /// been opened, under which it is offered again.
+    fn learn_what_is_closed(&mut self, theirs: &Losses) {
+        let (has_more, id) = (self.handover.spaces_left(&self.shared) > 0, self.shared.ledger.id);
+        self.peers.change_losses(&mut self.shared, |losses| {
+            let is_done = !has_more && losses.closure().trusts(&id);
+            let unopened = losses.own.filter(|own| !losses.is_opened(own.id));
+            losses.merge(theirs);
+            if let Some(own) = unopened.filter(|own| !is_done && losses.is_opened(own.id)) {
+                losses.lose(own.id.beside(b"rest"), true);
+            }
+        });
     }
 }

@@ -78,6 +78,8 @@ impl Peers {
                 false => tracing::warn!(lost = ?closure.nodes(), "spaces are closed to devices until `cluster open`"),
             }
             shared.save_ledger();
+        } else if !ledger.losses.has_calls_of(&before) {
+            shared.save_ledger();
         } else if ledger.losses.own == before.own {
             return;
         }
@@ -104,7 +106,7 @@ impl Peers {
         !losses.closure().is_empty() && word.unwrap_or_else(|| losses.closure().nodes().contains(&node))
     }
 
-    /// Takes a peer's proof that this disk once had more.
+    /// Takes proof that this disk once had more.
     pub fn confirm_loss(&mut self, shared: &mut Shared) {
         let id = shared.ledger.losses.own.map_or(LossId(shared.boot().0), |own| own.id);
         self.change_losses(shared, |losses| losses.lose(id, true));

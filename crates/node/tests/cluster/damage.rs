@@ -191,6 +191,21 @@ fn verify_tells_a_lost_payload_from_one_that_is_yet_to_come() {
 }
 
 #[test]
+fn verify_tells_of_a_missing_payload_after_one_that_is_lost_everywhere() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let lost = cluster.write(0, space, 1, 100_000).remove(0);
+    cluster.run(seconds(2));
+    (0..3).for_each(|node| cluster.machines[node].disk.remove(&cluster.payload_file(node, &lost).unwrap()).unwrap());
+    cluster.until("it is found lost", seconds(20), |it| (0..3).all(|node| it.status(node).lost_payloads == 1));
+    let later = cluster.write(0, space, 1, 100_000).remove(0);
+    cluster.run(seconds(4));
+    assert_verifies(&mut cluster, 2);
+    cluster.machines[2].disk.remove(&cluster.payload_file(2, &later).unwrap()).unwrap();
+    assert_eq!(instep_node::verify(cluster.machines[2].disk.shared()).unwrap().problem_count, 1);
+}
+
+#[test]
 fn any_one_file_can_be_damaged_or_lost() {
     let files = with_history().0.machines[1].disk.files();
     for (path, len) in files.into_iter().filter(|(path, len)| *len > 0 && !path.contains("format")) {

@@ -1,6 +1,7 @@
 //! Starting on sound, empty and rewound disks.
 
 mod closures;
+mod former_nodes;
 
 use std::time::Duration;
 

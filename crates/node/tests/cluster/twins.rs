@@ -123,3 +123,25 @@ fn a_peer_that_restarts_does_not_count_a_process_that_a_twin_has_followed() {
     cluster.write(2, space, 1, 100);
     assert_ne!(cluster.read(1, space), Ok(0));
 }
+
+/// A known issue with no fix: each peer hears just what it would hear if the third owner were down.
+#[test]
+#[should_panic(expected = "a saved change is hidden")]
+fn a_process_from_a_snapshot_of_a_nodes_memory_does_not_count_across_a_partition() {
+    // The same run, made twice, gives the same process twice.
+    let [(mut cluster, space), (mut copy, _)] = [(); 2].map(|()| {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        cluster.run(seconds(2));
+        cluster.freeze(0);
+        (cluster, space)
+    });
+    let twin = cluster.machines.len();
+    cluster.machines.push(copy.machines.remove(0));
+    cluster.routes.insert((2, 0), twin);
+    [(0, 2), (1, twin), (1, 2)].into_iter().for_each(|(a, b)| cluster.cut(a, b));
+    [0, twin].into_iter().for_each(|node| cluster.thaw(node));
+    cluster.run(seconds(5));
+    cluster.write(2, space, 1, 100);
+    assert_ne!(cluster.read(1, space), Ok(0), "a saved change is hidden");
+}

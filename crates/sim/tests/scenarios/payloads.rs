@@ -553,7 +553,25 @@ fn the_only_holder_of_a_payload_is_named_by_those_that_need_it() {
 }
 
 #[test]
-#[should_panic(expected = "they wait for the dead owner to say that it lacks the payload")]
+fn the_only_holder_of_a_payload_is_named_if_a_running_owner_loses_its_files() {
+    let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(24) });
+    let camera = world.join(space, &["photo"]);
+    world.set_free_bytes(b, Some(2 * MB as u64));
+    saved_photo(&mut world, camera, 5 * MB);
+    world.run_for(secs(3));
+    let absent = world.node(c).status().index;
+    world.crash(c, Crash::Kill);
+    world.run_for(secs(10));
+    let named = |world: &World| [a, b].map(|node| world.node(node).status().only_holders);
+    assert!(named(&world).concat().is_empty());
+    world.note_corruption(a);
+    world.disk(a).remove_dir("payloads").unwrap();
+    world.run_for(secs(10));
+    assert_eq!(named(&world), [[absent]; 2]);
+    world.settle();
+}
+
+#[test]
 fn a_lost_payload_holds_up_no_restart_of_both_pledged_owners_at_once() {
     let (mut world, space, owners @ [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(25) });
     let camera = world.join(space, &["photo", "order"]);
@@ -569,4 +587,36 @@ fn a_lost_payload_holds_up_no_restart_of_both_pledged_owners_at_once() {
     [a, b].into_iter().for_each(|node| restart(&mut world, node));
     let ready = world.run_until(secs(30), |world| world.node(a).status().ready);
     assert!(ready.is_some(), "they wait for the dead owner to say that it lacks the payload");
+}
+
+#[test]
+fn an_old_disk_that_recalls_a_loss_does_not_give_up_a_payload_that_has_come_back_since() {
+    let (mut world, space, owners @ [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::large(25) });
+    let camera = world.join(space, &["photo"]);
+    let change = saved_photo(&mut world, camera, 5 * MB);
+    world.settle();
+    world.isolate(camera);
+    let backups = world.back_up_cluster();
+    backups.iter().for_each(|disk| payload_files(disk).iter().for_each(|path| disk.remove(path).unwrap()));
+    world.restore_cluster(&backups);
+    wait_ready(&mut world, &owners);
+    world.crash(c, Crash::Kill);
+    world.run_for(secs(20));
+    let old = world.disk(a).snapshot();
+
+    world.set_free_bytes(b, Some(2 * MB as u64));
+    world.start(c);
+    world.reconnect(camera);
+    world.wait_until("it is back", secs(60), |world| copies(world, change, &[a, c]) == 2);
+    world.run_for(secs(20));
+    world.isolate(camera);
+    world.crash(c, Crash::Kill);
+    world.run_for(secs(20));
+    world.crash(b, Crash::Kill);
+    world.restore(a, &old, false);
+    [a, b].into_iter().for_each(|node| world.start(node));
+    let goes_on = |world: &mut World| [a, b].iter().any(|node| world.node(*node).status().lost_payloads > 0);
+    assert_eq!(world.run_until(secs(30), goes_on), None, "the payload is given up");
+    world.start(c);
+    world.wait_until("it is back again", secs(60), |world| copies(world, change, &[a, c]) == 2);
 }

@@ -1,9 +1,9 @@
-//! Which closed spaces the operator has been shown, so that `cluster open` opens none that has turned up since.
+//! Which closed spaces the operator has been shown, so that `cluster open` opens no other.
 
 use std::collections::BTreeSet;
 use std::fs;
 
-use instep_model::SpaceId;
+use instep_model::{NodeIndex, SpaceId};
 use instep_net::ClusterFolder;
 use instep_node::LossId;
 use serde::{Deserialize, Serialize};
@@ -14,12 +14,18 @@ use crate::operate::survey::{SpaceSummary, Survey};
 /// In the cluster's folder.
 const FILE: &str = "closed-spaces.json";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Listing {
     losses: BTreeSet<LossId>,
     spaces: BTreeSet<SpaceId>,
     /// Whether these were all the spaces that those losses had closed.
     is_complete: bool,
+    unfinished: BTreeSet<(NodeIndex, bool)>,
+}
+
+/// The former nodes whose handovers have begun and not ended, and whether each is going on.
+fn unfinished(survey: &Survey) -> BTreeSet<(NodeIndex, bool)> {
+    survey.former_nodes().filter(|node| node.is_trusted).map(|node| (node.index, node.is_calling)).collect()
 }
 
 impl Listing {
@@ -27,7 +33,7 @@ impl Listing {
         let (closure, spaces) = (survey.closure(), BTreeSet::from_iter(survey.closed_spaces().map(|space| space.id)));
         let is_settled = why_unsettled(survey).is_none() && survey.former_nodes().next().is_none();
         let is_complete = is_settled && closure.returned().all(|space| spaces.contains(&space));
-        Self { losses: closure.losses().collect(), spaces, is_complete }
+        Self { losses: closure.losses().collect(), spaces, is_complete, unfinished: unfinished(survey) }
     }
 
     /// Notes that it has been shown. Whoever cannot write the folder cannot open the cluster from it either.
@@ -40,22 +46,39 @@ impl Listing {
         }
     }
 
-    /// Notes that a former node may add spaces, perhaps after this command has ended.
-    pub fn expect_more(&mut self, folder: &ClusterFolder) {
-        if std::mem::take(&mut self.is_complete) {
-            self.keep(folder);
+    /// The one that was shown last. If none ever was, the operator is taken to know what the restore has closed, by this
+    /// `first` look, but not what devices and former nodes have brought since.
+    pub fn shown(folder: &ClusterFolder, first: &Survey) -> Self {
+        if let Ok(bytes) = fs::read(folder.0.join(FILE)) {
+            return serde_json::from_slice(&bytes).unwrap_or_default();
         }
+        let (mut listing, closure) = (Self::of(first), first.closure());
+        closure.handovers().for_each(|loss| _ = listing.losses.remove(&loss));
+        for space in closure.returned() {
+            listing.spaces.remove(&space);
+            listing.is_complete = false;
+        }
+        listing.keep(folder);
+        listing
     }
 
-    /// The one that was shown last if that was of the same closure, and else this one.
-    pub fn or_shown(self, folder: &ClusterFolder) -> Self {
-        let shown = fs::read(folder.0.join(FILE)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        shown.filter(|shown: &Self| !shown.losses.is_disjoint(&self.losses)).unwrap_or(self)
-    }
-
-    /// The closed spaces that have turned up since. With no further loss, only the operator can have added to a complete list.
-    pub fn lacks(&self, survey: &Survey) -> Vec<SpaceSummary> {
-        let may_lack = !self.is_complete || survey.closure().losses().any(|loss| !self.losses.contains(&loss));
-        survey.closed_spaces().filter(|space| may_lack && !self.spaces.contains(&space.id)).collect()
+    /// What has happened since, so that the operator has members to check.
+    pub fn news(&self, survey: &Survey) -> Option<String> {
+        let (closure, is_new) = (survey.closure(), |loss| !self.losses.contains(&loss));
+        let (has_new_loss, is_same_closure) = (closure.losses().any(is_new), !closure.losses().all(is_new));
+        let is_listed = |space: &SpaceSummary| is_same_closure && self.spaces.contains(&space.id);
+        let (listed, unlisted): (Vec<_>, Vec<_>) = survey.closed_spaces().partition(is_listed);
+        // With no further loss, only the operator can have added to a complete list.
+        let unlisted = unlisted.iter().filter(|_| has_new_loss || !self.is_complete);
+        let unlisted = Vec::from_iter(unlisted.map(SpaceSummary::label)).join(", ");
+        let cause = if closure.handovers().any(is_new) || is_same_closure && self.unfinished != unfinished(survey) {
+            Some("nodes which have left the map have handed spaces over".into())
+        } else {
+            // That may have undone what the operator has repeated.
+            (has_new_loss && self.is_complete && !listed.is_empty())
+                .then(|| "more has been lost since the spaces were listed".into())
+        };
+        let unlisted = (!unlisted.is_empty()).then(|| format!("{unlisted} had not been listed as closed"));
+        cause.into_iter().chain(unlisted).reduce(|first, second| format!("{first}, and {second}"))
     }
 }

@@ -44,7 +44,13 @@ pub enum Command {
     #[command(
         after_help = "A backup has forgotten later revocations. Check `instep space members` and revoke again first."
     )]
-    Open(Folder),
+    Open {
+        #[command(flatten)]
+        folder: Folder,
+        /// Go on without a restored node that has left the map, and has gone away before it had handed over its spaces
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Add a node, and wait until it has its share of the spaces; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster add-node prod d.example:7400")]
     AddNode {
@@ -119,7 +125,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Up(up) => return up::run(up).await,
         Command::Status(show) => return status::run(show).await,
-        Command::Open(folder) => return open::run(&folder.files()).await,
+        Command::Open { folder, accept_loss } => return open::run(&folder.files(), accept_loss).await,
         Command::AddNode { folder, address, waiting } => (folder, Reshape::Add(address), false, waiting),
         Command::RemoveNode { folder, index, loss, waiting } => {
             (folder, Reshape::Remove(index), loss.accept_loss, waiting)

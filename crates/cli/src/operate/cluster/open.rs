@@ -1,43 +1,34 @@
 //! `instep cluster open`: lets devices into the spaces that a restore, or a loss on two owners, has closed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS};
+use instep_model::{ClusterMap, DeviceId, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
-use instep_node::{AdminReply, AdminRequest, FormerNode, Status};
+use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::admin_client;
 use super::listing::Listing;
 use super::proposing::{LOOK_EVERY, Retirement, propose, watch};
-use crate::operate::survey::{Depth, SpaceSummary, Survey, ask};
+use crate::operate::survey::{Depth, Survey, ask};
 use crate::output::note;
 
 /// How long nodes get for the last steps of a start, or of a change of map.
 const SETTLING: Duration = Duration::from_secs(10);
 
-pub async fn run(folder: &ClusterFolder) -> Result<()> {
+pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     let first = Survey::take(&client, Depth::Spaces).await;
     first.require_newest()?;
-    let mut listed = Listing::of(&first).or_shown(folder);
-    let (survey, heard) = settled(folder, &client, &mut listed).await?;
+    let listed = Listing::shown(folder, &first);
+    let survey = settled(folder, &client, accept_loss).await?;
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
-    let late = Vec::from_iter(listed.lacks(&survey).iter().map(SpaceSummary::label));
     Listing::of(&survey).keep(folder);
-    ensure!(
-        heard.is_empty(),
-        "nothing was opened: the spaces of nodes {heard:?}, which have left the map, have come back only now \
-         (not listed before: {}); check their members, and run this again",
-        if late.is_empty() { "none".into() } else { late.join(", ") }
-    );
-    ensure!(
-        late.is_empty(),
-        "nothing was opened: {} had not been listed as closed; check their members, and run this again",
-        late.join(", ")
-    );
+    if let Some(news) = listed.news(&survey) {
+        bail!("nothing was opened: {news}; check their members, and run this again");
+    }
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
         let map = begin_era(folder, &client, &survey).await?;
@@ -72,40 +63,41 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
     }
 }
 
-/// A survey that shows every closed space, with all that the backups have of it, and the former nodes that it waited for.
-async fn settled(
-    folder: &ClusterFolder,
-    client: &Client,
-    listed: &mut Listing,
-) -> Result<(Survey, BTreeSet<NodeIndex>)> {
-    let (deadline, mut heard) = (Instant::now() + SETTLING, BTreeSet::new());
+/// A survey that shows every closed space, with all that the backups have of it.
+async fn settled(folder: &ClusterFolder, client: &Client, accept_loss: bool) -> Result<Survey> {
+    let deadline = Instant::now() + SETTLING;
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;
-        if let Some(node) = survey.former_nodes().find(|node| Retirement::of(folder, node.index).is_none()) {
-            bail!(
-                "nothing was opened: node {} has left the map, and this folder does not say how; if it was removed \
-                 and its key cannot have leaked, write the line \"{}\" to {}, or else make that file empty",
-                node.index,
-                Retirement::REMOVED.trim_end(),
-                Retirement::mark(folder, node.index).display()
+        let calling = BTreeSet::from_iter(survey.former_nodes().filter(|it| it.is_calling).map(|it| it.index));
+        let (mut awaited, mut passed_over) = (BTreeSet::new(), BTreeMap::new());
+        for index in BTreeSet::from_iter(survey.former_nodes().map(|node| node.index)) {
+            match Retirement::of(folder, index) {
+                Some(Retirement::Replaced) => _ = passed_over.insert(index, "was replaced, so its key may have leaked"),
+                _ if accept_loss && !calling.contains(&index) => _ = passed_over.insert(index, "is away"),
+                Some(Retirement::Removed) => _ = awaited.insert(index),
+                None => bail!(
+                    "nothing was opened: node {index} has left the map, and this folder does not say how; if it was \
+                     removed and its key cannot have leaked, write the line \"{}\" to {}, or else make that file empty",
+                    Retirement::REMOVED.trim_end(),
+                    Retirement::mark(folder, index).display()
+                ),
+            }
+        }
+        let untrusted = survey.former_nodes().filter(|node| !node.is_trusted && awaited.contains(&node.index));
+        trust(client, &survey, untrusted.map(|node| node.id).collect()).await;
+        let mut busy = format!("nodes {awaited:?}, which have left the map, are still handing over their spaces");
+        if !awaited.is_subset(&calling) {
+            busy += &format!(
+                "; nodes {:?} have gone away, so start them again, or give --accept-loss to go on without the rest",
+                &awaited - &calling
             );
         }
-        let is_replaced = |node: &&FormerNode| Retirement::of(folder, node.index) == Some(Retirement::Replaced);
-        let (replaced, sound): (Vec<&FormerNode>, Vec<_>) = survey.former_nodes().partition(is_replaced);
-        heard.extend(sound.iter().map(|node| node.index));
-        if !heard.is_empty() {
-            listed.expect_more(folder);
-        }
-        trust(client, &survey, sound.iter().filter(|node| !node.is_trusted).map(|node| node.id).collect()).await;
-        let busy = format!("nodes {heard:?}, which have left the map, are still handing over their spaces");
-        match why_unsettled(&survey).or((!sound.is_empty()).then_some(busy)) {
+        match why_unsettled(&survey).or((!awaited.is_empty()).then_some(busy)) {
             None => {
-                for index in BTreeSet::from_iter(replaced.iter().map(|node| node.index)) {
-                    note(format_args!(
-                        "Node {index} was replaced, so its key may have leaked, and its backup is not used."
-                    ));
+                for (index, why) in passed_over {
+                    note(format_args!("Node {index} {why}, and its backup is not used."));
                 }
-                return Ok((survey, heard));
+                return Ok(survey);
             }
             Some(why) if Instant::now() >= deadline => bail!("nothing was opened: {why}"),
             Some(_) => tokio::time::sleep(LOOK_EVERY).await,

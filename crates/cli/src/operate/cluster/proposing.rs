@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use instep_disk::durable;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
 use instep_net::{Client, ClusterFolder, write_key};
-use instep_node::{AdminReply, AdminRequest, Wait, WaitCause};
+use instep_node::{AdminReply, AdminRequest, Status, Wait, WaitCause};
 
 use crate::operate::survey::{Depth, Survey, ask};
 use crate::output::note;
@@ -19,9 +19,21 @@ pub const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// How long a node that has just started may wait for a peer, before that is held against retiring the peer.
 pub const STARTING: Duration = Duration::from_secs(3);
 
+/// Waits until no other command of this folder is between its look at the cluster and its proposal. They would pick the
+/// same number for their new nodes, and overwrite each other's cluster file. The turn lasts as long as the file is open.
+pub async fn take_turn(folder: &ClusterFolder) -> Result<fs::File> {
+    let file = fs::File::open(folder.admin_key())?;
+    // Without locks, commands are rivals like those of two folders.
+    while let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
+        tokio::time::sleep(LOOK_EVERY / 10).await;
+    }
+    Ok(file)
+}
+
 pub fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
     let needs_it = |wait: &Wait| wait.peer == leaver && wait.cause != WaitCause::Acknowledgement;
-    let waiting = survey.answers().map(|answer| &answer.status).filter(|status| status.waits.iter().any(needs_it));
+    let is_waiting = |status: &&Status| status.waits.iter().any(needs_it) || status.only_holders.contains(&leaver);
+    let waiting = survey.answers().map(|answer| &answer.status).filter(is_waiting);
     let waiting: Vec<_> = waiting.map(|status| status.index).collect();
     ensure!(
         waiting.is_empty(),

@@ -13,7 +13,7 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
 use instep_node::AdminRequest;
 
-use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_spare, propose, watch};
+use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_spare, propose, take_turn, watch};
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
 use crate::operate::signals::StopSignals;
@@ -48,6 +48,17 @@ impl Reshape {
             Self::Add(place) => map.nodes.iter().any(|node| Some(&*node.address) == place.split('@').next()),
             Self::Remove(index) | Self::Replace(index, _) => map.node(*index).is_none(),
         }
+    }
+
+    /// Fails if another command has taken the node out of the `first` map, and has not put this one's in its place.
+    fn ensure_replaced(&self, first: &ClusterMap, target: &ClusterMap) -> Result<()> {
+        let Self::Replace(index, place) = self else { return Ok(()) };
+        let Some(address) = place.clone().or_else(|| Some(first.node(*index)?.address.clone())) else { return Ok(()) };
+        ensure!(
+            Self::Add(address.clone()).is_done_in(target),
+            "another command has taken node {index} out of the map, and no node is at {address}; `add-node` adds one"
+        );
+        Ok(())
     }
 }
 
@@ -98,13 +109,14 @@ impl Command<'_> {
         } else if first.proposals().iter().any(|map| !self.reshape.is_done_in(map)) {
             note("Another change of the map has been proposed, and goes first.");
         }
-        let mut later = None;
         loop {
-            if let Some(target) = self.step(later.as_ref().unwrap_or(&first), wait).await? {
+            let turn = take_turn(self.folder).await?;
+            if let Some(target) = self.step(&Survey::take(self.client, Depth::Nodes).await, wait).await? {
+                self.reshape.ensure_replaced(newest, &target)?;
                 return Ok((first, target));
             }
+            drop(turn);
             tokio::time::sleep(LOOK_EVERY).await;
-            later = Some(Survey::take(self.client, Depth::Nodes).await);
         }
     }
 
@@ -137,8 +149,13 @@ impl Command<'_> {
             }
             None => self.successor(newest)?,
         };
-        propose(self.folder, self.client, survey, &self.request(&target), self.reshape.retires(), newcomer).await?;
-        self.announce(survey, &target)?;
+        let request = self.request(&target);
+        match propose(self.folder, self.client, survey, &request, self.reshape.retires(), newcomer).await {
+            Ok(()) => self.announce(survey, &target)?,
+            // Another map has been chosen since the survey, and the next step follows that.
+            Err(_) if Survey::take(self.client, Depth::Nodes).await.newest().is_some_and(|it| it != newest) => {}
+            Err(error) => return Err(error),
+        }
         Ok(None)
     }
 
@@ -209,7 +226,11 @@ impl Command<'_> {
         if self.announced.replace((target.clone(), Instant::now())).is_some_and(|(earlier, _)| earlier == *target) {
             return Ok(());
         }
-        write_cluster(&self.folder.cluster_file(), target)?;
+        // The new node of a command that comes after this one needs the file as it is.
+        let is_ahead = |file: ClusterMap| file.succeeds(target) && survey.proposals().contains(&&file);
+        if !read_cluster(&self.folder.cluster_file()).is_ok_and(is_ahead) {
+            write_cluster(&self.folder.cluster_file(), target)?;
+        }
         self.client.learn(target);
         let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
         for node in target.nodes.iter().filter(is_new).filter(|node| survey.answer(node.index).is_none()) {

@@ -52,7 +52,7 @@ struct Report {
     closed_spaces_recovering: Vec<SpaceSummary>,
     /// Why these may not be all, so that `cluster open` refuses.
     cannot_open: Option<String>,
-    /// The restored nodes that the map leaves out, and whose backups have closed spaces.
+    /// The restored nodes that the map leaves out, and whose backups have yet to be taken in.
     former_nodes: BTreeSet<NodeIndex>,
 }
 
@@ -192,14 +192,6 @@ impl Report {
             )?;
             list(out, &self.closed_spaces, |space| format!("has {} objects", space.objects))?;
             list(out, &self.closed_spaces_recovering, |_| "cannot be checked until its owners have recovered".into())?;
-            if !self.former_nodes.is_empty() {
-                writeln!(
-                    out,
-                    "Nodes {:?} have left the map, and their backups may have more. `instep cluster open` first takes\n\
-                     that in, unless the node was replaced and its node-N.removed is in the cluster's folder.",
-                    self.former_nodes
-                )?;
-            }
             if let Some(why) = &self.cannot_open {
                 writeln!(out, "There may be more, and none can be opened yet: {why}.")?;
             }
@@ -207,6 +199,14 @@ impl Report {
                 out,
                 "A device that was revoked after the backup is a member again. Check each space with\n\
                  `instep space members`, repeat the revocations and grants, and then run `instep cluster open`."
+            )?;
+        }
+        if !self.former_nodes.is_empty() {
+            writeln!(
+                out,
+                "\nNodes {:?} have left the map, and their backups may have what a restore has lost. Unless they were\n\
+                 replaced, `instep cluster open` takes that in, and keeps the spaces closed until it is run again.",
+                self.former_nodes
             )?;
         }
         Ok(())

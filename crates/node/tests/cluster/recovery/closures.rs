@@ -1,10 +1,7 @@
 //! Two owners that lose data together, and restores across changes of map.
 
 use instep_disk::SimDisk;
-use instep_model::{
-    Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Payload, Role, Root, SpaceId,
-    limits::TYPES_PER_SPACE,
-};
+use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
 use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{End, Record, Refusal, Verdict};
 
@@ -14,13 +11,13 @@ use crate::{
 };
 
 impl Cluster {
-    fn back_up(&mut self) -> Vec<SimDisk> {
+    pub(super) fn back_up(&mut self) -> Vec<SimDisk> {
         self.run(seconds(2));
         self.machines.iter().map(|machine| machine.disk.snapshot()).collect()
     }
 
     /// Stops all these nodes, and then starts each with the flag on its backup, or on an empty disk if it has none.
-    fn restore(&mut self, nodes: &[usize], backups: &[SimDisk]) {
+    pub(super) fn restore(&mut self, nodes: &[usize], backups: &[SimDisk]) {
         nodes.iter().for_each(|node| self.rewind(*node, backups.get(*node).unwrap_or(&SimDisk::new(0))));
         for node in nodes {
             self.machines[*node].config.recover = true;
@@ -28,7 +25,7 @@ impl Cluster {
         }
     }
 
-    fn grow_to(&mut self, count: usize) {
+    pub(super) fn grow_to(&mut self, count: usize) {
         for new in self.machines.len()..count {
             self.propose(0, &Vec::from_iter(0..=new));
             self.start(new);
@@ -37,7 +34,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn assert_closed(&mut self, space: SpaceId) {
+    pub(super) fn assert_closed(&mut self, space: SpaceId) {
         let change = [self.client.create(&writer(), space, 10)];
         for node in self.owners(space) {
             assert_eq!(self.read(node, space), Err(End::Unavailable));
@@ -70,6 +67,24 @@ fn two_owners_that_lose_data_beside_a_stale_third_close_the_space_with_or_withou
         cluster.open();
         assert_eq!(cluster.read(2, space), Ok(1));
     }
+}
+
+#[test]
+fn two_restored_nodes_that_first_meet_under_their_backups_map_close_what_a_later_map_gives_them_too() {
+    let mut cluster = Cluster::new(4);
+    let spaces = cluster.fill(16, 1);
+    let backups = cluster.back_up();
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    (2..4).for_each(|node| cluster.stop(node));
+    cluster.restore(&[0, 1], &backups);
+    cluster.run(seconds(3));
+    let seen = cluster.status(0).closure.losses().collect();
+    cluster.start(2);
+    cluster.until_ready();
+    cluster.ask(2, &admin(), &AdminRequest::Open(seen));
+    cluster.run(seconds(1));
+    spaces.into_iter().for_each(|space| cluster.assert_closed(space));
 }
 
 #[test]
@@ -345,36 +360,6 @@ fn the_nodes_of_one_zone_share_no_space_and_are_restored_together_with_nothing_c
 }
 
 #[test]
-fn the_backup_of_a_node_that_a_later_backups_map_has_removed_is_used_once_the_operator_trusts_it() {
-    let mut cluster = Cluster::new(3);
-    let spaces = cluster.fill(16, 5);
-    let mut backups = cluster.back_up();
-    cluster.grow_to(7);
-    for first in 1..4 {
-        cluster.propose(3, &Vec::from_iter(first..7));
-        cluster.until_changed();
-    }
-    backups.push(cluster.back_up().remove(3));
-    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
-    cluster.restore(&Vec::from_iter(0..7), &backups);
-    cluster.until_ready();
-    cluster.run(seconds(5));
-    let is_back = |it: &Cluster, space: SpaceId| it.node(it.owners(space)[0]).space(space).is_some();
-    assert!(!spaces.iter().all(|space| is_back(&cluster, *space)));
-    assert_eq!(cluster.status(3).former_nodes.len(), 3);
-
-    (3..7).for_each(|node| _ = cluster.ask(node, &admin(), &AdminRequest::Trust(info(1).id)));
-    cluster.run(seconds(1));
-    cluster.stop(1);
-    cluster.start(1);
-    cluster.until("it has handed over", seconds(10), |it| (3..7).all(|node| it.status(node).former_nodes.len() == 2));
-    cluster.until_ready();
-    spaces.iter().for_each(|space| cluster.assert_closed(*space));
-    cluster.open();
-    cluster.assert_placed(&spaces, 5);
-}
-
-#[test]
 fn nodes_of_a_lost_map_that_return_before_the_cluster_is_opened_lose_nothing_of_either_side() {
     let mut cluster = Cluster::new(3);
     let spaces = cluster.fill(40, 2);
@@ -426,28 +411,4 @@ fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out
     (0..3).for_each(|node| cluster.start(node));
     cluster.until_ready();
     assert!(cluster.read(0, space).is_err(), "a revoked device is served");
-}
-
-/// A known issue: see journal/limit-on-types.md.
-#[test]
-#[should_panic(expected = "a saved change is refused")]
-fn an_author_brings_back_a_saved_change_although_its_type_is_now_past_the_limit() {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
-    let of_type = |number: usize| {
-        let root = Root { space, ty: format!("t{number}").parse().unwrap(), author: writer().id(), nonce: [0; 16] };
-        first(&writer(), &root, Payload::Inline("".into()))
-    };
-    cluster.save(0, space, &Vec::from_iter((2..=TYPES_PER_SPACE).map(of_type)));
-    let backups = cluster.back_up();
-    cluster.save(0, space, &[of_type(0)]);
-    cluster.restore(&[0, 1, 2], &backups);
-    cluster.until_ready();
-    let open = AdminRequest::Open(cluster.status(0).closure.losses().collect());
-    cluster.ask(0, &admin(), &open);
-    cluster.run(seconds(2));
-    cluster.save(0, space, &[of_type(1)]);
-    let verdicts = cluster.decide(0, space, &[of_type(0)]);
-    assert_ne!(verdicts, [Verdict::Refused(Refusal::TooManyTypes)], "a saved change is refused");
-    assert_eq!(verdicts, [Verdict::Saved]);
 }

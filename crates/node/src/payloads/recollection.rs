@@ -1,0 +1,60 @@
+//! Proving a loss again when two pledged owners have both restarted, and the third cannot be asked.
+//!
+//! A node cannot go by what its own disk says that it has found lost, since the disk may be an old one. But of two nodes, one
+//! has lost nothing. So if each recalls the loss and has the other's note, one of them is the witness that
+//! [`instep_rules::Holding::LostForBoth`] describes, and it does not matter which.
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_rules::Finding;
+use instep_wire::PayloadKey;
+
+use super::{Naming, Payloads, naming};
+use crate::shared::Shared;
+
+/// How many of a tree's changes are read to find the one that names a payload.
+const READS: usize = 256;
+
+impl Shared {
+    /// Whether its ledger has the note of `peer` in that space, and the map is at a stage at which notes count.
+    pub(super) fn has_note_of(&self, peer: NodeIndex, space: SpaceId) -> bool {
+        let place = self.peek_place(space);
+        let is_noted = |third| self.ledger.pledges.notes.contains(&(peer, third));
+        place.is_owner(peer) && place.co_owners(self.me()).any(is_noted) && !self.ledger.layout.is_sealed()
+    }
+
+    /// Call it before going on without a payload for lack of room. A note given then does not show that payload lost.
+    pub(super) fn forget_lost_payloads(&mut self, space: SpaceId) {
+        if self.ledger.lost_payloads.remove(&space).is_some() {
+            self.save_ledger();
+        }
+    }
+}
+
+impl Payloads {
+    /// Names all that the node lacks of a space, at this stage of the map.
+    fn name_of_lacks(&self, shared: &Shared, space: SpaceId) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), shared.ledger.layout.stage())))
+    }
+
+    /// Has the ledger name the lacks of each space in which all of them are lost.
+    pub(super) fn note_losses(&self, shared: &mut Shared) {
+        if self.roll.unknown_from().is_some() {
+            return;
+        }
+        shared.ledger.lost_payloads.retain(|space, _| self.lacks.findings(*space).next().is_some());
+        for space in self.lacks.spaces().filter(|space| self.lacks.findings(*space).eq([Finding::Lost])) {
+            shared.ledger.lost_payloads.insert(space, self.name_of_lacks(shared, space));
+        }
+    }
+
+    /// Whether by its ledger the node has found this payload lost, has not had it since, and has the note of `peer`.
+    pub fn recalls_loss(&self, shared: &Shared, peer: NodeIndex, key: &PayloadKey) -> bool {
+        let is_lack = || match naming(shared, key, READS).0 {
+            Naming::At(start) => self.lacks.finding(key.space, start).is_some(),
+            Naming::Nowhere | Naming::Unknown => false,
+        };
+        shared.ledger.lost_payloads.get(&key.space) == Some(&self.name_of_lacks(shared, key.space))
+            && shared.has_note_of(peer, key.space)
+            && (self.is_missing(key) || is_lack())
+    }
+}

@@ -1,0 +1,153 @@
+//! The backups of nodes that the newest map leaves out.
+
+use instep_disk::SimDisk;
+use instep_model::SpaceId;
+use instep_node::AdminRequest;
+
+use crate::network::{Cluster, admin, info, seconds};
+
+/// The map's nodes in these tests. The first three have been removed.
+const PRESENT: [usize; 4] = [3, 4, 5, 6];
+
+/// Also gives its spaces, of five objects each, and the backups of the removed nodes.
+fn moved_cluster() -> (Cluster, Vec<SpaceId>, Vec<SimDisk>) {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(16, 5);
+    let backups = cluster.back_up();
+    cluster.grow_to(7);
+    for first in 1..4 {
+        cluster.propose(3, &Vec::from_iter(first..7));
+        cluster.until_changed();
+    }
+    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    (cluster, spaces, backups)
+}
+
+/// The same, once the map's nodes have been restored with nothing. The removed ones are off.
+fn emptied_cluster() -> (Cluster, Vec<SpaceId>, Vec<SimDisk>) {
+    let (mut cluster, spaces, backups) = moved_cluster();
+    (0..3).for_each(|node| cluster.stop(node));
+    cluster.restore(&PRESENT, &[]);
+    cluster.until_ready();
+    (cluster, spaces, backups)
+}
+
+impl Cluster {
+    fn until_former_nodes(&mut self, count: usize) {
+        let is_so = |it: &Cluster| PRESENT.iter().all(|node| it.status(*node).former_nodes.len() == count);
+        self.until("the former nodes are as expected", seconds(10), is_so);
+    }
+
+    /// Waits for the call of node 1, and tells one node to trust it.
+    fn trust_the_caller(&mut self) {
+        self.until_former_nodes(1);
+        self.run(seconds(2));
+        self.ask(3, &admin(), &AdminRequest::Trust(info(1).id));
+    }
+
+    /// Leaves node 1 trusted, and switched off with all still to hand over.
+    fn interrupt_a_handover(&mut self, backups: &[SimDisk]) {
+        self.machines[1].held_label = Some("read to hand over");
+        self.restore(&[1], backups);
+        self.trust_the_caller();
+        self.run(seconds(2));
+        self.stop(1);
+        self.machines[1].held_label = None;
+        (0..7).for_each(|node| self.machines[node].config.recover = false);
+    }
+
+    #[track_caller]
+    fn assert_handed_over(&mut self, spaces: &[SpaceId]) {
+        self.until_former_nodes(0);
+        self.until_ready();
+        spaces.iter().for_each(|space| self.assert_closed(*space));
+        assert!(self.status(1).offers_backup, "it may be switched off before the cluster is open");
+        self.open();
+        self.run(seconds(2));
+        self.until_former_nodes(0);
+        assert!(!self.status(1).offers_backup);
+        self.assert_placed(spaces, 5);
+    }
+}
+
+#[test]
+fn the_backup_of_a_node_that_a_later_backups_map_has_removed_is_used_once_the_operator_trusts_it() {
+    let (mut cluster, spaces, mut backups) = moved_cluster();
+    backups.push(cluster.back_up().remove(3));
+    cluster.restore(&Vec::from_iter(0..7), &backups);
+    cluster.until_ready();
+    cluster.run(seconds(5));
+    let is_back = |it: &Cluster, space: SpaceId| it.node(it.owners(space)[0]).space(space).is_some();
+    assert!(!spaces.iter().all(|space| is_back(&cluster, *space)));
+    assert_eq!(cluster.status(3).former_nodes.len(), 3);
+
+    (3..7).for_each(|node| _ = cluster.ask(node, &admin(), &AdminRequest::Trust(info(1).id)));
+    cluster.run(seconds(1));
+    cluster.stop(1);
+    cluster.start(1);
+    cluster.until("it has handed over", seconds(10), |it| (3..7).all(|node| it.status(node).former_nodes.len() == 2));
+    cluster.until_ready();
+    spaces.iter().for_each(|space| cluster.assert_closed(*space));
+    cluster.open();
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
+fn an_unfinished_handover_is_waited_for_after_any_time_and_any_restart() {
+    let (mut cluster, spaces, backups) = emptied_cluster();
+    cluster.interrupt_a_handover(&backups);
+    cluster.run(seconds(120));
+    PRESENT.iter().for_each(|node| cluster.stop(*node));
+    PRESENT.iter().for_each(|node| cluster.start(*node));
+    cluster.until_ready();
+    for node in PRESENT {
+        let former = Vec::from_iter(cluster.status(node).former_nodes.iter().map(|it| (it.index, it.is_calling)));
+        assert_eq!(former, [(1, false)]);
+    }
+    cluster.start(1);
+    cluster.assert_handed_over(&spaces);
+}
+
+#[test]
+fn a_former_node_that_was_given_up_in_its_handover_hands_over_the_rest_when_it_returns() {
+    let (mut cluster, spaces, backups) = emptied_cluster();
+    cluster.interrupt_a_handover(&backups);
+    cluster.open();
+    cluster.until_former_nodes(0);
+    cluster.start(1);
+    cluster.trust_the_caller();
+    cluster.assert_handed_over(&spaces);
+}
+
+#[test]
+fn a_backup_that_is_restored_after_the_opening_closes_nothing_until_it_is_trusted_and_then_comes_back() {
+    let (mut cluster, spaces, backups) = emptied_cluster();
+    cluster.open();
+    cluster.restore(&[1], &backups);
+    cluster.until_former_nodes(1);
+    cluster.run(seconds(5));
+    assert!(PRESENT.iter().all(|node| cluster.status(*node).closure.is_empty()));
+    cluster.trust_the_caller();
+    cluster.assert_handed_over(&spaces);
+}
+
+#[test]
+fn a_cluster_that_has_lost_nothing_wants_no_backup() {
+    let (mut cluster, _, backups) = moved_cluster();
+    cluster.restore(&[1], &backups);
+    cluster.run(seconds(5));
+    cluster.ask(3, &admin(), &AdminRequest::Trust(info(1).id));
+    assert!(cluster.status(3).former_nodes.is_empty() && cluster.status(3).closure.is_empty());
+}
+
+#[test]
+fn nodes_that_all_start_empty_on_a_later_map_without_the_flag_wait_for_the_only_backup() {
+    let (mut cluster, spaces, backups) = moved_cluster();
+    (0..3).for_each(|node| cluster.stop(node));
+    PRESENT.iter().for_each(|node| cluster.wipe(*node));
+    PRESENT.iter().for_each(|node| cluster.start(*node));
+    cluster.until_ready();
+    cluster.restore(&[1], &backups);
+    cluster.trust_the_caller();
+    cluster.assert_handed_over(&spaces);
+}
