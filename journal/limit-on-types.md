@@ -30,7 +30,7 @@ That is a consensus protocol beside the leaderless log, and the first history wo
 ## What holds
 
 An owner refuses a new type once it knows of 4,096. Each of three can admit that many unseen by the others, so a space can have up to 12,288, and all of it works.
-A writer that brings back another's changes after a restore is held only to that number. An author's own cannot be told from new ones: past 4,096 types they go to its refused list.
+A device that brings back saved changes after a restore [says so](bugs/own-saved-change-is-refused-past-the-limit-on-types.md), and is held only to that number.
 
 A review pointed out that the second history has a way out, so the case that asks for an exact limit stays, as expected to fail.
 `large_data/space_past_the_limit_on_types_fails_or_keeps_growing` passes the limit in the same way, and then requires that each owner refuses further types,
