@@ -21,6 +21,7 @@ use ureq::http::Method;
 use super::{Action, Space, select::warn_of_unknown_types, space::parse_timeout};
 use crate::{
     exit::{code_of, failure},
+    link::Request,
     output::{Format, count, note, object_bar, plain},
 };
 
@@ -31,6 +32,8 @@ const OFFLINE_LIMIT: Duration = Duration::from_secs(30);
 /// `sync` says why it is waiting once it has had no connection for this long.
 const OFFLINE_NOTICE: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// Beats alone take less than this in the time of [`OFFLINE_LIMIT`].
+const MORE_THAN_BEATS_BYTES: u64 = 2048;
 const TYPES_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
@@ -194,31 +197,38 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
     Ok(after)
 }
 
-/// The status, once the index has all that was saved before the call and no wanted object is pending, or once they have
-/// stopped coming.
+/// The status, once the index has all that was saved before the call and no wanted object is pending, or once nothing has
+/// got any nearer to that for a while. Unlike a sync, it waits neither for own writes nor for the content of other types.
 pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<Status> {
     let started = Instant::now();
-    let (mut status, mut last_sound, mut is_current) = (space.status()?, started, false);
+    // The device may be in the pause between two dials.
+    space.client.open(Request::new(Method::POST, "wake"))?;
+    let (mut status, mut advanced_at, mut is_current, mut told) = (space.status()?, started, false, false);
     let is_whole = |status: &Status| {
         status.index_complete && status.by_type.iter().all(|(ty, counts)| counts.pending == 0 || !is_wanted(ty))
     };
-    // In a busy space something may always be pending, so only a new low counts as getting somewhere.
-    let mut least_pending = u64::MAX;
-    // A first connection can take long. One that has failed gives a problem.
-    let patience = |status: &Status| if status.problem.is_some() { OFFLINE_NOTICE } else { OFFLINE_LIMIT };
-    while !(is_current && is_whole(&status)) && last_sound.elapsed() < patience(&status) {
+    let (mut received, mut least) = (status.bytes_received, [u64::MAX; 2]);
+    while !(is_current && is_whole(&status)) && advanced_at.elapsed() < OFFLINE_LIMIT {
         thread::sleep(TYPES_POLL);
         let waited = started.elapsed();
         status = space.status()?;
         is_current |= heads_age(&status).is_some_and(|age| age <= waited);
-        if is_current && status.pending < least_pending {
-            (least_pending, last_sound) = (status.pending, Instant::now());
-        } else if !is_current && status.connected && status.problem.is_none() {
-            last_sound = Instant::now();
+        // In a busy space something may always be pending, so then only a new low counts as getting somewhere.
+        let left = [status.pending, status.progress.as_ref().map_or(0, |progress| progress.bytes_left)];
+        if is_current && left.iter().zip(least).any(|(left, least)| *left < least) {
+            (least, advanced_at) = ([0, 1].map(|at| left[at].min(least[at])), Instant::now());
+        } else if !is_current && status.bytes_received.abs_diff(received) > MORE_THAN_BEATS_BYTES {
+            (received, advanced_at) = (status.bytes_received, Instant::now());
+        }
+        if !status.connected && advanced_at.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
+            note(format_args!("{}; still trying", why_offline(&status)));
         }
     }
-    if !is_current && is_whole(&status) {
-        note("the device is not in step, so it goes by what it had; `instep status` says why");
+    if !is_current && status.connected {
+        let why = status.problem.as_deref().map_or("the device does not catch up".into(), plain);
+        return Err(failure(Code::TimedOut, format!("nothing was imported, as the space may have these files: {why}")));
+    } else if !is_current && is_whole(&status) {
+        note("the cluster is out of reach, so the device goes by what it had");
     }
     Ok(status)
 }

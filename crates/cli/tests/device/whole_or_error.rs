@@ -175,8 +175,8 @@ fn an_import_first_hears_what_others_have_saved() {
         |signal| cluster.nodes.iter().for_each(|node| kill_process(Pid::from_child(&node.0), signal).unwrap());
     tell_nodes(Signal::STOP);
     let mut import = Process::start(&mut laptop.command("import in --json"));
-    // This gives the import time to go wrong: it waits a second for the nodes, or for the import's turn to open the device.
-    laptop.run("status").text();
+    // This gives the import time to go wrong. A link with a long round trip takes as long over its first dial.
+    std::thread::sleep(std::time::Duration::from_secs(8));
     tell_nodes(Signal::CONT);
     let report: serde_json::Value = import.lines().next().unwrap().unwrap().parse().unwrap();
     assert_eq!(report["unchanged"], 1);
