@@ -12,4 +12,4 @@
 
 **Test.** `spares::spot_checks_find_the_ruined_content…` in `crates/store`.
 
-**Left.** A few stubs that are wrong under a right checksum still wait for the slow pass. No disk makes those, and only counting the whole type again shows them.
+**Left.** A few stubs that are wrong under a right checksum still wait for the slow pass. [A read or a change](wrong-stub-keeps-a-device-out-of-step.md) finds them sooner.

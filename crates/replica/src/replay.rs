@@ -185,6 +185,7 @@ impl<'a> Replay<'a> {
         (walked.last, walked.length) = (last, stub.map_or(0, |stub| stub.held.length));
         // Damage can take the content from under unsaved changes.
         if !heads.iter().all(|head| walked.steps.contains_key(head)) {
+            core.store.doubt_history(space.id, ty, walked.tree);
             return Err(Error::Damaged);
         }
         Ok(Self { space, core, ty, walked, at_hand })

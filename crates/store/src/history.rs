@@ -134,6 +134,12 @@ impl<'a> Tree<'a> {
     pub fn damaged<T>(self, why: &'static str) -> Result<T> {
         self.walk(None).note(Err(Error::Damaged(why)))
     }
+
+    /// The records are sound, so it may be the heads that are wrong. Fetching the content again would not mend those.
+    fn misfit<T>(self) -> Result<T> {
+        locked(self.suspects).note_heads(self.index, self.space, self.ty);
+        self.damaged("a history does not fit its heads")
+    }
 }
 
 /// A check that a history is readable, and is exactly the ancestry of its heads. It can stop anywhere and go on.
@@ -151,20 +157,19 @@ impl HistoryCheck {
 
     /// Reads up to `most` more changes, which `each` sees, and says whether they were the last.
     pub fn go_on(&mut self, tree: Tree<'_>, most: usize, each: &mut dyn FnMut(Change)) -> Result<bool> {
-        const MISFIT: &str = "a history does not fit its heads";
         let mut walk = tree.walk(self.next);
         for _ in 0..most {
             let Some(visited) = walk.next() else { break };
             let change = walk.load(&visited?)?.change;
             if !self.open.remove(&change.id()) {
-                return tree.damaged(MISFIT);
+                return tree.misfit();
             }
             self.open.extend(change.parents.iter());
             self.next = walk.next;
             each(change);
         }
         match self.next {
-            None if self.open.iter().any(|id| *id != tree.id.as_change()) => tree.damaged(MISFIT),
+            None if self.open.iter().any(|id| *id != tree.id.as_change()) => tree.misfit(),
             next => Ok(next.is_none()),
         }
     }

@@ -130,6 +130,11 @@ impl Suspects {
         }
     }
 
+    /// Has a device count a type again, which alone shows heads that are wrong under a right checksum.
+    pub fn note_heads(&mut self, index: &Index, space: SpaceId, ty: &TypeName) {
+        self.types.extend(index.catalog.number(space, ty).filter(|_| !index.folder.is_node()));
+    }
+
     pub fn append(&mut self, other: &mut Self) {
         self.types.append(&mut other.types);
         self.histories.append(&mut other.histories);
@@ -167,6 +172,18 @@ impl Witness for Quiet {
 impl<S: Side> StoreOf<S> {
     pub(crate) fn suspect_type(&self, number: u64) {
         locked(&self.suspects).types.insert(number);
+    }
+
+    /// Has a device's scrub check a history next, since it may not fit its heads.
+    pub fn doubt_history(&self, space: SpaceId, ty: &TypeName, tree: TreeId) {
+        let histories = &mut locked(&self.suspects).histories;
+        let number = self.index.catalog.number(space, ty).filter(|_| histories.len() < SUSPECT_HISTORIES);
+        histories.extend(number.map(|number| (number, tree)));
+    }
+
+    /// Has a device's scrub count a type again at full speed, since its digest may not be that of its entries.
+    pub fn doubt_digest(&self, space: SpaceId, ty: &TypeName) {
+        locked(&self.suspects).note_heads(&self.index, space, ty);
     }
 
     /// After the loss of a block or a commit, which may have belonged to any type.

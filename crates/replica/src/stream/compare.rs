@@ -113,12 +113,16 @@ impl Space {
         if comparing.comparison.take_if(|comparison| comparison.is_done()).is_none() {
             return;
         }
-        let was_last = comparing.passes >= LAST_PASS;
+        let (was_last, is_last_next) = (comparing.passes >= LAST_PASS, comparing.passes + 1 == LAST_PASS);
         (comparing.passes, comparing.settled) = (comparing.passes + 1, true);
         followed.filler.search();
         if let Some(state) = followed.state {
             self.check_state(core, ty, state);
-            if was_last && core.store.digest(self.id, ty) != state.digest {
+            let differs = core.store.digest(self.id, ty) != state.digest;
+            if is_last_next && differs {
+                // The entries agree by now. A stub that had gone wrong before it was replaced has left the digest wrong.
+                core.store.doubt_digest(self.id, ty);
+            } else if was_last && differs {
                 tracing::warn!(space = ?self.id, %ty, "the digest differs although every entry has been listed");
                 self.fail_session(core, "its digest does not fit its entries");
             }

@@ -118,6 +118,12 @@ impl<'a> History<'a> {
         self.has_moved.get()
     }
 
+    /// The error for changes that are not the ancestry of the held heads. The store then looks into it.
+    pub fn misfit(&self) -> Error {
+        (self.lend)(&mut |replica| replica.core.store.doubt_history(self.space, &self.entry.ty, self.entry.id));
+        Error::Damaged
+    }
+
     fn moved(&self) -> Error {
         self.has_moved.set(true);
         Error::Damaged

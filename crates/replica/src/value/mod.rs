@@ -21,7 +21,7 @@ pub(crate) use history::Lend;
 use history::{AT_HAND_BYTES, History, Item, Step};
 use instep_model::{ChangeId, Json, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
 
-use crate::{Conflict, Entry, Error, Result};
+use crate::{Conflict, Entry, Result};
 
 /// How many new changes are put in order at a time, unless forks reach further back.
 pub(crate) const STAGE_CHANGES: u64 = 2048;
@@ -146,7 +146,7 @@ impl Merge<'_> {
                 return Ok(Plan { items, order });
             }
             if self.live.take().is_none() && !self.kept.drop_newest() {
-                return Err(Error::Damaged);
+                return Err(self.history.misfit());
             }
         }
     }

@@ -1,6 +1,10 @@
 //! Comparisons, whose steps a node answers in jobs while its feed goes on.
 
+use instep_replica::Target;
 use instep_sim::{Options, Tablet, World, secs};
+use instep_store::{Half, Harm};
+
+use crate::{cluster, fill};
 
 /// A writer of 3,000 photos, and `readers` that skip photos, missed an edit to every third one and lost their cursors.
 fn readers_without_cursors(readers: usize) -> (World, Vec<Tablet>) {
@@ -46,4 +50,33 @@ fn a_device_leaves_a_node_whose_disk_stalls_under_its_comparison() {
     world.try_sync(reader, secs(15)).expect("another owner answers");
     assert!(owners.iter().any(|it| *it != stalled && world.node(*it).feed_stats().totals.comparison_steps > 0));
     world.settle();
+}
+
+#[test]
+fn a_stub_that_is_wrong_under_a_right_checksum_is_mended_once_it_is_changed_or_read() {
+    for touch in ["change", "history", "value"] {
+        let selected = if touch == "change" { &[][..] } else { &["order"] };
+        let (mut world, space, _) = cluster(Options::large(7));
+        let (writer, tablet) = (world.join(space, &["log", "order"]), world.join(space, selected));
+        // The scrub has these to get through first.
+        for _ in 0..3 {
+            world.write_batch(writer, vec![(Target::Create("log".parse().unwrap()), None); 10_000]).unwrap();
+        }
+        world.sync(writer);
+        world.sync(tablet);
+        let order = fill(&mut world, writer, "order", 500, None)[0];
+        world.sync(tablet);
+        world.harm_entries(tablet, &[order], Half::Stub, Harm::Garble);
+        match touch {
+            "history" => assert!(world.call(tablet, |replica, _| replica.history(space, order, None, 10)).is_err()),
+            "value" => assert!(world.call(tablet, |replica, _| replica.object(space, order)).is_err()),
+            _ => {
+                world.edit(writer, order);
+                world.sync(writer);
+            }
+        }
+        world.wait_until(touch, secs(10), |world| {
+            world.status(tablet).in_step && world.heads(tablet, order) == world.heads(writer, order)
+        });
+    }
 }

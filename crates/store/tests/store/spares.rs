@@ -244,7 +244,7 @@ fn spot_checks_find_the_ruined_content_of_a_small_type_beside_a_large_one() {
     }
 }
 
-/// A known issue: only counting its whole type again shows a stub whose checksum is right.
+/// A known issue: see journal/bugs/wrong-stub-keeps-a-device-out-of-step.md.
 #[test]
 #[should_panic(expected = "the wrong stub waits for the slow pass")]
 fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {

@@ -1,0 +1,17 @@
+# One stub that is wrong under a right checksum keeps a device out of step
+
+**Found by** a review of what the scrub finds late. Only a fault of memory or of the software makes such a stub.
+
+**Symptom.** Once the object changed, the digest differed for good, and the device listed the whole type from one node after another. If the object was held, each read of it failed. Both lasted until the scrub's slow pass ended: two days at 3M objects.
+
+**Cause.** Replacing a stub takes its heads out of the type's sum, and wrong heads leave the sum wrong. A comparison sees only entries, which agreed. And a read whose heads did not fit the history told nobody.
+
+**Fix.** Either has the type counted again at full speed: a digest that still differs after three passes, or a history whose sound records do not fit its heads. The comparison then mends the entry.
+
+**Cost.** Lists fail for the seconds of that count, as after any damage to the index.
+
+**Test.** `comparing::a_stub_that_is_wrong_under_a_right_checksum…` in the simulator.
+
+**Left, since no fix is possible.** A skipped object that does not change keeps its wrong heads until the pass comes (`spares::one_wrong_stub_among_many…` in `crates/store` is expected to fail).
+Nothing else on the disk differs, so whatever finds the stub has to read it, and to read a share of the entries finds it with that chance. To read it is not enough either: the only other record of its heads is the type's sum, which takes every entry.
+A node knows them, but reads work offline. A checksum in each stub would only be one more under which it could be wrong. So the time is that of a whole pass, and its pace is what the battery allows.
