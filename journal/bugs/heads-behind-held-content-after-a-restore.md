@@ -6,12 +6,10 @@
 
 **Cause.** A comparison set the known heads back. The content went to the outbox only when a later pull said that the cluster lacked it.
 
-**Fix.** If the held history has all the heads that a comparison gives, and more, it goes to the outbox in that same commit.
+**Fix.** Before it takes heads that may not cover what it holds, the device [asks the node](../what-new-heads-cover.md). If they do not, the held history goes to the outbox in the same commit.
 
-**Test.** `reads::cases::heads_that_a_restore_sets_back…`.
+**What the first fix missed.** It looked only whether the held history had all the new heads, and more. If somebody had already edited the restored object, the new head was not held, and the object stayed so until a pull.
 
-**Left.** If somebody has already edited the restored object, the new head is not held, and only a pull can tell whether it follows what is. The object is pending until then, as any other that is behind.
-Showing the held heads too would put a false head beside its child in every ordinary case, and heads may not wait for content. A fix needs the comparison to say whether the device's heads are in the cluster's history, and has not been tried.
-`heads_cover_what_the_device_holds_although…` in the same file is expected to fail.
+**Tests.** `reads::heads::heads_that_a_restore_sets_back…` and `heads_cover_what_the_device_holds_although…` in `crates/replica`.
 
-**Cost.** One search of the held history for each object that a comparison leaves pending.
+**Cost.** That of the question. Only the node knows how much of a history it has lost, so all of it is offered, and changes that it still has count as unsaved until their verdicts.

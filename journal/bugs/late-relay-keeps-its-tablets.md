@@ -11,5 +11,5 @@ A lower limit would empty the relays onto owners that are merely overloaded for 
 
 **Cost.** If all streams are over 15 s late because the owners are overloaded, their devices now come back to them. That was not measured at full size.
 
-**Test.** `relays::a_relay_whose_stream_falls_ever_further_behind_gives_its_devices_back`. Its first form passed without the fix: it had three relays, and slowed their links
+**Test.** `relays::lagging::a_relay_whose_stream_falls_ever_further_behind_gives_its_devices_back`. Its first form passed without the fix: it had three relays, and slowed their links
 before they had changed to the owner of their choice. The bug's notes had said as much. It now has one relay, and waits 38 s.

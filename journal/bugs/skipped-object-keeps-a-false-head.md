@@ -2,12 +2,15 @@
 
 **Found by** a model that checked a record of clients' requests.
 
-**Symptom.** The answer to an edit was lost, another device edited on top, and the type was narrowed away. When the link came back the heads were the edit and its child. They became the child alone with no event, so an app that follows events kept the wrong ones.
+**Symptom.** The answer to an edit was lost, another device edited on top, and the type was narrowed away. When the link came back the heads were the edit and its child, for two round trips and 300 ms. They became the child alone with no event, so an app that follows events kept the wrong ones. A pending object showed the same.
 
-**Cause.** An own change is a head until the index is known to cover it. For a skipped object only a verdict and then a barrier show that, and retiring the change told nobody.
+**Cause.** An own change is a head until the index is known to cover it. With heads alone the device cannot tell a child of its change from a concurrent edit, where both are right. It guessed the second.
 
-**Fix.** Retiring tells of the object if that moves its heads.
+**Fix.** It asks the node before it takes such heads: see [what new heads cover](../what-new-heads-cover.md). A queued change that the feed shows as a head is noted at once, since its child may replace it within the same commit. And retiring a change tells of the object if that moves its heads.
 
-**Test.** `reads::cases::an_event_tells_when_an_own_edit…`.
+**Tests.** `reads::heads` in `crates/replica`.
 
-**Left.** Until that barrier, about two round trips and 300 ms, both are shown (`a_skipped_object_never_shows…` is expected to fail). They cover exactly the right changes. With heads alone the device cannot tell this from a concurrent edit, where both are right. Showing the node's heads alone would hide an unsaved write. Holding the object at its old heads would stop it for as long as an upload takes, and go backwards after a restart. A cure needs the node to say, with the heads, which of the device's queued changes they cover.
+**Cost.** The space's stream waits a round trip for each frame that has such heads, and a device on a relay goes to its owner for the answer.
+
+**Left.** A change of a batch, or with a large payload, stays queued until its verdict, and that the heads cover it is kept only in memory. If the device restarts or narrows in between, the false head shows until the verdict and a barrier (`nor_does_it_after_a_restart…` is expected to fail).
+A stored note would cure it, and has not been tried: every batch whose echo beats its verdict would write one for each change, and a restore would have to take them back.

@@ -9,4 +9,4 @@
 **Fix.** A paused session gets one round if its last ended before the change of order. Answering the pull as it was would have stored changes beyond the heads.
 The device also [gives up any pause](sync-stops-live-changes.md) in which nothing arrives, so no other cause can freeze it so.
 
-**Test.** `relays::a_sync_in_its_last_step_ends_although_its_relay_changes_owner`.
+**Test.** `relays::changing_owner::a_sync_in_its_last_step_ends_although_its_relay_changes_owner`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use instep_model::{DeviceId, SpaceId, TypeName};
+use instep_model::{ChangeId, DeviceId, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Cut, End, Now, ToDevice};
 
@@ -66,6 +66,30 @@ impl Origin<'_> {
         let stub =
             self.node.store(space)?.stub(space, &TypeName::members(), members.tree()).map_err(|_| End::Unavailable)?;
         Ok(ToDevice::Members { members, heads: stub.map(|stub| stub.known).unwrap_or_default() })
+    }
+
+    /// The answer to a member's question about the places of changes. Only an owner has the histories at hand.
+    pub fn places(
+        &mut self,
+        (space, ty): (SpaceId, &TypeName),
+        asker: DeviceId,
+        trees: &[(TreeId, Vec<ChangeId>)],
+    ) -> Result<Vec<Option<Offset>>, End> {
+        if let Some(why) = self.relays.get(space).map(|mirror| mirror.to_owner()) {
+            self.relays.send_back(space, asker);
+            return Err(why);
+        } else if !self.is_member(space, &asker)? {
+            // The stream says so, after its barrier.
+            return Err(End::Unavailable);
+        }
+        let (store, mut places) = (self.node.store(space)?, Vec::new());
+        for (tree, changes) in trees {
+            let tip = store.stub(space, ty, *tree).map_err(|_| End::Unavailable)?.unwrap_or_default().held;
+            for id in changes {
+                places.push(store.offset_of((space, ty, *tree), &tip, *id).map_err(|_| End::Unavailable)?);
+            }
+        }
+        Ok(places)
     }
 
     /// A cut that has all the changes shown so far. On a relay, that is the last that the owner has told of.

@@ -292,6 +292,8 @@ impl Replica {
             | ToDevice::Feed { channel, .. }
             | ToDevice::Beat { channel, .. }
             | ToDevice::Withheld { channel, .. }
+            | ToDevice::Lacked { channel, .. }
+            | ToDevice::Located { channel, .. }
             | ToDevice::Ended { channel, .. } => *channel,
             ToDevice::Compared { request, .. }
             | ToDevice::Page { request, .. }
@@ -304,13 +306,18 @@ impl Replica {
             return;
         }
         space.meter.received += bytes as u64;
-        if space.take_idle_beat(&message, self.core.clock.now) {
+        if space.take_idle_beat(&message, &self.core) {
             return;
         }
         let Some(session) = &mut space.session else { return };
         space.meter.lag.hear(&message, bytes);
-        if let ToDevice::Withheld { .. } = message {
-            return;
+        match message {
+            ToDevice::Withheld { .. } | ToDevice::Lacked { .. } => return,
+            ToDevice::Located { places, .. } => {
+                self.agenda.stir(space.id);
+                return space.guarded(&mut self.core, |space, core| space.take_places(core, places));
+            }
+            _ => {}
         }
         self.agenda.receiving.insert(space.id);
         if let ToDevice::Feed { cursor, .. } = &message {

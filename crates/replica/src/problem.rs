@@ -105,6 +105,8 @@ pub(crate) struct Lag {
     to_come: BTreeMap<TypeName, u64>,
     /// How many changes the node has said that it keeps back, because a `sync` has paused the feed.
     withheld: u64,
+    /// How many a late relay has said that it lacks itself.
+    lacked: u64,
     /// The types' numbers of trees, as of the start of the stream.
     listed: Vec<(TypeName, u64)>,
     /// Bytes of frames with content or heads.
@@ -121,7 +123,9 @@ impl Lag {
     pub fn hear(&mut self, message: &ToDevice, bytes: usize) {
         match message {
             ToDevice::Withheld { changes, .. } => return self.withheld = *changes,
-            ToDevice::Started { .. } | ToDevice::Feed { .. } | ToDevice::Beat { .. } => self.withheld = 0,
+            ToDevice::Lacked { changes, .. } => return self.lacked = *changes,
+            ToDevice::Started { .. } | ToDevice::Beat { .. } => (self.withheld, self.lacked) = (0, 0),
+            ToDevice::Feed { .. } => self.withheld = 0,
             _ => {}
         }
         match message {
@@ -155,15 +159,15 @@ impl Space {
         for (ty, count) in absent {
             missing.entry(ty.clone()).and_modify(|to_come| *to_come = count.max(*to_come)).or_insert(count);
         }
-        missing.into_values().fold(lag.withheld, u64::saturating_add)
+        missing.into_values().chain([lag.withheld, lag.lacked]).fold(0, u64::saturating_add)
     }
 
     /// Judges the progress since the last look, if it is time for another.
     pub fn watch_lag(&mut self, core: &mut Core, in_step: bool) {
         let (now, session) = (core.clock.now, self.session.as_ref().filter(|session| session.started));
         let lag = &mut self.meter.lag;
-        let beat = session.filter(|session| in_step || session.covers(0)).and_then(|session| session.beat);
-        lag.current_at = lag.current_at.max(beat.map(|(_, at)| at));
+        let current = session.filter(|session| in_step || session.covers(0));
+        lag.current_at = lag.current_at.max(current.map(|session| session.current_at));
         if in_step {
             (lag.listed, lag.storage_failure) = (Vec::new(), None);
         }
@@ -214,7 +218,7 @@ impl Space {
             return full.or(held).or_else(|| self.meter.lag.slowness.clone());
         }
         if core.links.is_up() {
-            return self.route.has_tried_all().then_some(Problem::NotServed);
+            return (self.route.has_tried_all() && self.route.has_asked_in_vain).then_some(Problem::NotServed);
         }
         let (node, why) = core.links.failure?;
         let address = core.config.map.node(node).map_or("", |node| &node.address);

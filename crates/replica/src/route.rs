@@ -57,6 +57,8 @@ pub(crate) struct Route {
     host: Option<NodeIndex>,
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
+    /// Whether any of those got as far as a subscription. Dials that are only slow say nothing of the nodes.
+    pub has_asked_in_vain: bool,
     pub backoff: Backoff,
     pub stall: StallWatch,
     positions: Positions,
@@ -87,6 +89,7 @@ impl Route {
             failed_relays: VecDeque::new(),
             host: None,
             attempts: 0,
+            has_asked_in_vain: false,
             backoff: Backoff::default(),
             stall: StallWatch::default(),
             positions: Positions::default(),
@@ -255,7 +258,7 @@ impl Route {
     /// Forgets past failures.
     pub fn worked(&mut self) {
         (self.attempts, self.backoff, self.rivals) = (0, Backoff::default(), Vec::new());
-        (self.has_redialled, self.detour_rival) = (false, None);
+        (self.has_redialled, self.has_asked_in_vain, self.detour_rival) = (false, false, None);
     }
 
     /// Moves on from `node`, unless the route has moved on already.

@@ -161,8 +161,10 @@ impl Space {
     }
 
     /// Takes in a beat that says only that a space which is in step still is, and says whether it was one. It needs no turn.
-    pub fn take_idle_beat(&mut self, message: &ToDevice, now: Now) -> bool {
-        let (&ToDevice::Beat { token, age_ms, is_level: true, .. }, Some(session)) = (message, &mut self.session)
+    pub fn take_idle_beat(&mut self, message: &ToDevice, core: &Core) -> bool {
+        let now = core.clock.now;
+        let (&ToDevice::Beat { token, age_ms, stamp, is_level: true, .. }, Some(session)) =
+            (message, &mut self.session)
         else {
             return false;
         };
@@ -177,7 +179,8 @@ impl Space {
         let beat = session.beat.as_mut().filter(|(covered, before)| is_idle && token <= *covered && at >= *before);
         let Some((_, before)) = beat else { return false };
         *before = at;
-        self.meter.lag.current_at = Some(at);
+        session.current_at = at.saturating_sub(core.links.time_on_link(session.conn, stamp, now));
+        self.meter.lag.current_at = self.meter.lag.current_at.max(Some(session.current_at));
         true
     }
 

@@ -10,7 +10,7 @@ use instep_model::{
 
 use crate::{
     Error, Offset, Result, Side, StoreOf, Tip,
-    history::Tree,
+    history::{Tree, Visited},
     index::{Index, TableId, last_number},
     stub::{Edition, PREFIX_KEY_BYTES},
 };
@@ -235,12 +235,22 @@ impl<S: Side> StoreOf<S> {
     }
 
     /// The change `id`, if it is in the history.
-    pub fn find_change(
+    pub fn find_change(&self, name: (SpaceId, &TypeName, TreeId), tip: &Tip, id: ChangeId) -> Result<Option<Change>> {
+        let found = self.visit_change(name, tip, id)?;
+        found.map(|visited| Ok(self.walk(name.0, name.1, name.2, None).load(&visited)?.change)).transpose()
+    }
+
+    /// Where the change `id` is, if it is in the history. That is after all that were stored there before it.
+    pub fn offset_of(&self, name: (SpaceId, &TypeName, TreeId), tip: &Tip, id: ChangeId) -> Result<Option<Offset>> {
+        Ok(self.visit_change(name, tip, id)?.map(|visited| visited.offset))
+    }
+
+    fn visit_change(
         &self,
         (space, ty, tree): (SpaceId, &TypeName, TreeId),
         tip: &Tip,
         id: ChangeId,
-    ) -> Result<Option<Change>> {
+    ) -> Result<Option<Visited>> {
         let found = Places::of(self.tree(space, ty, tree), tip).map(|places| places.find(id)).transpose()?;
         let last = match found {
             Some(Some(place)) => Some(place.offset),
@@ -248,8 +258,7 @@ impl<S: Side> StoreOf<S> {
             _ => tip.last,
         };
         let mut walk = self.walk(space, ty, tree, last);
-        let visited = walk.find(|visited| !visited.as_ref().is_ok_and(|visited| visited.link.id != id)).transpose()?;
-        visited.map(|visited| Ok(walk.load(&visited)?.change)).transpose()
+        walk.find(|visited| !visited.as_ref().is_ok_and(|visited| visited.link.id != id)).transpose()
     }
 
     /// Whether a history has an index that can be used, so that it can be read by ordinals.

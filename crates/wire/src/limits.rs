@@ -23,6 +23,8 @@ pub const OFFERED_PAYLOADS: usize = 1024;
 pub const PULL_TREES: usize = 4096;
 /// The most devices in one question about members.
 pub const ASKED_MEMBERS: usize = 4096;
+/// The most changes in one question about their places.
+pub const LOCATED_CHANGES: usize = 256;
 /// The most subscriptions on a connection.
 pub const CHANNELS: usize = 4096;
 /// The most unanswered fetches and payload requests on a connection. Further ones are told to come back later.

@@ -69,6 +69,8 @@ pub enum ToDevice {
         token: u64,
         /// For how long the goal has been out of date.
         age_ms: u32,
+        /// When that was so.
+        stamp: crate::Stamp,
         /// Whether no type is beyond the goal, so that the device has no part of a later batch.
         is_level: bool,
     },
@@ -138,10 +140,10 @@ pub enum ToDevice {
     },
     /// Answers [`crate::ToNode::Mark`], ahead of all streams.
     Echo {
-        /// When the mark came, by a clock of the node's with any start.
+        /// When the mark came, by a clock of the node's with any start, which also gives its [stamps](crate::Stamp).
         at_us: u64,
     },
-    /// The next bytes of a frame that would hold up a thin link for too long. Only verdicts, echoes, requests for
+    /// The next bytes of a frame that would hold up a thin link for too long. Only verdicts, echoes, places, requests for
     /// payloads and heartbeats come between the fragments of one frame.
     Fragment {
         /// The bytes.
@@ -202,6 +204,21 @@ pub enum ToDevice {
         channel: Channel,
         /// About how many.
         changes: u64,
+    },
+    /// Comes each second from a relay whose copy is late. It holds until the next `Beat`.
+    Lacked {
+        /// The subscription.
+        channel: Channel,
+        /// About how many saved changes the relay has yet to get.
+        changes: u64,
+    },
+    /// Answers [`crate::ToNode::Locate`], ahead of all streams and whatever the credit, since the device's stream waits for it.
+    Located {
+        /// The subscription.
+        channel: Channel,
+        /// For each change, a number that is higher than those of its tree's earlier changes, if the node has it. Or why the
+        /// stream is over.
+        places: Result<Vec<Option<u64>>, End>,
     },
 }
 

@@ -3,7 +3,7 @@
 mod packing;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, NodeIndex, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, NodeIndex, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId, ShortName};
@@ -166,6 +166,16 @@ pub enum ToNode {
         channel: Channel,
         /// As in `Subscribe`, for the types in those groups.
         cursors: Vec<(TypeName, Cursor)>,
+    },
+    /// Asks where some changes lie in the node's order, which shows whether heads that it has given cover them. It is always
+    /// answered, by `Located`.
+    Locate {
+        /// The subscription that has given the heads.
+        channel: Channel,
+        /// The type.
+        ty: TypeName,
+        /// The changes, by tree. At most [`crate::limits::LOCATED_CHANGES`] in all.
+        trees: Vec<(TreeId, Vec<ChangeId>)>,
     },
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use instep_model::{OWNERS, TypeName, limits::TYPES_PER_SPACE};
 use instep_wire::{
     Channel, ConnId, Cursor, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
-    limits::{ASKED_MEMBERS, CHANNELS, OPEN_REQUESTS, PULL_TREES},
+    limits::{ASKED_MEMBERS, CHANNELS, LOCATED_CHANGES, OPEN_REQUESTS, PULL_TREES},
 };
 
 use super::{pooling::Welcome, state::Feed};
@@ -140,6 +140,18 @@ impl Feed {
                     Ok(answer) => connection.push(&answer),
                     Err(why) => self.turn_away(conn, channel, why),
                 }
+                return Ok(());
+            }
+            ToNode::Locate { trees, .. }
+                if trees.iter().map(|(_, ids)| ids.len().max(1)).sum::<usize>() > LOCATED_CHANGES =>
+            {
+                return Err("too many changes to locate at once");
+            }
+            ToNode::Locate { channel, ty, trees } => {
+                let session = connection.sessions.get(&channel).filter(|session| session.is_started());
+                let places =
+                    session.ok_or(End::Unavailable).and_then(|it| origin.places((it.space, &ty), device, &trees));
+                connection.push(&ToDevice::Located { channel, places });
                 return Ok(());
             }
             ToNode::Pause { channel, is_paused } => {

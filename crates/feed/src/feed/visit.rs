@@ -75,6 +75,7 @@ impl Feed {
         }
         if let Some(elapsed) = self.time_to_tidy() {
             self.measure_loads(source.me(), elapsed);
+            self.tell_how_late();
         }
         self.tend_relays(source, is_flush);
     }

@@ -313,7 +313,10 @@ impl Port {
         // A verdict must not overtake the map that explains it, since a command hangs up once it has its verdicts.
         let is_urgent = matches!(
             message,
-            ToDevice::Verdicts { .. } | ToDevice::Map(_) | ToDevice::Payload(PayloadMessage::Want { .. })
+            ToDevice::Verdicts { .. }
+                | ToDevice::Located { .. }
+                | ToDevice::Map(_)
+                | ToDevice::Payload(PayloadMessage::Want { .. })
         );
         self.push_frame(Frame::of(message), is_urgent);
     }

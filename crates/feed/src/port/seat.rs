@@ -93,8 +93,14 @@ impl Seat {
             }
             Piece::Beat { age, is_level } => {
                 let age = age + now.saturating_sub(self.slot.made_at);
-                let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
-                load.add_frame(Frame::of(&ToDevice::Beat { channel: *channel, token: *token, age_ms, is_level }));
+                let (age_ms, stamp) = (age.as_millis().try_into().unwrap_or(u32::MAX), instep_wire::Stamp::of(now));
+                load.add_frame(Frame::of(&ToDevice::Beat {
+                    channel: *channel,
+                    token: *token,
+                    age_ms,
+                    stamp,
+                    is_level,
+                }));
             }
         }
         self.passed += 1;

@@ -18,6 +18,7 @@ use super::{
     copy::Copy,
     load::Duty,
     note::{Asked, Down, Note, Outbox, StreamId, Up, widen},
+    pool::Count,
 };
 use crate::{seam::Standing, space::Space};
 
@@ -115,6 +116,8 @@ pub(crate) struct Mirror {
     barriers: Barriers,
     /// How many changes the owner is sending for a new copy.
     backlog: Option<u64>,
+    /// The most changes that an owner has said the space has had, while the copy is late.
+    pub counted: Option<Count>,
     /// With what was asked, if that is a payload.
     forwarded: BTreeMap<RequestId, (Forwarded, Option<(PayloadKey, PayloadPart)>)>,
     /// Requests for payloads that wait for the next owner. A device that was told `Missing` would leave.
@@ -150,6 +153,7 @@ impl Mirror {
             followed: BTreeSet::new(),
             barriers: Barriers::default(),
             backlog: None,
+            counted: None,
             forwarded: BTreeMap::new(),
             held: Vec::new(),
             long_readers: BTreeSet::new(),

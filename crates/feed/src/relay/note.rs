@@ -8,7 +8,7 @@ use instep_store::Offset;
 use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState};
 use serde::{Deserialize, Serialize};
 
-use super::load::Load;
+use super::{load::Load, pool::Count};
 
 /// Notes name at most so many types. Devices choose those names, before their roles are checked.
 const MOST_NAMED_TYPES: usize = 256;
@@ -32,6 +32,11 @@ pub(crate) enum Note {
     Keep(DeviceId),
     /// From an owner, to the relays that follow it: see [`ToDevice::Seeking`].
     Seeking(u64),
+    /// From a late relay to each owner, since the one that it follows may answer only behind its stream: its last cut, and
+    /// its count of changes there.
+    Late(Cut, Count),
+    /// Answers that: how many changes the space has had by now, in the relay's count.
+    Counted(Count),
     Up(StreamId, Up),
     /// With its number in the stream, since a note is dropped while there is no link.
     Down(StreamId, u64, Down),

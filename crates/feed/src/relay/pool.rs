@@ -46,8 +46,6 @@ pub(crate) struct Guest<'a> {
 struct Member {
     load: Load,
     heard_at: Now,
-    /// Until when it is counted on although it has never answered.
-    awaited_until: Now,
     /// Where its copy begins, in this node's count.
     begins: Count,
     /// About how many devices have been sent to it and not yet arrived.
@@ -62,8 +60,8 @@ impl Member {
         self.hot_since.is_some()
     }
 
-    fn may_be_starting(&self, now: Now) -> bool {
-        now < self.awaited_until && self.load == Load::default()
+    fn may_be_starting(&self, awaited_until: Now, now: Now) -> bool {
+        now < awaited_until && self.load == Load::default()
     }
 }
 
@@ -80,6 +78,8 @@ pub(crate) struct Pool {
     wanted: Vec<NodeIndex>,
     size: usize,
     cool_since: Option<Now>,
+    /// Until when an invited relay is counted on although it has never answered.
+    awaited_until: Now,
     resting: BTreeMap<NodeIndex, Now>,
     kept: BTreeMap<DeviceId, Now>,
     /// How many devices each relay is to have.
@@ -100,6 +100,7 @@ impl Pool {
             wanted,
             size,
             cool_since,
+            awaited_until: Now::ZERO,
             resting,
             kept,
             share,
@@ -176,7 +177,9 @@ impl Pool {
     pub fn plan(&mut self, config: &Config, candidates: &[NodeIndex], started_at: Now, now: Now) {
         self.kept.retain(|_, until| now < *until);
         self.resting.retain(|_, until| now < *until);
-        let silent = self.members.extract_if(.., |_, it| now >= it.heard_at + ANSWER && !it.may_be_starting(now));
+        self.awaited_until = started_at + STARTING;
+        let is_silent = |it: &Member| now >= it.heard_at + ANSWER && !it.may_be_starting(self.awaited_until, now);
+        let silent = self.members.extract_if(.., |_, it| is_silent(it));
         self.resting.extend(silent.map(|(node, _)| (node, now + REST)));
 
         let loads = || self.members.values().map(|member| member.load);
@@ -200,11 +203,7 @@ impl Pool {
         self.wanted.sort_by_key(|node| self.members.get(node).is_none_or(|it| it.load.duty == Duty::Invited));
         self.wanted.truncate(self.size);
         for node in &self.wanted {
-            self.members.entry(*node).or_insert_with(|| Member {
-                heard_at: now,
-                awaited_until: started_at + STARTING,
-                ..Member::default()
-            });
+            self.members.entry(*node).or_insert_with(|| Member { heard_at: now, ..Member::default() });
         }
         self.divide(now);
     }
@@ -229,8 +228,8 @@ impl Pool {
             member.shedding = if has_lasted { 5 + 2 * (u64::from(member.load.busy_percent) - hot_from) } else { 0 };
         }
         let (owner, relay) = self.owners_part();
-        let cool =
-            self.serving().filter(|(_, it)| !it.is_hot() && (now < it.heard_at + DOUBT || it.may_be_starting(now)));
+        let is_counted_on = |it: &Member| now < it.heard_at + DOUBT || it.may_be_starting(self.awaited_until, now);
+        let cool = self.serving().filter(|(_, it)| !it.is_hot() && is_counted_on(it));
         let parts: u64 = cool.map(|(_, it)| if it.load.duty == Duty::Owner { owner } else { relay }).sum();
         let devices = self.members.values().filter(|it| !it.is_hot()).map(|it| it.load.devices);
         self.share = devices.fold(0, u64::saturating_add).saturating_mul(relay).div_ceil(parts.max(1));

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use instep_model::TypeName;
-use instep_wire::{End, Goal, Now, ToDevice};
+use instep_wire::{End, Goal, Now, Stamp, ToDevice};
 
 use super::state::{ECHO, QUIET, Session, stopped_at};
 use crate::{
@@ -211,7 +211,8 @@ impl Session {
         }
         let is_level = self.furthest <= goal.offset;
         let age_ms = turn.space.age_of_heads(goal, now).as_millis().try_into().unwrap_or(u32::MAX);
-        is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, is_level })
+        let stamp = Stamp::of(now);
+        is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, stamp, is_level })
     }
 
     /// The next frame of a type that has news.

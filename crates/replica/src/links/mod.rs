@@ -319,6 +319,12 @@ impl Links {
         }
     }
 
+    /// The longest that a frame with this `stamp` can have been on its way, if it has come on `conn` at `now`.
+    pub fn time_on_link(&self, conn: ConnId, stamp: instep_wire::Stamp, now: Now) -> Duration {
+        let clock = self.open.get(&conn).and_then(|link| link.path.node_clock);
+        clock.map_or(self.lag(), |clock| clock.time_on_link(stamp, now))
+    }
+
     /// Brings what follows from the measurements up to date.
     fn review(&mut self, now: Now) {
         let up = self.open.values().filter(|link| link.up);
@@ -490,7 +496,7 @@ impl Core {
             } else if self.clock.due(link.used + UNUSED) {
                 self.close(conn, "no space needs it");
             } else {
-                self.probe(conn, is_idle && !link.is_hushed);
+                self.probe(conn, is_idle && (!link.is_hushed || link.path.is_long_unprobed(now)));
                 self.hush_if_idle(conn);
                 let link = &self.links.open[&conn];
                 if self.clock.due(link.spoke + link.heartbeat()) {

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use instep_wire::{
-    Now,
+    NodeClock, Now,
     limits::{FRAMING_BYTES, LEAST_BYTES_PER_S},
 };
 
@@ -25,6 +25,8 @@ const FAST_FIRST_BYTES: usize = 512 << 10;
 const WARY: Duration = Duration::from_secs(30);
 /// How often an idle link's round trip is measured.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
+/// The same while it is hushed, which keeps the two clocks from drifting apart by more than a tenth of a second or so.
+const HUSHED_PROBE_EVERY: Duration = Duration::from_secs(1200);
 
 /// The rate at which the device can send, which all its connections share.
 #[derive(Debug, Default)]
@@ -94,6 +96,8 @@ pub(super) struct Path {
     /// The last echo's time here, and by the node's clock.
     echoed_at: Now,
     arrived_at: Duration,
+    /// By the last probe.
+    pub node_clock: Option<NodeClock>,
     /// The least difference between those two, in seconds, since the last probe; and by how much the last echo was later.
     way_back: f64,
     pub held_up: Duration,
@@ -158,6 +162,11 @@ impl Path {
         is_due
     }
 
+    /// Whether even a hushed connection needs a probe.
+    pub fn is_long_unprobed(&self, now: Now) -> bool {
+        now >= self.probe_at + HUSHED_PROBE_EVERY
+    }
+
     /// Counts a mark that asks whether the node is there.
     pub fn call(&mut self, now: Now) {
         self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0, is_call: true });
@@ -193,6 +202,7 @@ impl Path {
             self.round_trips[0] = if took < round_trip { took } else { (took - self.held_up).max(round_trip) };
         }
         if mark.frame_bytes == 0 {
+            self.node_clock = Some(NodeClock { sent_at: mark.at, arrived_at });
             if self.round_trips[0] > 2 * self.round_trip() + FRAME_TIME {
                 self.probe_at = now;
             } else {

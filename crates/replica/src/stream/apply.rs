@@ -116,7 +116,17 @@ impl Space {
             self.session.iter_mut().for_each(|session| session.is_level = false);
         }
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
+        let may_set_back = self.may_set_back(&ty, source);
+        let has_doubts = may_set_back || !ty.is_members() && self.outbox.types.contains_key(&ty);
         while slice.lasts() {
+            if has_doubts && source != Source::Content && steps.len() > 0 {
+                if may_set_back && let Some(found) = foreseen.as_mut_slice().first_mut().and_then(Option::take) {
+                    core.store.prime(found);
+                }
+                if !self.clear_doubts(core, &ty, steps.as_slice(), may_set_back)? {
+                    return Ok(false);
+                }
+            }
             let Some(step) = steps.next() else {
                 let Some(run) = run.take() else { break };
                 if self.install_heads(core, &ty, &run)? {
@@ -139,9 +149,10 @@ impl Space {
         Ok(steps.len() == 0 && run.is_none())
     }
 
-    /// Shows heads that a job has written, if their trees are still as it found them. Says whether they were.
+    /// Shows heads that a job has written, if their trees are still as it found them and have no queued changes. Says whether they were.
     fn install_heads(&mut self, core: &mut Core, ty: &TypeName, run: &HeadsRun) -> Result<bool> {
-        if !core.store.install_heads(run)? {
+        let is_queued = |(tree, _): &(_, _)| self.outbox.trees.contains_key(tree);
+        if self.outbox.types.contains_key(ty) && run.trees().iter().any(is_queued) || !core.store.install_heads(run)? {
             return Ok(false);
         }
         self.uncommitted.is_received = true;
@@ -259,14 +270,16 @@ impl Space {
         };
         let is_covered = is_new || heads.is_some();
         heads.into_iter().for_each(|heads| stub.known = heads);
-        // The heads have to cover what is held, so what a restore has taken cannot wait for a pull to find it missing.
-        if source == Source::Comparison && !ty.is_members() && self.is_held_beyond_heads(core, ty, &stub)? {
-            self.rescue(core, ty, &mut stub)?;
-        }
+        let shown = change.as_ref().filter(|_| is_covered && self.outbox.trees.contains_key(&stub.id));
+        let shown = shown.map(|change| (change.parents.clone(), change.id()));
         if let Some(change) = change.filter(|_| wanted)
             && (is_covered || stub.is_present() || cover.has(&stub, &change, rest))
         {
             self.take_change(core, ty, &mut stub, change, source)?;
+        }
+        // A queued change can be a head for less than a commit, and without the content nothing else shows that it was.
+        if let Some((parents, id)) = shown.filter(|_| !stub.is_present()) {
+            self.note_shown(parents.iter().copied().chain([id]));
         }
         if stub.known != before.0 || stub.held.last != before.1 {
             self.update(core, ty, &stub)?;
@@ -279,18 +292,10 @@ impl Space {
         Ok(())
     }
 
-    /// Whether the held content has all the known heads, and more.
-    fn is_held_beyond_heads(&self, core: &Core, ty: &TypeName, stub: &Stub) -> Result<bool> {
-        if stub.held.heads.is_empty() || stub.is_present() {
-            return Ok(false);
-        }
-        let known = Vec::from_iter(stub.known.iter().copied());
-        Ok(undamaged(core.store.missing(self.id, ty, stub.id, &stub.held, &known))?.is_some_and(|it| it.is_empty()))
-    }
-
     /// Acts on a message whose steps have all been applied.
     fn finish(&mut self, core: &mut Core, arrival: Arrival) -> Result<()> {
         let Some(session) = &mut self.session else { return Ok(()) };
+        session.inbox.places = Default::default();
         match arrival.message {
             ToDevice::Started { types, .. } => self.start(core, types),
             ToDevice::WantSamples { types, .. } if !session.started => self.send_samples(core, types),
@@ -318,9 +323,10 @@ impl Space {
             ToDevice::Beat { .. } if session.types.values().any(|ty| ty.is_listed && ty.state.is_none()) => {
                 self.fail_session(core, "the first round left out a type");
             }
-            ToDevice::Beat { token, age_ms, is_level, .. } if session.started => {
+            ToDevice::Beat { token, age_ms, stamp, is_level, .. } if session.started => {
                 let covered = session.beat.map_or(0, |(covered, _)| covered).max(token.min(session.token));
                 let at = arrival.at.saturating_sub(Duration::from_millis(age_ms.into()));
+                session.current_at = at.saturating_sub(core.links.time_on_link(session.conn, stamp, arrival.at));
                 (session.beat, session.is_level, self.goal) = (Some((covered, at)), is_level, None);
             }
             ToDevice::Ended { why, .. } => self.ended(core, why)?,

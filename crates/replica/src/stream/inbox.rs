@@ -16,6 +16,7 @@ use instep_wire::{Codebook, Now, ToDevice, limits::FRAME_BYTES};
 use super::{
     Asked, Request, Session,
     brief::{self, Search},
+    doubts::Places,
     resolve::RecentIds,
     signatures::{FEW_CHANGES, JointCheck},
     slice::Slice,
@@ -60,6 +61,7 @@ pub(crate) struct Inbox {
     pub bytes: usize,
     /// Nothing is applied while this is set.
     pub is_held: bool,
+    pub(super) places: Places,
     recent: RecentIds,
     /// The last that has come for each type.
     codebooks: BTreeMap<TypeName, Arc<Codebook>>,
@@ -90,7 +92,7 @@ impl Inbox {
                 *steps = done;
             }
         }
-        !self.is_held && (0..ahead).any(|place| self.may_move(place))
+        !self.is_held && !self.places.are_awaited() && (0..ahead).any(|place| self.may_move(place))
     }
 
     /// Whether the arrival at this place can take its next step.

@@ -1,14 +1,15 @@
 //! A space's subscription: one ordered stream from one node, and all that the device asks for on it.
 //!
 //! `inbox` queues frames, `steps` and `signatures` read and check them, `resolve` and `brief` work out what they name briefly, `apply` writes them to the store, `compare` mends heads that
-//! differ, `fill` fetches pending content, `cover` keeps content within the known heads, and `stash` keeps changes that
-//! cannot be stored yet.
+//! differ, `fill` fetches pending content, `cover` keeps content within the known heads, `doubts` finds out what new heads
+//! cover, and `stash` keeps changes that cannot be stored yet.
 
 mod apply;
 mod brief;
 mod claims;
 mod compare;
 mod cover;
+mod doubts;
 mod fill;
 mod inbox;
 mod lacking;
@@ -130,9 +131,13 @@ pub(crate) struct Session {
     /// The selection that the node has been told.
     selection: Selection,
     claims: Claims,
+    /// Whether the node may have placed a cursor by a sample, which proves nothing of the other trees.
+    has_sent_samples: bool,
     pub types: BTreeMap<TypeName, Followed>,
     /// The highest token that a beat has covered, and when the last beat's cut stopped being the node's newest.
     pub beat: Option<(u64, Now)>,
+    /// That time less the beat's on the link, so that the cut has all that was saved before it.
+    pub current_at: Now,
     /// Whether all types are at that cut.
     pub is_level: bool,
     /// Whether the node has been told to stay there.
@@ -270,8 +275,10 @@ impl Space {
             started: false,
             selection: Selection::from_iter([]),
             claims: Claims::new(),
+            has_sent_samples: false,
             types: BTreeMap::new(),
             beat: None,
+            current_at: Now::ZERO,
             is_level: false,
             is_paused: false,
             first_token: 0,
@@ -323,7 +330,8 @@ impl Space {
     }
 
     fn send_samples(&mut self, core: &mut Core, types: Vec<TypeName>) {
-        let Some(session) = &self.session else { return };
+        let Some(session) = &mut self.session else { return };
+        session.has_sent_samples = true;
         let sample = |ty: TypeName| {
             let from = Sample::first_prefix(core.store.summary(self.id, &ty).trees);
             let stubs = core.store.scan(self.id, &ty, from).take(2 * Sample::TREES).map_while(Result::ok);
@@ -382,6 +390,7 @@ impl Space {
     }
 
     pub fn fail_session(&mut self, core: &mut Core, why: &str) {
+        self.route.has_asked_in_vain |= self.session.as_ref().is_some_and(|session| session.subscribed);
         if let Some(node) = self.end_session(core) {
             tracing::debug!(space = ?self.id, node, why, "turning to another node");
             self.route.failed(core, node);

@@ -4,6 +4,7 @@
 //! that it is halfway through.
 
 mod cases;
+mod heads;
 
 use std::collections::{BTreeMap, BTreeSet};
 

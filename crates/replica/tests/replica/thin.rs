@@ -259,3 +259,15 @@ fn a_thin_link_keeps_many_idle_spaces_in_step() {
     assert!(idle_spaces_stay_in_step(20));
     assert!(idle_spaces_stay_in_step(500), "the beats of idle spaces overfill the link");
 }
+
+#[test]
+fn dials_that_are_only_slow_are_not_blamed_on_the_nodes() {
+    let Depot { mut world, crew, .. } = Depot::new(0);
+    world.crash(crew, Crash::Kill);
+    world.set_link(crew, instep_sim::Link { delay: ms(1500), ..crate::FIELD });
+    world.start(crew);
+    world.wait_until("it is in step", secs(60), |world| {
+        assert_ne!(world.status(crew).problem, Some(Problem::NotServed));
+        world.status(crew).in_step
+    });
+}

@@ -42,6 +42,14 @@ impl Feed {
                     self.send(conn, &ToDevice::Seeking { space, node, list });
                 }
             }
+            Note::Late(cut, count) => {
+                let counted = self.spaces.peek(space).zip(source.locate(&cut));
+                let counted = counted.map(|(it, offset)| count.saturating_add(it.count() - it.count_to(offset)));
+                self.relays.outbox.extend(counted.map(|count| (node, space, Note::Counted(count))));
+            }
+            Note::Counted(count) => {
+                self.relays.mirrors.entry(space).and_modify(|it| it.counted = it.counted.max(Some(count)));
+            }
             Note::Up(stream, up) => self.take_up(source, (space, node), stream, up),
             Note::Down(stream, number, down) => return self.take_down(space, (node, stream, number), down),
         }

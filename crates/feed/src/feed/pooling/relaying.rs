@@ -89,6 +89,29 @@ impl Feed {
         }
     }
 
+    /// Has the owners count the changes after this relay's last cut, if that is late.
+    pub(super) fn ask_how_late(&mut self, id: SpaceId) {
+        let Some((mirror, space)) = self.relays.mirrors.get_mut(&id).zip(self.spaces.peek(id)) else { return };
+        let Some(last) = space.cuts.newest().filter(|_| mirror.is_late()) else { return mirror.counted = None };
+        let late = || Note::Late(last.cut.clone(), space.count_to(last.offset));
+        self.relays.outbox.extend(mirror.owners.iter().map(|owner| (*owner, id, late())));
+    }
+
+    /// Tells the devices of late relays how many changes those lack, since no frame of theirs can.
+    pub(crate) fn tell_how_late(&mut self) {
+        let lacked = self.relays.mirrors.iter().filter(|(_, mirror)| mirror.is_late()).filter_map(|(id, mirror)| {
+            let space = self.spaces.peek(*id)?;
+            let changes = mirror.counted?.saturating_sub(space.count_to(space.cuts.newest()?.offset));
+            Some((*id, u64::try_from(changes).unwrap_or(0)))
+        });
+        for (id, changes) in Vec::from_iter(lacked) {
+            let started = self.device_sessions(id).filter(|it| it.session.is_started());
+            for (conn, channel) in Vec::from_iter(started.map(|it| (it.conn, it.channel))) {
+                self.send(conn, &ToDevice::Lacked { channel, changes });
+            }
+        }
+    }
+
     fn take_event(&mut self, space: SpaceId, event: Event) {
         match event {
             Event::Advanced => self.flush_by(Now::ZERO),

@@ -27,7 +27,7 @@ const FULL_SHARE: usize = 8;
 /// One device's session, and where to find it.
 pub(super) struct DeviceSession<'a> {
     pub conn: ConnId,
-    channel: Channel,
+    pub channel: Channel,
     pub session: &'a Session,
     connection: &'a Connection,
 }
@@ -127,6 +127,7 @@ impl Feed {
         let subscriptions = self.device_counts();
         for space in self.relays.pools.keys().copied().collect::<Vec<_>>() {
             self.report(me, space, subscriptions.get(&space).copied().unwrap_or(0) as u64);
+            self.ask_how_late(space);
             self.move_line(space);
             self.hand_on(space);
         }

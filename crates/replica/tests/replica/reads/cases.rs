@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use instep_model::{Heads, Role, TreeId};
+use instep_model::{Role, TreeId};
 use instep_replica::{ChangedCursor, Content, Edit, Error, Event, Filter, Replica, Target};
-use instep_sim::{Crash, ms, secs};
+use instep_sim::{Crash, secs};
 use serde_json::json;
 
 use crate::{
@@ -156,94 +156,5 @@ fn narrowing_and_widening_tell_of_every_object_of_the_type() {
         let told =
             events.flat_map(|event| if let Event::Changed { objects, .. } = event { objects } else { Vec::new() });
         assert!(BTreeSet::from_iter(told) == notes);
-    }
-}
-
-/// The crew's edit is saved and followed by another while the crew hears nothing, and narrows the type away. Gives the
-/// heads at each event from then on, and the last change.
-fn heads_after_a_lost_answer() -> (Vec<Heads>, Heads) {
-    let mut depot = Depot::new(0);
-    let (office, crew, object) = (depot.office, depot.crew, depot.publish("order", 1, 10)[0]);
-    let world = &mut depot.world;
-    world.sync(crew);
-    world.nodes().to_vec().into_iter().for_each(|node| world.set_cut(node, crew, true));
-    let own = world.edit(crew, object);
-    world.wait_until("the edit is saved", secs(5), |world| world.heads(office, object) == Heads::one(own));
-    let child = world.edit(office, object);
-    world.select(crew, &[]);
-    world.run_for(secs(10));
-
-    world.take_changed(crew);
-    depot.come_back();
-    let mut shown = Vec::new();
-    for _ in 0..10_000 {
-        depot.world.run_for(ms(1));
-        if depot.world.take_changed(crew).unwrap().contains(&object) {
-            shown.push(depot.world.heads(crew, object));
-        }
-    }
-    (shown, Heads::one(child))
-}
-
-#[test]
-fn an_event_tells_when_an_own_edit_turns_out_to_be_no_head_of_a_skipped_object() {
-    let (shown, child) = heads_after_a_lost_answer();
-    assert_eq!(shown.last(), Some(&child));
-}
-
-/// An open bug: see journal/bugs/skipped-object-keeps-a-false-head.md.
-#[test]
-#[should_panic(expected = "an edit is a head beside its own child")]
-fn a_skipped_object_never_shows_an_own_edit_beside_its_child() {
-    let (shown, _) = heads_after_a_lost_answer();
-    assert!(shown.iter().all(|heads| heads.len() == 1), "an edit is a head beside its own child");
-}
-
-#[test]
-fn heads_that_a_restore_sets_back_still_cover_what_the_device_holds() {
-    let mut depot = Depot::new(0);
-    let (crew, objects) = (depot.crew, depot.publish("order", 20, 10));
-    let world = &mut depot.world;
-    world.settle();
-    let backup = world.back_up_cluster();
-    let edits = Vec::from_iter(objects.iter().map(|object| Heads::one(world.edit(crew, *object))));
-    world.settle();
-
-    world.isolate(depot.office);
-    world.restore_cluster(&backup);
-    world.isolate(depot.office);
-    for _ in 0..20_000 {
-        world.run_for(ms(1));
-        assert!(objects.iter().map(|object| world.heads(crew, *object)).eq(edits.iter().cloned()));
-    }
-    assert!(world.status(crew).in_step);
-}
-
-/// A known issue: only the content can show that a new head does not follow what is held, and heads do not wait for that.
-#[test]
-#[should_panic(expected = "the heads do not cover what is held")]
-fn heads_cover_what_the_device_holds_although_the_restored_object_has_been_edited() {
-    let mut depot = Depot::new(0);
-    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
-    let world = &mut depot.world;
-    world.settle();
-    let backup = world.back_up_cluster();
-    world.isolate(office);
-    // The backups do not know the crew's cursors, which are of later boots, so it compares.
-    world.owners(depot.space).into_iter().for_each(|node| world.crash_for(node, instep_sim::Crash::PowerLoss, ms(10)));
-    world.run_for(ms(10_000));
-    let lost = world.edit(crew, object);
-    world.wait_saved(lost);
-    world.run_for(ms(2000));
-
-    world.restore_cluster(&backup);
-    world.heal();
-    world.isolate(crew);
-    let other = world.edit(office, object);
-    world.wait_saved(other);
-    world.heal();
-    for _ in 0..20_000 {
-        world.run_for(ms(1));
-        assert!(world.heads(crew, object).has(&lost), "the heads do not cover what is held");
     }
 }

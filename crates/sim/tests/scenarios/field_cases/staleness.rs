@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_replica::PREPARE_JOB;
-use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
 
 use crate::{cluster, fill};
 
@@ -75,5 +75,25 @@ fn heads_from_a_node_that_is_cut_off_from_the_other_owners_are_as_old_as_the_cut
         world.run_for(ms(250));
         let status = world.status(reader);
         assert!(status.counts.present == 0 && age(&world, reader) + UNSEEN >= world.now() - saved_at, "{status:?}");
+    }
+}
+
+#[test]
+fn the_time_that_a_beat_has_spent_on_the_link_counts_too() {
+    let (mut world, space, _) = cluster(Options::small(4));
+    let (writer, reader) = (world.join(space, &["log"]), world.join(space, &["order"]));
+    world.set_link(writer, Link::LAN);
+    world.sync(reader);
+    let mut saved_at = Vec::new();
+    // The delay grows as a queue does, faster than the device measures it.
+    for delay in (0..120).map(|step| ms(50 * step.min(40))) {
+        world.set_link(reader, Link { delay, ..Link::LAN });
+        fill(&mut world, writer, "log", 1, None);
+        saved_at.push(world.now());
+        world.run_for(ms(250));
+        let status = world.status(reader);
+        let lacked_for = saved_at.get(status.counts.skipped as usize).map_or(ms(0), |at| world.now() - *at);
+        assert!(age(&world, reader) + ms(20) >= lacked_for, "{lacked_for:?} at a delay of {delay:?}: {status:?}");
+        assert!(age(&world, reader) <= 2 * delay + secs(2), "at a delay of {delay:?}: {status:?}");
     }
 }

@@ -1,0 +1,180 @@
+//! Finding out, before new heads are shown, whether they cover the changes that the device has.
+//!
+//! Heads that come without their changes do not say what they follow. Mostly they must cover all that the device has
+//! been given. But a change in the outbox may or may not have been saved before them, and after a restore they may not cover
+//! the held content either. A guess would show a change as a head beside its own child, or leave one out.
+//!
+//! A node's heads of a tree cover a start of its order of that tree's changes. So the inbox waits while the node is asked
+//! where the changes and the heads lie in that order.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use foldhash::HashMap;
+use instep_model::{ChangeId, Heads, TreeId, TypeName};
+use instep_store::Stub;
+use instep_wire::{End, ToNode, Told, limits::LOCATED_CHANGES};
+
+use super::{Source, steps::Step};
+use crate::{Result, core::Core, space::Space};
+
+/// One wait asks for this many of a batch's trees at most.
+const TREES_AHEAD: usize = 1024;
+/// A tree's queued changes are saved parents first, so few are asked about beyond those that turn out to be covered.
+const FEW_QUEUED: usize = 16;
+
+/// What the node has been asked about the batch that is being applied. A change that it lacks may come later, so the
+/// answers say nothing of later batches.
+#[derive(Debug, Default)]
+pub(super) struct Places {
+    asked: VecDeque<ChangeId>,
+    answered: HashMap<ChangeId, Option<u64>>,
+}
+
+impl Places {
+    pub fn are_awaited(&self) -> bool {
+        !self.asked.is_empty()
+    }
+}
+
+/// What new heads mean for the changes that the device has of their tree.
+#[derive(Default)]
+struct Finding {
+    /// The changes whose places are needed. Until there are none, the rest is incomplete.
+    unplaced: Vec<ChangeId>,
+    /// The changes and held heads that the new heads cover.
+    covered: Vec<ChangeId>,
+    is_held_lost: bool,
+}
+
+impl Space {
+    /// Whether new heads from `source` may fail to cover a type's held content. Only its digest shows that the feed goes
+    /// on from a state that the device has had.
+    pub(super) fn may_set_back(&self, ty: &TypeName, source: Source) -> bool {
+        let is_held = self.joined.selection.contains(ty) || !self.pins.of_type(ty).is_empty();
+        let Some(session) = self.session.as_ref().filter(|_| is_held && !ty.is_members()) else { return false };
+        let followed = session.types.get(ty).filter(|followed| !followed.matched);
+        source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || session.has_sent_samples)
+    }
+
+    /// Gets the outbox ready for the first of `steps`. If that has to wait for the node, says false.
+    pub(super) fn clear_doubts(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        steps: &[Step],
+        may_set_back: bool,
+    ) -> Result<bool> {
+        let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
+        let Finding { unplaced, covered, is_held_lost } = self.weigh(&stub, &heads, may_set_back);
+        if !unplaced.is_empty() {
+            self.ask_for_places(core, ty, steps, may_set_back)?;
+            return Ok(false);
+        }
+        if is_held_lost {
+            self.rescue(core, ty, &mut stub)?;
+            self.update(core, ty, &stub)?;
+        }
+        self.note_shown(covered);
+        Ok(true)
+    }
+
+    /// Notes that the known heads cover these changes, which may be queued.
+    pub(super) fn note_shown(&mut self, changes: impl IntoIterator<Item = ChangeId>) {
+        self.cover(Vec::from_iter(changes.into_iter().filter_map(|id| Some(self.outbox.find(&id)?.0))));
+    }
+
+    /// A tree and its new heads, if a step gives it any and it may have changes that are in doubt.
+    fn doubtful_move(
+        &self,
+        core: &Core,
+        ty: &TypeName,
+        step: &Step,
+        may_set_back: bool,
+    ) -> Result<Option<(Stub, Heads)>> {
+        let Step::Ready { tree, told: told @ (Told::Heads(_) | Told::Difference(_)), .. } = step else {
+            return Ok(None);
+        };
+        let is_queued = || {
+            let mut first = TreeId::default();
+            first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
+            let next = self.outbox.types.get(ty).and_then(|queued| queued.trees.range(first..).next());
+            next.is_some_and(|next| next.prefix() == tree.prefix())
+        };
+        let stub = if may_set_back || is_queued() { self.look_up(core, ty, *tree)? } else { None };
+        Ok(stub.and_then(|stub| {
+            let heads = match told {
+                Told::Heads(heads) => heads.clone(),
+                Told::Difference(difference) => difference.apply(&stub.known)?,
+                _ => return None,
+            };
+            (heads != stub.known).then_some((stub, heads))
+        }))
+    }
+
+    fn weigh(&self, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
+        let (mut finding, Some(session)) = (Finding::default(), &self.session) else { return Finding::default() };
+        let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
+        // The outbox knows by itself what its own changes follow.
+        let is_foreign = heads.difference(&stub.known).any(|head| self.outbox.find(&head).is_none());
+        let queued = self.outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
+        let mut queued = queued.take_while(|_| is_foreign).filter(|id| !heads.has(id)).peekable();
+        if held.is_empty() && queued.peek().is_none() {
+            return finding;
+        }
+        let place_of = |id: ChangeId, finding: &mut Finding| {
+            let place = session.inbox.places.answered.get(&id);
+            finding.unplaced.extend(place.is_none().then_some(id));
+            place.copied().flatten()
+        };
+        // If heads only move forward, the latest of them is a new one.
+        let none = Heads::default();
+        let latest = heads.difference(if may_set_back { &none } else { &stub.known });
+        let latest = latest.filter_map(|head| place_of(head, &mut finding)).max();
+        let is_covered = |id, finding: &mut Finding| {
+            let is_covered = place_of(id, finding).is_some_and(|place| Some(place) <= latest);
+            finding.covered.extend(is_covered.then_some(id));
+            is_covered
+        };
+        let mut looks = FEW_QUEUED;
+        while let Some(id) = queued.next().filter(|_| looks > 0) {
+            looks = if is_covered(id, &mut finding) { looks + 3 } else { looks - 1 };
+        }
+        finding.is_held_lost = held.into_iter().filter(|id| !is_covered(*id, &mut finding)).count() > 0;
+        finding
+    }
+
+    /// Asks for all the places that the next of `steps` need.
+    fn ask_for_places(&mut self, core: &mut Core, ty: &TypeName, steps: &[Step], may_set_back: bool) -> Result<()> {
+        let mut wanted = BTreeSet::new();
+        let moves = steps.iter().filter_map(|step| self.doubtful_move(core, ty, step, may_set_back).transpose());
+        for next in moves.take(TREES_AHEAD) {
+            let (stub, heads) = next?;
+            wanted.extend(self.weigh(&stub, &heads, may_set_back).unplaced.into_iter().map(|id| (stub.id, id)));
+        }
+        let Some(session) = &mut self.session else { return Ok(()) };
+        for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {
+            session.inbox.places.asked.extend(part.iter().map(|(_, id)| id));
+            let trees = part.chunk_by(|one, next| one.0 == next.0);
+            let trees = trees.map(|of_tree| (of_tree[0].0, of_tree.iter().map(|(_, id)| *id).collect())).collect();
+            let locate = ToNode::Locate { channel: session.channel, ty: ty.clone(), trees };
+            self.meter.sent += core.send(session.conn, &locate);
+        }
+        Ok(())
+    }
+
+    /// Takes in the node's answer to the oldest question.
+    pub fn take_places(&mut self, core: &mut Core, answer: Result<Vec<Option<u64>>, End>) -> Result<()> {
+        let Some(Places { asked, answered }) = self.session.as_mut().map(|it| &mut it.inbox.places) else {
+            return Ok(());
+        };
+        match answer {
+            Ok(places) if (1..=asked.len()).contains(&places.len()) => {
+                answered.extend(asked.drain(..places.len()).zip(places))
+            }
+            Ok(_) => self.fail_session(core, "an answer to no question"),
+            Err(why) => self.ended(core, why)?,
+        }
+        core.clock.again();
+        Ok(())
+    }
+}
