@@ -10,7 +10,7 @@ use crate::{Output, second_look::Urgency, shared::Shared};
 
 /// The metadata key of the offset at which the scrub goes on.
 const SCRUBBED: &[u8] = b"scrubbed";
-/// The pause between jobs, and between passes of the scrub.
+/// The pause between jobs of the scrub or after a failure, and between passes of the scrub.
 const STEP: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(30);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
@@ -72,6 +72,9 @@ impl Sweeps {
                 }
                 Err(error) => Some(error),
             };
+            if failure.is_some() {
+                self.cover_at = self.cover_at.max(shared.now + STEP);
+            }
             if let Some(error) = failure.filter(|_| shared.now >= self.complain_at) {
                 tracing::warn!(%error, "cannot check the log or renew its parity; trying again");
                 self.complain_at = shared.now + COMPLAINT_PAUSE;
@@ -91,7 +94,8 @@ impl Sweeps {
         // Whichever has waited longer goes first.
         let (range, is_scrub) = match cover_after {
             Some(after) if !is_scrub_due || self.cover_at <= self.scrub_at => {
-                self.cover_at = now + if synced - self.covered > MOST_BYTES { STEP } else { after };
+                // A copy brings a log far faster than jobs with pauses between them could cover it.
+                self.cover_at = if synced - self.covered > MOST_BYTES { now } else { now + after };
                 (self.cover_from..self.covered + MOST_BYTES, false)
             }
             _ if is_scrub_due => {

@@ -243,8 +243,15 @@ fn map_commands_that_are_started_together_take_turns() {
     let _up = shell.start("cluster up c", "ready");
     let ports = [(); 4].map(|()| reserve_port());
     let add = |(_, address): &(_, _)| shell.command(&format!("cluster add-node c {address}")).spawn().unwrap();
+    // They all wait for this turn, and so go for the next together.
+    let turn = fs::File::open(shell.path("c/admin.key")).unwrap();
+    turn.lock_shared().unwrap();
     let commands = Vec::from_iter(ports[..3].iter().map(add));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let has_gone_ahead = shell.path("c/node-3.key").exists();
+    turn.unlock().unwrap();
     assert_eq!(Vec::from_iter(commands.into_iter().map(|mut it| it.wait().unwrap().code())), [Some(0); 3]);
+    assert!(!has_gone_ahead, "a command has not waited for its turn");
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     assert_eq!((map.version, Vec::from_iter(map.nodes.iter().map(|node| node.index))), (4, Vec::from_iter(0..6)));
 

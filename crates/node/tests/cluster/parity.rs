@@ -154,3 +154,18 @@ fn the_scrub_goes_on_where_parity_cannot_be_written() {
     disk.set_capacity(Some(disk.used_bytes()));
     cluster.until("the damage is found", seconds(60), |it| it.status(0).counters.repaired_trees > 0);
 }
+
+#[test]
+fn parity_catches_up_with_a_long_log_as_fast_as_that_can_be_read() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    (0..12).for_each(|_| _ = cluster.write(0, space, 500, 12_000));
+    cluster.stop(0);
+    cluster.machines[0].config.parity_after = Some(seconds(1));
+    cluster.machines[0].config.scrub_trees_per_s = 0;
+    cluster.start(0);
+    let stripes = |it: &Cluster| it.machines[0].disk.open(PARITY).map_or(0, |file| file.len().unwrap()) / 33_836;
+    cluster.until("it begins", seconds(5), |it| stripes(it) > 0);
+    cluster.run(seconds(1) / 20);
+    assert_eq!(stripes(&cluster), cluster.status(0).log_bytes.div_ceil(1 << 20));
+}
