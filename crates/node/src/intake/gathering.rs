@@ -47,7 +47,8 @@ enum Stage {
         pieces: Vec<u8>,
     },
     Whole(Arc<Offered>),
-    /// Kept in case the verdict is lost with its connection.
+    /// Kept in case the verdict is lost with its connection. A batch with large payloads is forgotten instead, since its
+    /// verdict holds only while two owners have those.
     Saved,
 }
 
@@ -135,7 +136,8 @@ impl Gathering {
             .extract_if(key(0, 0)..=key(u32::MAX, u8::MAX), |_, entry| matches!(entry.stage, Stage::Whole(_)));
         for (key, entry) in concluded.collect::<Vec<_>>() {
             self.room_taken -= entry.room;
-            if verdict == Verdict::Saved {
+            let is_small = |batch: &Offered| batch.records.iter().all(|it| it.large_payload(space).is_none());
+            if verdict == Verdict::Saved && matches!(&entry.stage, Stage::Whole(batch) if is_small(batch)) {
                 self.room_taken += LEAST_ROOM_BYTES;
                 self.batches.insert(key, Entry { stage: Stage::Saved, room: LEAST_ROOM_BYTES, ..entry });
             }

@@ -175,3 +175,30 @@ fn a_sync_that_waits_for_a_slow_disk_lets_no_new_connection_begin_a_later_batch(
     world.hold_jobs(office.host, None);
     world.settle();
 }
+
+#[test]
+fn a_long_batch_whose_verdict_was_lost_is_not_called_saved_again_while_one_owner_has_its_photo() {
+    let (mut world, space, [a, b, c]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order", "note"]);
+    world.sync(tablet);
+    world.set_link(tablet, link(1.0, 60));
+    world.reach_only(tablet, a);
+    world.leave_no_room_for_payloads(c);
+    let writes = [creations(1000), vec![(create("note"), Some(2 << 20))]].concat();
+    let photo = world.write_batch(tablet, writes).unwrap().pop().unwrap().change;
+    while world.node(a).status().counters.saved <= 1000 {
+        assert!(world.now() < secs(60));
+        world.run_for(ms(5));
+    }
+    world.isolate(tablet);
+    world.drop_connections(tablet, None);
+    world.wipe(b);
+    assert!(world.status(tablet).unsaved > 0 && !world.is_durable_on(photo, c));
+
+    world.reach_only(tablet, a);
+    assert_eq!(world.run_until(secs(60), |world| world.status(tablet).unsaved == 0), None);
+    world.set_free_bytes(c, None);
+    world.start(b);
+    world.heal();
+    world.settle();
+}
