@@ -15,7 +15,7 @@ use instep_wire::{Now, PayloadKey};
 pub(crate) use likely::LikelyTypes;
 
 use crate::{
-    ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, State, Status, Unsaved,
+    ChangeInfo, Entry, Error, Filter, Object, Page, PayloadReader, Refused, Replica, Result, Status, Unsaved,
     content::Source,
     core::Core,
     outbox::{RefusedList, read_record},
@@ -126,12 +126,9 @@ impl Space {
     }
 }
 
-/// Why an object in this state does not have a change.
-fn lacks_change(state: State) -> Error {
-    match state {
-        State::Present => Error::NotFound("change"),
-        State::Pending | State::Skipped => Error::NotHeld("the change is not here"),
-    }
+/// Why an object does not have a change.
+fn lacks_change(holds_all: bool) -> Error {
+    if holds_all { Error::NotFound("change") } else { Error::NotHeld("the change is not here") }
 }
 
 fn payload_error(core: &Core, key: PayloadKey, error: io::Error) -> Error {
@@ -252,7 +249,7 @@ impl Replica {
     ) -> Result<Page<ChangeInfo, ChangeId>> {
         let (core, space) = (&self.core, self.space(space)?);
         let (ty, stub) = space.locate(core, object)?;
-        let Entry { held_heads: heads, state, .. } = space.entry(ty.clone(), object, stub.clone());
+        let Entry { held_heads: heads, .. } = space.entry(ty.clone(), object, stub.clone());
         let mut replay = Replay::new(space, core, &ty, object, stub.as_ref(), &heads)?;
         let (root, first) = (object.as_change(), *replay.order().first().ok_or(NO_CONTENT)?);
         let mark = after.and_then(HistoryMark::from_id);
@@ -267,7 +264,7 @@ impl Replica {
         };
         let passed = passed.filter(|passed| *passed <= replay.order().len());
         if since.iter().any(|id| *id != root && replay.place(*id).is_none()) {
-            return Err(lacks_change(state));
+            return Err(lacks_change(space.holds_all(&ty, object, stub)));
         }
         let rest = replay.uncovered(&heads, since, passed.ok_or(Error::NotFound("change"))?);
         let rest = rest.filter(|id| replay.place(*id).is_some_and(|place| newer.binary_search(&place).is_err()));
@@ -313,11 +310,11 @@ impl Replica {
         if change == object.as_change() && !entry.held_heads.is_empty() {
             return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });
         }
-        let tip = stub.map(|stub| stub.held).unwrap_or_default();
+        let tip = stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
         if let Some(held) = core.store.find_change((space.id, &ty, object), &tip, change)? {
             return space.open_payload(core, &ty, &held);
         }
-        Err(lacks_change(entry.state))
+        Err(lacks_change(space.holds_all(&ty, object, stub)))
     }
 
     /// Up to `limit` objects, from just after `after`. With `filter.ty` set, `after` need not exist.

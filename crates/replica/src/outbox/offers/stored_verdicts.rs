@@ -106,6 +106,14 @@ impl Space {
         Ok(stub.known.has(&id)
             || stub.held.last.is_some() && core.store.missing(self.id, ty, stub.id, &stub.held, &[id])?.is_empty())
     }
+
+    /// Whether a change that is neither queued nor in the `stub`'s content does not exist. A tree with queued changes has
+    /// its state from memory, which learns only when the scrub ends that damage has taken its content.
+    pub fn holds_all(&self, ty: &TypeName, tree: TreeId, stub: Option<Stub>) -> bool {
+        let stored_to = stub.as_ref().and_then(|stub| stub.held.last);
+        self.outbox.trees.get(&tree).is_none_or(|edited| edited.overlay.stored_to == stored_to)
+            && self.entry(ty.clone(), tree, stub).state == State::Present
+    }
 }
 
 impl Replica {
@@ -134,9 +142,11 @@ impl Replica {
         if space.is_shown(core, &ty, stub.as_ref(), change)? {
             return Ok(());
         }
-        Err(match space.entry(ty, object, stub).state {
-            State::Present => Error::NotFound("change"),
-            _ => Error::NotHeld("the change is not waiting here, and only its object's history tells if it was saved"),
+        Err(match space.holds_all(&ty, object, stub) {
+            true => Error::NotFound("change"),
+            false => {
+                Error::NotHeld("the change is not waiting here, and only its object's history tells if it was saved")
+            }
         })
     }
 }
