@@ -59,6 +59,12 @@ impl Action for Get {
                 note("this is not the latest version; `instep sync` fetches the rest");
                 object
             }
+            State::Pending if space.client.link.ensure_writable().is_err() => {
+                return Err(failure(
+                    Code::NotHeld,
+                    format!("{id} is pending, and nothing can be fetched into this folder"),
+                ));
+            }
             State::Pending => fetch(space, id, self.timeout)?,
             State::Skipped => {
                 let message = format!("{id} is skipped: the type {:?} is not selected", object.entry.ty);

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Seek},
+    io::{self, BufReader, Read, Seek},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -179,19 +179,24 @@ fn file_in_memory() -> Option<File> {
     None
 }
 
-fn guess_kind(path: &Path, file: &File, is_change: bool) -> Result<Kind> {
+fn guess_kind(path: &Path, mut file: &File, is_change: bool) -> Result<Kind> {
+    // This is what a program that has failed leaves behind. As bytes, it would take the place of the value.
+    let nothing = || failure(Code::Invalid, "the input is empty or blank; --as bytes stores it as it is");
+    ensure!(!is_change || file.metadata()?.len() > 0, nothing());
     if let Some(extension) = path.extension() {
         return Ok(if extension.eq_ignore_ascii_case("json") { Kind::Json } else { Kind::Bytes });
     }
     let text = json_text(file)?;
-    if is_change && text.trim_ascii().is_empty() {
-        // This is what a program that has failed leaves in a pipe. As bytes, it would take the place of the value.
-        return Err(failure(Code::Invalid, "the input is empty or blank; --as bytes stores it as it is"));
-    }
+    ensure!(!is_change || !text.trim_ascii().is_empty(), nothing());
     if !text.trim_ascii_start().starts_with(b"{") {
         return Ok(Kind::Bytes);
     }
-    let Err(error) = serde_json::from_slice::<IgnoredAny>(&text) else { return Ok(Kind::Json) };
+    // What is over the limit has been cut off, so only the whole file tells whether it is JSON.
+    let parsed = match text.len() as u64 > PATCH_BYTES {
+        true => file.rewind().map(|()| serde_json::from_reader::<_, IgnoredAny>(BufReader::new(as_utf8(file))))?,
+        false => serde_json::from_slice(&text),
+    };
+    let Err(error) = parsed else { return Ok(Kind::Json) };
     if is_change {
         // As bytes, a mistyped edit would leave the value as it was, and take its place in `get`.
         let message = format!("the input only starts like a JSON object: {error}; --as bytes stores it as it is");

@@ -21,6 +21,9 @@ use crate::{
     output::{count, object_bar},
 };
 
+/// The longest record, with room for a byte order mark, blanks and the line's ending.
+const LINE_BYTES: u64 = PATCH_BYTES + 1024;
+
 /// Imports each line of `path` but the first `skip` records.
 pub fn import(space: &Space, status: &Status, path: &Path, ty: &TypeName, skip: u64) -> Result<Summary> {
     ensure_selected(status, [ty])?;
@@ -46,7 +49,7 @@ fn check(input: impl Read, checked: &mut impl Write) -> Result<u64> {
     let (mut line, mut records) = (Vec::new(), 0);
     for number in 1u64.. {
         line.clear();
-        if input.by_ref().take(PATCH_BYTES + 2).read_until(b'\n', &mut line)? == 0 {
+        if input.by_ref().take(LINE_BYTES + 1).read_until(b'\n', &mut line)? == 0 {
             break;
         }
         let record = record(&line).map_err(|problem| failure(Code::Invalid, format!("line {number} {problem}")))?;
@@ -61,7 +64,7 @@ fn check(input: impl Read, checked: &mut impl Write) -> Result<u64> {
 /// The record on a line, which is empty if the line is blank, or what is wrong with the line.
 fn record(line: &[u8]) -> Result<&str, String> {
     const ONE_A_LINE: &str = "JSON Lines has one whole object on each line";
-    if line.len() as u64 > PATCH_BYTES + 1 {
+    if line.len() as u64 > LINE_BYTES {
         return Err(format!("is over the limit of {PATCH_BYTES} bytes; {ONE_A_LINE}"));
     }
     let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
@@ -119,6 +122,12 @@ mod tests {
         for variant in variants {
             assert_eq!(checked(&variant).unwrap(), CLEAN, "{variant:?}");
         }
+    }
+
+    #[test]
+    fn the_longest_record_passes_whatever_its_line_ends_in() {
+        let record = format!("{{\"a\":\"{}\"}}", "x".repeat(PATCH_BYTES as usize - 8));
+        assert!(checked(format!("{{}}\r\n\u{feff}{record}\r\n").as_bytes()).unwrap() == format!("{{}}\n{record}\n"));
     }
 
     #[test]

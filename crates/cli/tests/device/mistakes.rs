@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    os::unix::fs::PermissionsExt,
     thread,
 };
 
@@ -92,4 +93,42 @@ fn a_command_says_when_another_version_serves_the_device() {
             tablet.run("status").fails(exit_code, "served by 99.0.0: restart `instep device run`");
         });
     }
+}
+
+#[test]
+fn json_over_the_limit_is_not_stored_as_bytes() {
+    let cluster = Cluster::offline();
+    let (device, unfinished) = (cluster.device("tablet", "--all"), format!("{{\"rows\": \"{}", "x".repeat(5 << 20)));
+    device.pipe("put - --type order", format!("{unfinished}\"}}")).fails(2, "--as bytes stores it as it is");
+    assert_eq!(device.run("ls").text(), "");
+    assert!(device.pipe("put - --type order", unfinished).notes.contains("storing opaque bytes"));
+}
+
+#[test]
+fn an_empty_file_is_no_change_whatever_its_name() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let id = device.pipe("put - --type order", "{}").text();
+    File::create(cluster.path("report.txt")).unwrap();
+    device.run(&format!("put report.txt --object {id}")).fails(2, "empty");
+    device.run(&format!("put report.txt --object {id} --as bytes")).text();
+    device.run("put report.txt --type order").text();
+}
+
+#[test]
+fn a_pending_object_in_a_read_only_folder_is_not_held() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "--all");
+    let id = office.pipe("put - --type order --wait", "{}").text();
+    let tablet = cluster.device("tablet", "--none");
+    tablet.sync();
+    let options = instep_device::Options { offline: true, ..Default::default() };
+    let opened = instep_device::Device::open_with(cluster.path("tablet"), options).unwrap();
+    opened.join(cluster.space.parse().unwrap(), instep_device::Selection::All).unwrap();
+    opened.close().unwrap();
+    let set_mode = |mode| fs::set_permissions(cluster.path("tablet"), fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(0o555);
+    let outcome = tablet.run(&format!("get {id}"));
+    set_mode(0o755);
+    outcome.fails(4, "is pending");
 }
