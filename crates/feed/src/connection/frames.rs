@@ -23,6 +23,9 @@ pub(crate) struct Means<'a> {
     pub spaces: &'a mut Spaces,
     pub runs: &'a mut Runs,
     pub desk: &'a mut Desk,
+    /// Whether a crowd of catch-ups waits for turns. The node is then the limit and not their links, so content waits for
+    /// a turn of bulk. Otherwise their rounds would stay too slow for them ever to be in step again.
+    pub is_crowded: bool,
 }
 
 impl Connection {
@@ -78,7 +81,10 @@ impl Connection {
             (channel, Step::Round)
         } else {
             let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
-            let request = self.next_request().map(|at| (self.requests[at].channel, Step::Request(at)));
+            let is_put_off =
+                |at: &usize| means.is_crowded && class == Class::CatchUp && self.requests[*at].rank() == Rank::Content;
+            let request = self.next_request().filter(|at| !is_put_off(at));
+            let request = request.map(|at| (self.requests[at].channel, Step::Request(at)));
             let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank() == Rank::Awaited);
             let trailing = || self.next_session(Session::has_content_due).map(|channel| (channel, Step::Trailing));
             let other = request.or_else(trailing).filter(|_| class > Class::Live);
@@ -130,7 +136,7 @@ impl Connection {
         step: Step,
         now: Now,
     ) -> Result<Option<ToDevice>, Failure> {
-        let Means { config: settings, spaces, runs, desk } = means;
+        let Means { config: settings, spaces, runs, desk, .. } = means;
         if let Step::Request(at) = step
             && self.requests[at].is_comparison()
             && !self.finds_job(at, &mut desk.answering)
@@ -145,7 +151,9 @@ impl Connection {
             &Config { frame_bytes: if wanted < usual { 1 << wanted.ilog2() } else { usual }, ..(*settings).clone() };
         session.is_thin = wanted < usual;
         let turn = &mut Turn { visit, space, reader: Some(self.device), config, runs, now };
-        let members = session.members_frame(turn)?;
+        let is_seated = session.ring().is_some();
+        assert!(!is_seated || session.may_be_answered_seated(turn.space), "a turn begins by taking such seats away");
+        let members = if is_seated { None } else { session.members_frame(turn)? };
         if members.is_some() || !session.is_flowing() {
             return Ok(members);
         }
@@ -171,7 +179,7 @@ impl Connection {
         {
             return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
         }
-        if matches!(self.requests[at].want, Want::Fetch(_, Fetch::Page { .. })) {
+        if self.requests[at].is_page() {
             self.paged_at = Some(now);
         }
         if let Some(answer) = self.requests[at].answer_at_hand((desk, settings), space, now) {

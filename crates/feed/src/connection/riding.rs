@@ -8,16 +8,14 @@ use crate::{ring::Rings, space::Spaces};
 impl Connection {
     /// Gives a seat to each session that can have one. Says whether any has got one.
     pub fn board(&mut self, spaces: &mut Spaces, rings: &mut Rings, now: Now) -> bool {
-        if self.awaits_part {
-            return false;
-        }
         let seats = rings.seats();
         self.sessions.edit_each(|channel, session| {
-            let mut asking = self.requests.iter().map(|it| it.channel).chain(self.answers.iter().map(|it| it.0));
+            let comparisons = self.requests.iter().filter(|it| it.is_comparison()).map(|it| it.channel);
+            let mut comparing = comparisons.chain(self.answers.iter().map(|it| it.0));
             if session.ring().is_none()
                 && let Some(space) = spaces.get(session.space)
                 && let Some(rider) = session.rider(space, now)
-                && !asking.any(|asking| asking == channel)
+                && !comparing.any(|comparing| comparing == channel)
                 && let Some(ring) = rings.board((self.id, self.device, &self.port), &rider, space, now)
             {
                 session.board(ring);
@@ -26,7 +24,16 @@ impl Connection {
         rings.seats() > seats
     }
 
-    /// Takes a session off its ring, if it is on one. That comes before anything else is done with a session.
+    /// The sessions that have asked for content, and cannot be answered from their seats.
+    pub fn unfit_seats(&self, spaces: &Spaces) -> Vec<Channel> {
+        let is_unfit = |channel: &Channel| {
+            let session = self.sessions.get(channel).filter(|session| session.ring().is_some());
+            session.is_some_and(|it| spaces.peek(it.space).is_none_or(|space| !it.may_be_answered_seated(space)))
+        };
+        self.requests.iter().map(|request| request.channel).filter(is_unfit).collect()
+    }
+
+    /// Takes a session off its ring, if it is on one. That comes before anything is done with its stream.
     pub fn alight(&mut self, rings: &mut Rings, channel: Channel, rests_until: Now) {
         let Some(session) = self.sessions.get_mut(&channel) else { return };
         let Some(ring) = session.ring() else { return };

@@ -32,53 +32,62 @@ impl Class {
     }
 }
 
+/// Each class has one queue for the devices that widen, and one for the others. A crowd that widens leaves its rings at once
+/// and falls behind together, and would otherwise be ahead of every other device in both of those classes.
+const QUEUES: usize = 2 * Class::ALL.len();
+
+fn class_of(queue: usize) -> Class {
+    Class::ALL[queue / 2]
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    queues: [VecDeque<ConnId>; 3],
-    /// What each class has used. The one that has used least goes next.
-    used: [u64; 3],
-    /// What the class served last had used by then. A class that was idle saves up nothing beyond it.
+    queues: [VecDeque<ConnId>; QUEUES],
+    /// What each queue has used. The one that has used least goes next.
+    used: [u64; QUEUES],
+    /// What the queue served last had used by then. One that was idle saves up nothing beyond it.
     floor: u64,
-    /// The connection whose turn it is, in which class, and what that has cost so far.
-    turn: Option<(ConnId, Class, u64)>,
+    last_queue: usize,
+    /// The connection whose turn it is in that queue, and what that has cost so far.
+    turn: Option<(ConnId, u64)>,
 }
 
 impl Scheduler {
-    pub fn push(&mut self, class: Class, conn: ConnId) {
-        let queue = &mut self.queues[class as usize];
+    pub fn push(&mut self, class: Class, conn: ConnId, is_widening: bool) {
+        let queue = 2 * class as usize + usize::from(is_widening);
         match self.turn {
-            Some(turn) if (turn.0, turn.1) == (conn, class) => queue.push_front(conn),
-            _ => queue.push_back(conn),
+            Some((current, _)) if (current, self.last_queue) == (conn, queue) => self.queues[queue].push_front(conn),
+            _ => self.queues[queue].push_back(conn),
         }
     }
 
     /// The next connection among the classes that `may_go`.
     pub fn pop(&mut self, may_go: impl Fn(Class) -> bool) -> Option<(Class, ConnId)> {
-        if let Some((conn, class, _)) = self.turn.filter(|(_, class, _)| may_go(*class))
-            && self.queues[class as usize].pop_front_if(|first| *first == conn).is_some()
+        if let Some((conn, _)) = self.turn.filter(|_| may_go(class_of(self.last_queue)))
+            && self.queues[self.last_queue].pop_front_if(|first| *first == conn).is_some()
         {
-            return Some((class, conn));
+            return Some((class_of(self.last_queue), conn));
         }
-        let waiting = Class::ALL.into_iter().filter(|class| may_go(*class) && !self.queues[*class as usize].is_empty());
-        let class = waiting.min_by_key(|class| self.used[*class as usize].max(self.floor))?;
-        self.floor = self.floor.max(self.used[class as usize]);
-        let conn = self.queues[class as usize].pop_front()?;
-        self.turn = Some((conn, class, 0));
-        Some((class, conn))
+        let waiting = (0..QUEUES).filter(|queue| may_go(class_of(*queue)) && !self.queues[*queue].is_empty());
+        let queue = waiting.min_by_key(|queue| self.used[*queue].max(self.floor))?;
+        self.floor = self.floor.max(self.used[queue]);
+        let conn = self.queues[queue].pop_front()?;
+        (self.last_queue, self.turn) = (queue, Some((conn, 0)));
+        Some((class_of(queue), conn))
     }
 
     pub fn len(&self, class: Class) -> usize {
-        self.queues[class as usize].len()
+        self.queues[2 * class as usize..][..2].iter().map(VecDeque::len).sum()
     }
 
     /// Notes what the last [`Scheduler::pop`] has led to, even if that was nothing.
     pub fn charge(&mut self, class: Class, bytes: usize) {
-        let cost = bytes as u64 + FRAME_COST;
-        self.used[class as usize] = self.used[class as usize].max(self.floor) + class.weigh(cost);
-        if let Some((conn, _, spent)) = self.turn.as_mut().filter(|turn| turn.1 == class) {
+        let (cost, used) = (bytes as u64 + FRAME_COST, &mut self.used[self.last_queue]);
+        *used = self.floor.max(*used) + class.weigh(cost);
+        if let Some((conn, spent)) = &mut self.turn {
             *spent += cost;
             if *spent >= TURN_BYTES {
-                let queue = &mut self.queues[class as usize];
+                let queue = &mut self.queues[self.last_queue];
                 queue.pop_front_if(|first| first == conn).into_iter().for_each(|conn| queue.push_back(conn));
                 self.turn = None;
             }
@@ -93,26 +102,43 @@ mod tests {
     #[test]
     fn a_device_with_small_frames_keeps_up_with_a_crowd_with_large_ones() {
         let mut scheduler = Scheduler::default();
-        (0..100).for_each(|conn| scheduler.push(Class::CatchUp, ConnId(conn)));
+        (0..100).for_each(|conn| scheduler.push(Class::CatchUp, ConnId(conn), false));
         let mut frames = [0; 100];
         for _ in 0..10 * (99 + 16) {
             let (class, conn) = scheduler.pop(|_| true).unwrap();
             scheduler.charge(class, if conn.0 == 7 { 2048 } else { 64 << 10 });
-            scheduler.push(class, conn);
+            scheduler.push(class, conn, false);
             frames[conn.0 as usize] += 1;
         }
         assert_eq!((frames[0], frames[7], frames[99]), (10, 160, 10));
     }
 
     #[test]
+    fn a_crowd_that_widens_is_ahead_of_no_other_device_in_any_class() {
+        for class in Class::ALL {
+            let mut scheduler = Scheduler::default();
+            (1..1000).for_each(|conn| scheduler.push(class, ConnId(conn), true));
+            scheduler.push(class, ConnId(0), false);
+            let mut own_turns = 0;
+            for _ in 0..100 {
+                let (_, conn) = scheduler.pop(|_| true).unwrap();
+                scheduler.push(class, conn, conn.0 > 0);
+                scheduler.charge(class, 64 << 10);
+                own_turns += u32::from(conn.0 == 0);
+            }
+            assert_eq!(own_turns, 50);
+        }
+    }
+
+    #[test]
     fn every_class_keeps_its_share_under_overload() {
         let mut scheduler = Scheduler::default();
-        Class::ALL.into_iter().for_each(|class| scheduler.push(class, ConnId(0)));
+        Class::ALL.into_iter().for_each(|class| scheduler.push(class, ConnId(0), false));
         let mut frames = [0; 3];
         for _ in 0..2100 {
             let (class, conn) = scheduler.pop(|_| true).unwrap();
             scheduler.charge(class, 50_000);
-            scheduler.push(class, conn);
+            scheduler.push(class, conn, false);
             frames[class as usize] += 1;
         }
         assert_eq!(frames, [1600, 400, 100]);

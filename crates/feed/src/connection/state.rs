@@ -1,9 +1,9 @@
 //! A connection's sessions and requests.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
-use instep_wire::{Channel, ConnId, Now, PayloadMessage, ToDevice, ToNode};
+use instep_wire::{Channel, ConnId, Fetch, Now, PayloadMessage, ToDevice, ToNode};
 
 use super::{depth::Depth, sessions::Sessions};
 use crate::{
@@ -13,6 +13,9 @@ use crate::{
     ring::Rings,
     session::Session,
 };
+
+/// A device counts as widening for this long after its last page.
+const WIDENING: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Connection {
@@ -36,10 +39,10 @@ pub(crate) struct Connection {
     /// Bytes of rounds less bytes of answers, while both wait.
     pub(super) round_lead: isize,
     /// The session that made the last frame, so that they take turns.
-    pub(super) last_channel: Channel,
+    pub last_channel: Channel,
     /// For each class, whether it has a place in the queue of a scheduler. It never has two.
     pub queued: [bool; 3],
-    pub paged_at: Option<Now>,
+    pub(super) paged_at: Option<Now>,
     pub compared_at: Option<Now>,
     /// See [`crate::Source::set_stranger`].
     pub is_stranger: bool,
@@ -96,20 +99,24 @@ impl Connection {
         self.sessions.get(&self.last_channel)
     }
 
-    /// The session that `message` asks something of.
+    /// The session that has to leave its ring for `message`. One that only asks for content keeps its seat, or a crowd
+    /// that widens would turn into as many streams to make, all as urgent as any other.
     pub fn channel_of(&self, message: &ToNode) -> Option<Channel> {
         match message {
             ToNode::Select { channel, .. }
             | ToNode::Sync { channel, .. }
             | ToNode::Pause { channel, .. }
-            | ToNode::Fetch { channel, .. } => Some(*channel),
-            ToNode::Payload(PayloadMessage::Want { key, .. }) => self.channel_for(key.space),
+            | ToNode::Fetch { channel, what: Fetch::Compare(_), .. } => Some(*channel),
             _ => None,
         }
     }
 
     pub fn channel_for(&self, space: SpaceId) -> Option<Channel> {
         self.sessions.iter().find(|(_, session)| session.space == space).map(|(channel, _)| *channel)
+    }
+
+    pub fn is_widening(&self, now: Now) -> bool {
+        self.paged_at.is_some_and(|time| now < time + WIDENING) || self.requests.iter().any(Request::is_page)
     }
 
     pub fn open_requests(&self) -> usize {

@@ -1,14 +1,11 @@
 //! The feed's figures.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use instep_model::SpaceId;
 
 use super::state::Feed;
 use crate::stats::{Stats, Totals};
-
-/// A device counts as widening for this long after a page.
-const WIDENING: Duration = Duration::from_secs(3);
 
 impl Feed {
     /// How many subscriptions each space has, those of relays included.
@@ -32,7 +29,7 @@ impl Feed {
         for connection in self.connections.values() {
             subscriptions += connection.sessions.len();
             catching_up += connection.sessions.values().filter(|session| session.behind).count();
-            widening += usize::from(connection.paged_at.is_some_and(|time| self.now < time + WIDENING));
+            widening += usize::from(connection.is_widening(self.now));
         }
         let Self { spaces, runs, desk, .. } = self;
         let Totals { sent_bytes, turns, visiting_turns, histories_rebuilt, .. } = self.totals;

@@ -259,7 +259,6 @@ impl Feed {
     /// Queues a request that had been passed on, as what is now wanted for it. Says whether its session is still open.
     pub(crate) fn take_back(&mut self, request: &Forwarded, want: Want) -> bool {
         let (&Forwarded { conn, channel, request: id, .. }, is_open) = (request, self.has_session(request));
-        self.alight(conn, channel, self.now);
         if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_open) {
             connection.add_request(&mut self.desk, Request { channel, id, want });
             self.schedule(conn);
@@ -284,7 +283,7 @@ impl Feed {
         if let Some(class) = connection.class(self.now)
             && !std::mem::replace(&mut connection.queued[class as usize], true)
         {
-            self.scheduler.push(class, conn);
+            self.scheduler.push(class, conn, connection.is_widening(self.now));
         }
         self.awake.insert(conn);
     }

@@ -16,6 +16,8 @@ use crate::{
 const TURN_FRAMES: usize = 16;
 /// With this many connections of one class waiting for a visit, the others wait in line. They mostly need the same run.
 const MOST_VISITORS: usize = 8;
+/// So many connections of one class in line are a crowd.
+const CROWD: usize = 32;
 
 impl Feed {
     /// The next thing to do, short of a [visit](Feed::wants_visit). Each call takes at most one turn that makes frames.
@@ -50,9 +52,10 @@ impl Feed {
         }
     }
 
-    /// The least urgent kind of work for which there is room on all links together.
+    /// The least urgent kind of work for which there is room on all links together, and with the sockets' threads.
     pub(crate) fn lowest_class(&self) -> Class {
         match self.ports.held_bytes() / self.config.all_links_bytes.div_ceil(2).max(1) {
+            _ if self.ports.are_writers_behind() => Class::Live,
             0 => Class::Bulk,
             1 => Class::CatchUp,
             _ => Class::Live,
@@ -61,6 +64,8 @@ impl Feed {
 
     /// Gives a connection its turn, or passes that on to a visit. Returns the bytes that it has come to.
     pub(crate) fn serve(&mut self, class: Class, conn: ConnId, node: Option<&mut dyn Source>) -> usize {
+        let unfit = self.connections.get(&conn).map(|connection| connection.unfit_seats(&self.spaces));
+        unfit.into_iter().flatten().for_each(|channel| self.alight(conn, channel, self.now));
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
         let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
         let mut stop = None;
@@ -76,6 +81,7 @@ impl Feed {
                 spaces: &mut self.spaces,
                 runs: &mut self.runs,
                 desk: &mut self.desk,
+                is_crowded: self.scheduler.len(Class::CatchUp) >= CROWD,
             };
             let frame = match connection.next_frame(visit, means, class, now) {
                 Ok(Some(frame)) => frame,
@@ -86,7 +92,7 @@ impl Feed {
                 }
             };
             bytes += frame.len();
-            connection.port.push_frame(frame, false);
+            connection.port.push_made(connection.last_channel, frame, class > Class::Live);
             connection.read_gauge(&self.config, self.now);
         }
         self.totals.turns += 1;
@@ -94,7 +100,7 @@ impl Feed {
             Some((_, Failure::Stop(Stop::Protocol(reason)))) => self.disconnect(conn, reason),
             Some((_, Failure::Stop(Stop::NeedsNode))) => {
                 self.totals.visiting_turns += 1;
-                self.visitors.push(class, conn);
+                self.visitors.push(class, conn, connection.is_widening(now));
             }
             _ => {
                 connection.queued[class as usize] = false;

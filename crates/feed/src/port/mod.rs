@@ -16,7 +16,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -48,6 +48,9 @@ const WRITE_BYTES: usize = 48 << 10;
 /// A frame goes in fragments if it is longer than this many of those that the device has asked for. A cut loses all of one
 /// that does not.
 const WHOLE_FRAMES: usize = 2;
+/// The sockets' threads write in the order of arrival, so only the scheduler can put live frames first. It therefore makes no
+/// others while this many bytes of them wait for those threads alone, and goes on at half of it.
+const UNWRITTEN_BYTES: usize = 8 << 20;
 /// A ring's beat may come this much after a heartbeat would, and then stands in for it.
 const BEAT_SLACK: Duration = Duration::from_millis(100);
 /// The feed shows this often that the node is at work. Without that there are no heartbeats, so devices leave a node that hangs.
@@ -64,6 +67,9 @@ pub struct Ports {
     held_bytes: AtomicUsize,
     /// What all other ports hold, which must not hold up members.
     strangers_bytes: AtomicUsize,
+    /// What counts towards [`UNWRITTEN_BYTES`], and whether the feed is to be called when that has gone down.
+    unwritten_bytes: AtomicUsize,
+    awaits_writers: AtomicBool,
     pulse_at_ms: AtomicU64,
     known: KnownKeys,
 }
@@ -74,6 +80,8 @@ impl Ports {
             window_bytes,
             held_bytes: AtomicUsize::new(0),
             strangers_bytes: AtomicUsize::new(0),
+            unwritten_bytes: AtomicUsize::new(0),
+            awaits_writers: AtomicBool::new(false),
             pulse_at_ms: AtomicU64::new(0),
             known: KnownKeys::default(),
         })
@@ -88,6 +96,22 @@ impl Ports {
 
     pub(crate) fn held_bytes(&self) -> usize {
         self.held_bytes.load(Relaxed)
+    }
+
+    /// Whether only live frames are to be made. If so, some port calls when that has changed, or else a flush finds out.
+    pub(crate) fn are_writers_behind(&self) -> bool {
+        let is_behind = self.unwritten_bytes.load(Relaxed) >= UNWRITTEN_BYTES;
+        if is_behind {
+            self.awaits_writers.store(true, Relaxed);
+        }
+        is_behind
+    }
+
+    /// Says once that the feed need no longer wait for the sockets' threads.
+    fn take_writers_call(&self) -> bool {
+        self.awaits_writers.load(Relaxed)
+            && self.unwritten_bytes.load(Relaxed) < UNWRITTEN_BYTES / 2
+            && self.awaits_writers.swap(false, Relaxed)
     }
 
     fn sum_for(&self, state: &State) -> &AtomicUsize {
@@ -157,6 +181,9 @@ struct State {
     is_member: bool,
     /// Its part of the sum over all such ports.
     counted_bytes: usize,
+    /// At most this many of the queued bytes are of catch-ups and answers, and so many of those count as unwritten.
+    bulk_bytes: usize,
+    unwritten_bytes: usize,
     opened_at: Now,
     /// When it next gives a sounding.
     sounding_at: Now,
@@ -289,6 +316,7 @@ impl Port {
         let calls = !state.has_called
             && !state.is_closed
             && (state.awaits_room && state.has_room(self.all.window_bytes)
+                || self.all.take_writers_call()
                 || state.complaint(&self.all, now).is_some()
                 || state.stranded(self.all.window_bytes, now).next().is_some());
         state.has_called |= calls;
@@ -321,8 +349,21 @@ impl Port {
         self.push_frame(Frame::of(message), is_urgent);
     }
 
-    pub(crate) fn push_frame(&self, frame: Frame, is_urgent: bool) {
+    /// Queues a frame that a turn has made for a session. Nothing that its ring publishes later overtakes it, since a device
+    /// drops an answer that is older than its heads.
+    pub(crate) fn push_made(&self, channel: Channel, frame: Frame, is_bulk: bool) {
         let state = &mut *self.lock();
+        state.bulk_bytes += if is_bulk { frame.len() } else { 0 };
+        self.queue(state, frame, false);
+        let frames = state.begun + state.queued.len() as u64;
+        state.seats.iter_mut().filter(|seat| seat.pass.channel == channel).for_each(|seat| seat.wait_for(frames));
+    }
+
+    fn push_frame(&self, frame: Frame, is_urgent: bool) {
+        self.queue(&mut self.lock(), frame, is_urgent);
+    }
+
+    fn queue(&self, state: &mut State, frame: Frame, is_urgent: bool) {
         if !state.is_closed {
             state.queued_bytes += frame.len();
             state.new_bytes += frame.len();
@@ -376,6 +417,7 @@ impl Port {
     pub(crate) fn close(&self) {
         let closed = std::mem::replace(&mut *self.lock(), State { is_closed: true, ..State::default() });
         self.all.sum_for(&closed).fetch_sub(closed.counted_bytes, Relaxed);
+        self.all.unwritten_bytes.fetch_sub(closed.unwritten_bytes, Relaxed);
     }
 
     /// Brings its part of the sum over all ports up to date. A write that the socket takes at once never shows there.
@@ -385,6 +427,13 @@ impl Port {
         if bytes != state.counted_bytes {
             self.all.sum_for(state).fetch_add(bytes.wrapping_sub(state.counted_bytes), Relaxed);
             state.counted_bytes = bytes;
+        }
+        state.bulk_bytes = state.bulk_bytes.min(state.queued_bytes);
+        let awaits_link = state.flow.unflushed_bytes > 0 || !state.flow.may_send(self.all.window_bytes);
+        let bytes = if awaits_link { 0 } else { state.bulk_bytes };
+        if bytes != state.unwritten_bytes {
+            self.all.unwritten_bytes.fetch_add(bytes.wrapping_sub(state.unwritten_bytes), Relaxed);
+            state.unwritten_bytes = bytes;
         }
     }
 

@@ -1,6 +1,6 @@
 //! A session's place in a ring, and the choice of the pieces that it gets.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use instep_model::DeviceId;
 use instep_wire::{Channel, Codebook, Frame, Now, ToDevice};
@@ -47,15 +47,22 @@ pub(crate) struct Seat {
     passed: usize,
     /// The number of the first piece that was not behind it when it began.
     began: u64,
-    /// It gets nothing until the port has begun this many of its queued frames.
-    after_frames: u64,
+    /// Each is the number of a piece, and how many of its queued frames the port has to begin before that. Both only grow.
+    fences: VecDeque<(u64, u64)>,
     /// Whether it has stopped at a piece that does not suit it.
     pub(super) is_refused: bool,
 }
 
 impl Seat {
     pub(super) fn new(pass: Pass, last: Arc<Slot>, after_frames: u64) -> Self {
-        Self { pass, passed: last.pieces.len(), began: last.end(), slot: last, after_frames, is_refused: false }
+        let fences = [(last.end(), after_frames)].into();
+        Self { pass, passed: last.pieces.len(), began: last.end(), slot: last, fences, is_refused: false }
+    }
+
+    /// Holds back all that is not published yet, until the port has begun this many `frames`.
+    pub(super) fn wait_for(&mut self, frames: u64) {
+        let slots = std::iter::successors(Some(&self.slot), |slot| slot.next.get());
+        self.fences.extend(slots.last().map(|slot| (slot.end(), frames)));
     }
 
     /// The numbers of the pieces that it has been through. It was given those that its pass is for.
@@ -65,10 +72,11 @@ impl Seat {
 
     /// Adds its next piece to `load`, and gives that one's size.
     pub(super) fn take(&mut self, begun_frames: u64, frame_bytes: usize, load: &mut Load, now: Now) -> Option<usize> {
-        if begun_frames < self.after_frames || self.is_refused {
-            return None;
-        }
+        while self.fences.pop_front_if(|(_, frames)| *frames <= begun_frames).is_some() {}
         let (audience, piece) = loop {
+            if self.is_refused || self.fences.front().is_some_and(|(piece, _)| self.pieces().end >= *piece) {
+                return None;
+            }
             match self.slot.pieces.get(self.passed) {
                 Some((audience, piece)) if self.pass.is_in(*audience) => break (*audience, piece),
                 Some(_) => self.passed += 1,

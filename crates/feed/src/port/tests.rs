@@ -120,3 +120,37 @@ fn a_node_that_hangs_gives_no_echo() {
     port.all.pulse(hung);
     assert!(port.take(hung).is_some_and(|load| load.bytes() > 0));
 }
+
+#[test]
+fn an_answer_leaves_after_what_the_ring_had_published_and_before_what_it_publishes_later() {
+    let (port, first) = seated(1);
+    allow(&port, 0, 1 << 16);
+    let second = publish(&first, &[(CONTENT, 10)]);
+    port.push_made(1, Frame::of(&feed(1, 20)), true);
+    let third = publish(&second, &[(CONTENT, 30)]);
+    port.push_made(1, Frame::of(&feed(1, 40)), true);
+    publish(&third, &[(CONTENT, 50)]);
+    allow(&port, u64::MAX, 1 << 16);
+    assert_eq!(written(&port), [10, 20, 30, 40, 50].map(|bytes| feed(1, bytes)));
+}
+
+#[test]
+fn only_bulk_that_waits_for_a_thread_holds_back_further_bulk_and_the_feed_is_called_when_it_is_written() {
+    let all = Ports::new(1 << 20);
+    let fill = |credit, is_bulk| {
+        let ports = Vec::from_iter((0..100).map(|_| all.open(NOW)));
+        for port in &ports {
+            allow(port, credit, 1 << 20);
+            port.push_made(1, Frame::of(&feed(1, UNWRITTEN_BYTES / 100 + 1)), is_bulk);
+        }
+        ports
+    };
+    let _live_and_without_credit = (fill(u64::MAX, false), fill(0, true));
+    assert!(!all.are_writers_behind());
+    let ports = fill(u64::MAX, true);
+    assert!(all.are_writers_behind());
+    let calls = ports.iter().filter(|port| !written(port).is_empty() && port.calls(NOW)).count();
+    assert_eq!((calls, all.are_writers_behind()), (1, false));
+    fill(u64::MAX, true).iter().for_each(|port| port.close());
+    assert!(!all.are_writers_behind());
+}

@@ -70,6 +70,10 @@ impl Request {
         matches!(self.want, Want::Fetch(_, Fetch::Compare(_)))
     }
 
+    pub fn is_page(&self) -> bool {
+        matches!(self.want, Want::Fetch(_, Fetch::Page { .. }))
+    }
+
     pub fn is_ordinary_pull(&self) -> bool {
         matches!(self.want, Want::Fetch(_, Fetch::Pull { urgent: false, .. }))
     }

@@ -38,6 +38,12 @@ impl Session {
         })
     }
 
+    /// Whether nothing has happened since it took its seat that an answer has to follow: a change of members, which may
+    /// have revoked it, or a relay's change of owner.
+    pub fn may_be_answered_seated(&self, space: &Space) -> bool {
+        self.admitted_at == space.types[MEMBERS].changed && self.rounded >= space.reordered_at
+    }
+
     pub fn board(&mut self, ring: RingId) {
         assert!(self.ring.replace(ring).is_none(), "a session has one seat");
     }

@@ -190,3 +190,38 @@ fn a_tablet_that_leaves_its_seat_for_a_sync_is_sent_nothing_twice() {
     story.world.sync(story.tablet);
     assert_eq!(frames.get(), 0);
 }
+
+/// A story whose tablet has just begun to widen by several seconds' worth of pages.
+fn widening(seed: u64) -> Story {
+    let mut story = Story::new(seed);
+    story.world.select(story.writer, &["order", "photo", "cad"]);
+    fill(&mut story.world, story.writer, "cad", 6000, Some(2000));
+    story.world.set_link(story.tablet, link(20.0, 20));
+    story.world.sync(story.tablet);
+    story.world.select(story.tablet, &["order", "cad"]);
+    story
+}
+
+#[test]
+fn a_tablet_keeps_its_seat_while_it_widens() {
+    let mut story = widening(8);
+    let (mut seated, mut all) = (0, 0);
+    while all == 0 || story.world.status(story.tablet).counts.pending > 0 {
+        story.edit(2);
+        story.world.run_for(ms(50));
+        (seated, all) = (seated + story.world.node(story.node).feed_stats().in_rings, all + 1);
+    }
+    assert!(all > 60 && seated > all * 2 / 3, "it had a seat at {seated} of {all} looks");
+}
+
+#[test]
+fn a_tablet_that_is_revoked_while_it_widens_in_its_seat_gets_no_further_page() {
+    let mut story = widening(9);
+    story.world.run_for(secs(2));
+    let revocation = story.world.grant(&[story.tablet], None);
+    story.world.wait_saved(revocation);
+    let sent = |story: &Story| story.world.node(story.node).feed_stats().totals.sent_bytes;
+    let before = sent(&story);
+    story.world.run_for(secs(5));
+    assert!(sent(&story) < before + 10_000 && story.world.status(story.tablet).counts.pending > 0);
+}

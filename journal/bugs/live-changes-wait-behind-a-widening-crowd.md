@@ -1,0 +1,29 @@
+# Live changes wait behind a widening crowd
+
+**Found by** a model testing under stress.
+
+**Symptom.** 2,500 tablets widen on three nodes that share two cores. Devices that do not widen get live changes 6 to 38 s late, and their saves take seconds.
+
+**Cause,** from printing the feed's queues every second. There were three.
+
+1. A session left its ring for every request. So each widening tablet's stream was made for it alone, 16 times a second, in the most urgent class.
+   That queue was 800 long, and starved the pages, so the widening did not end either.
+2. A writer is often off its ring, and stood in that same queue. One late round, or a change of node, put it among the catch-ups, where the crowd had gone too.
+   Those turns also served pages, so the crowd's rounds stayed too slow for it ever to get back.
+3. The sockets' threads write long frames in the order of arrival. Up to 128 MiB of pages were made ahead of them, and a live frame of 8 KiB waited 1 to 4 s behind those.
+
+**Fix.**
+
+1. A session keeps its seat while it fetches content. It leaves if the members have changed, so a revoked device gets no page.
+   Ring and answers leave in the order of making, since a device drops an answer that is older than its heads.
+2. Each class has a queue of its own for devices that widen. While a crowd catches up, its content waits for turns of bulk.
+3. Only live frames are made while 8 MiB of others wait for a socket's thread, and not for a link.
+
+**Wrong guesses.** The third cause was the first suspect, and is the smallest. With the first and third fixed, bystanders still lagged 6 s.
+A class of its own for widening devices in step helped those that stayed on their node, and left one that had moved 23 s behind.
+Raising the runs' priority did not quieten the shared machine, so single runs there differed tenfold.
+
+**Test.** `rings::a_tablet_keeps_its_seat_while_it_widens` and `a_tablet_that_is_revoked_while_it_widens…` in the simulator; `a_crowd_that_widens…`, `only_bulk_that_waits…` and `an_answer_leaves_after…`
+in `crates/feed`; `late/live_changes_wait_behind_a_widening_crowd` in `checks/bugs`, which runs only when it is named.
+
+**Cost.** Bulk and catch-ups stop while the sockets' threads are behind. Their rates on large machines have not been measured again.
