@@ -156,6 +156,27 @@ fn writes_leave_a_silent_node_within_1_3_seconds() {
     }
 }
 
+#[test]
+fn a_payload_of_any_size_leaves_a_node_whose_disk_hangs_or_crawls_within_1_3_seconds() {
+    // The node stops asking for the longest when its fsyncs fall behind, and takes all of the others.
+    for (bytes, is_hung) in [PHOTO_BYTES, 20 << 20, 80 << 20].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (mut world, writer, home) = writer_at_home(1000.0, 4);
+        let before = offered_elsewhere(&world, home);
+        match is_hung {
+            true => world.set_disk_stalled(home, true),
+            // Its log's fsyncs end in time, so it calls itself sound.
+            false => {
+                world.hold_jobs(home, Some(if bytes > 32 << 20 { "sync part of a payload" } else { "sync payloads" }))
+            }
+        }
+        let change = world.try_create(writer, "order", Some(bytes)).unwrap().change;
+        world.wait_until("it is going up", secs(2), |world| world.traffic(writer).bytes_up >= bytes.min(32 << 20));
+        world.run_for(ms(1300));
+        assert!(offered_elsewhere(&world, home) > before, "{bytes} bytes; hung: {is_hung}");
+        assert!(wait_told(&mut world, writer, change) < secs(1), "{bytes} bytes; hung: {is_hung}");
+    }
+}
+
 /// The system resets a killed process's connections only once it has freed its memory, which here takes 0.8 s.
 #[test]
 fn a_write_does_not_wait_for_the_connections_of_a_killed_node_to_be_reset() {

@@ -10,11 +10,11 @@ use instep_wire::{ConnId, Now, PayloadKey};
 use super::{Offers, Sent, Seq};
 use crate::{core::Core, space::Space};
 
-/// What a node gets for its own fsyncs and the second copy, beside twice the usual wait,
+/// What a node gets for its own fsyncs and the second copy, beside twice the usual wait. It fsyncs a long payload as that
+/// comes, so length adds nothing.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// and how fast it should get through the bytes of a long payload.
-const BYTES_PER_S: f64 = 20e6;
-const MOST_DOUBLINGS: u32 = 5;
+/// Enough for owners that all have to check what they have of the longest payload, at 20 MB/s.
+const MOST_DOUBLINGS: u32 = 9;
 
 /// How far an upload is.
 #[derive(Debug, Default)]
@@ -45,10 +45,9 @@ impl Lingering {
         self.moves.remove(&last);
     }
 
-    fn patience(&self, last: Seq, sent: &Sent, lag: Duration) -> Duration {
-        let work = Duration::from_secs_f64(sent.size.payload.unwrap_or(0) as f64 / BYTES_PER_S);
+    fn patience(&self, last: Seq, lag: Duration) -> Duration {
         let moves = self.moves.get(&last).map_or(0, |moves| MOST_DOUBLINGS.min(*moves));
-        (PATIENCE + work + 2 * self.usual_wait.max(lag)) * (1 << moves)
+        (PATIENCE + 2 * self.usual_wait.max(lag)) * (1 << moves)
     }
 }
 
@@ -65,7 +64,7 @@ impl Offers {
             };
             sent.progress.moving_at = sent.progress.moving_at.max(sent.at).max(moving_at.unwrap_or_default());
             // A silent node has rules of its own, since the link may be at fault.
-            let deadline = sent.progress.moving_at + self.lingering.patience(last, sent, lag);
+            let deadline = sent.progress.moving_at + self.lingering.patience(last, lag);
             if core.clock.due(deadline) && !link.is_quiet(now) {
                 overdue.push((last, sent.conn));
             }
