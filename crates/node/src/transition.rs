@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_wire::Now;
 
 use crate::{
     Saver, Transition,
@@ -13,13 +14,20 @@ use crate::{
     clearance::Clearance,
     layout::{Lane, Layout, Phase},
     message::{Message, View},
-    peers::{Follower, LINKS_UP},
+    peers::{Follower, LINKS_UP, Rhythm},
     restore::LossId,
     standing::{Past, QUORUM},
 };
 
 /// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a node has heard of its peers' votes and steps since it last told them what it knows.
+#[derive(Default)]
+pub(crate) struct Hearsay {
+    is_untold: bool,
+    tell_at: Now,
+}
 
 impl Saver {
     /// Adopts a peer's layout if it is later. Returns false if the sender is no node of this cluster.
@@ -111,11 +119,23 @@ impl Saver {
 
     pub(crate) fn hear(&mut self, agreement: Agreement) {
         if self.shared.ledger.agreement.merge(agreement) {
+            self.timers.hearsay.is_untold = true;
+            self.pass_on_hearsay();
+        }
+    }
+
+    /// Each node tells all others of its own steps, so passing those on only makes up for missing links. Passing on each
+    /// by itself would take messages in the cube of the cluster's size.
+    pub(crate) fn pass_on_hearsay(&mut self) {
+        let hearsay = &mut self.timers.hearsay;
+        if hearsay.is_untold && self.shared.now >= hearsay.tell_at {
+            hearsay.tell_at = self.shared.now + Rhythm::of(&self.shared.ledger.layout).heartbeat();
             self.gossip();
         }
     }
 
     pub(crate) fn gossip(&mut self) {
+        self.timers.hearsay.is_untold = false;
         let frame = Message::Agreement(self.shared.ledger.agreement.clone()).frame();
         for (_, shipper) in self.peers.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
             self.shared.send_frame(shipper.conn, frame.clone());

@@ -22,6 +22,7 @@ use crate::{
     share,
     shared::Shared,
     start,
+    transition::Hearsay,
 };
 
 /// How often the index and the ledger are made durable. Both can be made again from the log and the peers.
@@ -34,6 +35,7 @@ const DISK_RETRY: Duration = Duration::from_millis(200);
 pub(crate) struct Timers {
     /// When the last turn was. An input can move the clock past a timer without causing a turn.
     pub turned_at: Now,
+    pub hearsay: Hearsay,
     beat_at: Now,
     checkpoint_at: Now,
     sweep_at: Now,
@@ -51,6 +53,7 @@ impl Timers {
     pub fn new(shared: &Shared) -> Self {
         Self {
             turned_at: shared.now,
+            hearsay: Hearsay::default(),
             beat_at: shared.now,
             checkpoint_at: shared.now + CHECKPOINT,
             sweep_at: shared.now + SWEEP,
@@ -125,6 +128,7 @@ impl Saver {
         self.look_after_store();
         self.peers.review(&mut self.shared, &self.payloads, beat);
         self.advance_transition();
+        self.pass_on_hearsay();
         self.watch_losses();
 
         let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);

@@ -62,6 +62,9 @@ pub(crate) struct Saving {
     links: Arc<Links>,
     open: HashMap<ConnId, SharedLink>,
     job_done: bool,
+    /// How long the saver took over the last turn's inputs. The peers' next ones get as long. Otherwise they would pile up on a
+    /// starved machine until their links count as silent.
+    last_work: Duration,
     /// Once it has been told to stop: when it does at the latest.
     stop_at: Option<Now>,
     /// Set while the thread sleeps: when it wakes by itself.
@@ -73,8 +76,19 @@ pub(crate) struct Saving {
 
 impl Saving {
     pub(crate) fn new(threads: Threads, inputs: Inputs<Input>, links: Arc<Links>) -> Self {
-        let (open, job_done, stop_at, asleep_until, failure) = Default::default();
-        Self { threads, inputs, links, open, job_done, stop_at, asleep_until, failure, span: Span::current() }
+        let (open, job_done, last_work, stop_at, asleep_until, failure) = Default::default();
+        Self {
+            threads,
+            inputs,
+            links,
+            open,
+            job_done,
+            last_work,
+            stop_at,
+            asleep_until,
+            failure,
+            span: Span::current(),
+        }
     }
 
     /// Runs until it is told to stop, or the node fails.
@@ -113,12 +127,14 @@ impl Saving {
     }
 
     fn turn(&mut self, saver: &mut Saver) -> Result<Turn, Error> {
-        let is_drained = self.take_inputs(saver, Lane::Peers)? & self.take_inputs(saver, Lane::Devices)?;
+        let is_drained = self.take_inputs(saver, Lane::Peers, SLICE.max(self.last_work))?
+            & self.take_inputs(saver, Lane::Devices, SLICE)?;
         let now = self.threads.now();
         if std::mem::take(&mut self.job_done) || saver.next_wake() <= now {
             saver.tick(now);
         }
         let outputs = std::iter::from_fn(|| saver.poll(now)).collect();
+        self.last_work = self.threads.now() - now;
         let then = match saver.next_wake() {
             _ if self.stop_at.is_some_and(|at| now >= at || saver.may_stop()) => Then::Stop,
             until if is_drained => Then::Sleep { until, is_gathering: saver.is_gathering_offers() },
@@ -137,10 +153,10 @@ impl Saving {
         })
     }
 
-    /// Takes a lane's inputs for a slice of time, and returns whether that emptied it.
-    fn take_inputs(&mut self, saver: &mut Saver, lane: Lane) -> Result<bool, Error> {
+    /// Takes a lane's inputs for a `slice` of time, and returns whether that emptied it.
+    fn take_inputs(&mut self, saver: &mut Saver, lane: Lane, slice: Duration) -> Result<bool, Error> {
         let mut now = self.threads.now();
-        let until = now + SLICE;
+        let until = now + slice;
         while now < until {
             let Some(input) = self.inputs.take(lane) else { return Ok(true) };
             self.apply(saver, input, now)?;

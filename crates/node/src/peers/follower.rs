@@ -10,7 +10,7 @@ use instep_store::{Foreseen, Offset, Result};
 use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record, limits};
 
 use super::{
-    Backfill, LULL,
+    Backfill, Rhythm,
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
     standby::Stopwatch,
@@ -61,6 +61,7 @@ pub(crate) struct Follower {
     pub pongs: Stopwatch,
     /// The nodes that have shipped changes of spaces shared with this peer, since the last `Ping` to it.
     pub news: Vec<NodeIndex>,
+    pub(super) lull: Duration,
 }
 
 pub(crate) struct Link {
@@ -157,6 +158,7 @@ impl Follower {
             wants_ping: false,
             pongs: Stopwatch::default(),
             news: Vec::new(),
+            lull: Rhythm::of(&shared.ledger.layout).lull(),
         }
     }
 
@@ -192,7 +194,7 @@ impl Follower {
 
     /// Whether the peer has a link and has lately spoken on it, whether or not the stream has begun.
     pub fn is_heard(&self, now: Now) -> bool {
-        self.link.as_ref().is_some_and(|link| now < link.heard + LULL)
+        self.link.as_ref().is_some_and(|link| now < link.heard + self.lull)
     }
 
     /// The connection, if the stream has begun.
@@ -202,7 +204,7 @@ impl Follower {
 
     /// Whether the peer has spoken within a few heartbeats.
     pub fn is_lively(&self, now: Now) -> bool {
-        self.link.as_ref().is_some_and(|link| link.boot.is_some() && now < link.heard + LULL)
+        self.link.as_ref().is_some_and(|link| link.boot.is_some() && now < link.heard + self.lull)
     }
 
     /// Whether a `Ping` can be expected to get a `Pong` that counts for the space.

@@ -13,6 +13,7 @@ mod pledges;
 mod read_back;
 mod recency;
 mod review;
+mod rhythm;
 mod round_starts;
 mod shipper;
 mod standby;
@@ -38,6 +39,8 @@ pub(crate) use parts::Parts;
 use pledges::Stopping;
 pub(crate) use pledges::{LINKS_UP, Pledges};
 use recency::Recency;
+use rhythm::LULL;
+pub(crate) use rhythm::{HEARTBEAT, Rhythm, SILENCE};
 use shipper::Shipper;
 use standby::Standby;
 use twins::{Identity, Trust};
@@ -59,12 +62,6 @@ use crate::{
     standing::{Firmness, Past, QUORUM, Standing},
 };
 
-/// How often a follower pings, if nothing else makes it.
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
-/// A peer that is silent for this long is not counted on, and devices are told to try another node.
-const LULL: Duration = Duration::from_secs(1);
-/// A link that is silent for this long is closed. Nothing waits for that: the first answer from either peer serves.
-pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 /// The end of a peer's log that devices' cursors are likely to lie in: over a minute of a busy space.
 const RECENT_BYTES: u64 = 128 << 20;
 /// A `Pong` names each space that its sender lacks. So a stream that leaves out more than these lets it vote on none.
@@ -118,6 +115,7 @@ pub(crate) struct Peers {
     pub round_starts: round_starts::RoundStarts,
     pub pace: Pace,
     standby: Standby,
+    rhythm: Rhythm,
     heartbeat_at: Now,
     dials: u64,
 }
@@ -152,6 +150,7 @@ impl Peers {
             round_starts: Default::default(),
             pace: Pace::new(shared.config.stream_after),
             standby: Standby::default(),
+            rhythm: Rhythm::of(&shared.ledger.layout),
             heartbeat_at: shared.now,
             dials: 0,
         };
@@ -169,6 +168,7 @@ impl Peers {
             ((peer, lane), Follower { away_since, ..Follower::new(shared, peer, lane) })
         };
         self.followers = all.map(follower).collect();
+        self.rhythm = Rhythm::of(&shared.ledger.layout);
         self.exchange.leave_stage();
         (self.has_news, self.review_at) = (true, shared.now);
         self.withheld.clear();
@@ -287,12 +287,12 @@ impl Peers {
     /// Whether no co-owner has been heard for a while. A link that is only being made again does not count as that.
     pub fn is_cut_off(&self, shared: &Shared, place: &Placement) -> bool {
         let heard = |follower: &Follower| follower.link.as_ref().map_or(follower.away_since, |link| link.heard);
-        self.sources(shared.me(), place).all(|follower| shared.now >= heard(follower) + LULL)
+        self.sources(shared.me(), place).all(|follower| shared.now >= heard(follower) + self.rhythm.lull())
     }
 
     /// Whether a co-owner is there to acknowledge changes of the space.
     pub fn has_sink(&self, shared: &Shared, place: &Placement) -> bool {
-        self.sinks(shared.me(), place).any(|shipper| shared.now < shipper.heard + LULL)
+        self.sinks(shared.me(), place).any(|shipper| shared.now < shipper.heard + self.rhythm.lull())
     }
 
     /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget
@@ -475,7 +475,7 @@ impl Peers {
         }
         if heartbeat {
             self.recency.note_beat(shared, self.pinged);
-            self.heartbeat_at = pace::floor(shared.now + HEARTBEAT, TICK);
+            self.heartbeat_at = pace::floor(shared.now + self.rhythm.heartbeat(), TICK);
         }
     }
 
@@ -519,7 +519,7 @@ impl Peers {
         let following = self.followers.values().filter_map(|follower| follower.link.as_ref());
         let links = following.map(|link| (link.conn, link.heard));
         let links = links.chain(self.shippers.values().map(|shipper| (shipper.conn, shipper.heard)));
-        let silent: Vec<_> = links.filter(|(_, heard)| shared.now >= *heard + SILENCE).collect();
+        let silent: Vec<_> = links.filter(|(_, heard)| shared.now >= *heard + self.rhythm.silence()).collect();
         silent.into_iter().for_each(|(conn, _)| self.close(shared, conn));
         self.end_doubts(shared);
         self.dial(shared);

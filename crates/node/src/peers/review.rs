@@ -25,9 +25,9 @@ use crate::{
     standing::{Firmness, Pair, Past},
 };
 
-/// A review goes over all pacts, and a node of a hundred starts with 4,851. So it is followed by a pause of a millisecond
-/// for each so many, which keeps reviews to a small share of the thread however much news there is.
-const PACTS_PER_MILLISECOND: usize = 50;
+/// A review may go over all pairs, and a node of a hundred has 4,851. So it is followed by a pause of a millisecond for each
+/// so many, stretched with the rhythm, which keeps reviews to a small share of the thread however much news there is.
+const PAIRS_PER_MILLISECOND: usize = 50;
 
 /// The node, as its pact with one pair sees it.
 #[derive(Clone, Copy)]
@@ -214,7 +214,16 @@ impl Peers {
             self.followers.values_mut().for_each(|follower| follower.wants_ping = true);
         }
         self.send_words(shared, lacking);
-        self.review_at = shared.now + Duration::from_millis((self.votes.pacts.len() / PACTS_PER_MILLISECOND) as u64);
+        let pause = Duration::from_millis((self.pairs_to_review(shared) / PAIRS_PER_MILLISECOND) as u64);
+        self.review_at = shared.now + self.rhythm.stretch(pause);
+    }
+
+    /// About how many pairs a review looks at: those with a pact, those with a missing peer, and after a seal all.
+    fn pairs_to_review(&self, shared: &Shared) -> usize {
+        let peers = shared.ledger.peers().count();
+        let missing = shared.ledger.peers().filter(|peer| !self.is_linked(*peer)).count();
+        let others = if shared.ledger.layout.is_sealed() { peers } else { missing };
+        self.votes.pacts.len().max(others * peers.saturating_sub(1) / 2)
     }
 
     /// Returns whether the node's vote has changed beside any pair.

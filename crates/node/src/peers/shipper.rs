@@ -12,7 +12,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
-    Follower, HEARTBEAT, LULL, LaneOf, Trust,
+    Follower, HEARTBEAT, LULL, LaneOf, Rhythm, Trust,
     need::Need,
     pace::{TICK, floor},
     parts::Parts,
@@ -253,7 +253,7 @@ impl Shipper {
             }
             shared.send(self.conn, &Message::Pong(Box::new(pong)));
             self.spoke = shared.now;
-        } else if shared.now >= self.spoke + 2 * HEARTBEAT {
+        } else if shared.now >= self.spoke + 2 * Rhythm::of(&shared.ledger.layout).heartbeat() {
             shared.send_frame(self.conn, Bytes::new());
             self.spoke = shared.now;
         }

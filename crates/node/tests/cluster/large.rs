@@ -45,3 +45,45 @@ fn reviews_do_not_grow_with_the_news_as_many_nodes_start_are_left_out_and_return
     assert!(starting > 0 && returning > 0, "nothing was counted");
     assert!(starting.max(returning) <= MOST_PAIRS_PER_MILLISECOND, "{starting} and {returning} pairs a millisecond");
 }
+
+const FOLLOW: u8 = 0;
+const PING: u8 = 5;
+const AGREEMENT: u8 = 7;
+
+/// How many messages of one kind each node gets during `work`, on average.
+fn messages_per_node(cluster: &mut Cluster, kind: u8, work: impl FnOnce(&mut Cluster)) -> u64 {
+    cluster.node_messages.clear();
+    work(cluster);
+    cluster.node_messages[&kind] / cluster.live().len() as u64
+}
+
+#[test]
+fn an_idle_node_of_many_gets_no_more_heartbeats_than_one_of_32_and_keeps_its_links_through_a_stall() {
+    let mut cluster = Cluster::new(48);
+    cluster.run(seconds(1));
+    let pings = messages_per_node(&mut cluster, PING, |it| it.run(seconds(3)));
+    assert!((3 * 100..=3 * 4 * 32 + 48).contains(&pings), "{pings} pings in 3 s");
+    cluster.cut(0, 1);
+    cluster.run(seconds(7) / 2);
+    cluster.blocked.clear();
+    cluster.run(seconds(2));
+    assert_eq!(cluster.node_messages.get(&FOLLOW), None, "a stream was asked for again");
+}
+
+#[test]
+fn a_node_hears_from_each_peer_only_a_few_times_what_it_knows_of_a_change_of_map() {
+    let count = 24;
+    let mut cluster = Cluster::new(count);
+    // As on a busy machine, no two nodes take a step at the same moment.
+    let heard = messages_per_node(&mut cluster, AGREEMENT, |it| {
+        (count / 4..count).for_each(|node| it.freeze(node));
+        it.propose(0, &Vec::from_iter(0..=count));
+        for node in count / 4..count {
+            it.thaw(node);
+            it.run(5 * STEP);
+        }
+        it.start(count);
+        it.until_changed();
+    });
+    assert!(heard <= 16 * count as u64, "{heard} messages");
+}

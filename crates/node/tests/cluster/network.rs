@@ -79,6 +79,8 @@ pub struct Cluster {
     /// Each connection from the first node to the second passes one frame in 400 ms.
     pub slow: Option<(usize, usize)>,
     pub node_bytes: u64,
+    /// How many messages they have got, by the number of the kind.
+    pub node_messages: BTreeMap<u8, u64>,
     /// For a machine and a node's number, the machine that it finds at that node's address, if that is another.
     pub routes: BTreeMap<(usize, usize), usize>,
     /// The first machine cannot open a connection to the second, though the second can to the first.
@@ -103,6 +105,7 @@ impl Cluster {
             loses_shipments: None,
             slow: None,
             node_bytes: 0,
+            node_messages: BTreeMap::new(),
             routes: BTreeMap::new(),
             cannot_dial: BTreeSet::new(),
             stopped_twins: Vec::new(),
@@ -308,6 +311,9 @@ impl Cluster {
                     if to == self.loses_shipments && frame.starts_with(SHIP) && frame.len() > 128 => {}
                 (Some(node), Some(frame)) => {
                     self.node_bytes += from.map_or(0, |_| frame.len() as u64);
+                    if let [0xff, kind, ..] = frame[..] {
+                        *self.node_messages.entry(kind).or_default() += 1;
+                    }
                     node.received(conn, instep_node::decode(frame).unwrap(), self.now);
                 }
                 (None, Some(frame)) => {
