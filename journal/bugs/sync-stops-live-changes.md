@@ -21,6 +21,6 @@ During a pause no other barrier is asked for. A node counts writes as stopped af
 
 **Cost.** On a link slower than the space a `sync` takes longer, since all that the space adds before the pause is held must come too: 71 to 86 s against 42 s, and 76 s against 14 s, with 800 kbit/s of photos on 600. That is more than the 15 s of watching explains, and was not looked into. A `sync` called during a pause waits for that to end. While one waits on a thin link, digests agree 30 s after the last write, not 2 s.
 
-**Left.** On such a link whole batches, an end and live changes cannot all hold, and live changes give way. A long burst of photos looks the same. Bursts more than 30 s apart can still keep moving the cut, since digests must agree.
+**Left.** All live changes gave way, and the `sync` was slow, until [a later fix](sync-beside-own-writes-is-slow-on-a-slow-link.md). Bursts more than 30 s apart can still keep moving the cut, since digests must agree.
 
 **Tests.** `getting_in_step::live_changes_pass…`, `nothing_starves_a_sync…`, `lulls_do_not_starve…`, `a_sync_that_has_to_stop…`.

@@ -26,6 +26,7 @@ async fn flood(listener: TcpListener, endpoint: Endpoint) -> Result<()> {
         behind: 0,
         state: None,
         is_for_goal: false,
+        is_passing: false,
     });
     loop {
         let (socket, _) = listener.accept().await?;

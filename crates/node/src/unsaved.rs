@@ -120,7 +120,19 @@ fn a_frontier_inside_a_batch_counts_none_of_it() {
     for (end, ties) in (1..).zip(ties) {
         let (space, tree, id, root, tip, previous, tag) = Default::default();
         let ty = TypeName::members();
-        unsaved.changes.push_back(Logged { space, ty, tree, id, root, tip, previous, end, tag, ties });
+        unsaved.changes.push_back(Logged {
+            space,
+            ty,
+            tree,
+            id,
+            root,
+            tip,
+            previous,
+            end,
+            tag,
+            ties,
+            has_large_payload: false,
+        });
     }
     assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|frontier| unsaved.count_to(frontier)), [0, 1, 1, 1, 4, 4, 6]);
 }

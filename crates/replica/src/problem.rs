@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use instep_model::TypeName;
-use instep_wire::{Now, ToDevice};
+use instep_wire::{Now, ToDevice, Withheld};
 
 use crate::{
     Error,
@@ -46,7 +46,7 @@ pub enum Problem {
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
     NotArriving,
-    /// The space gets content faster than the link takes it, so live changes are stopped until a `sync` has ended.
+    /// The space gets content faster than the link takes it, so some new changes are kept back until a `sync` has ended.
     HeldForSync,
     /// Damage has taken some of the device's own records in both their copies. It stays until a repair has reported it.
     RecordsLost,
@@ -79,7 +79,7 @@ impl fmt::Display for Problem {
                 "damage to this device's disk may have taken unsaved writes; `instep verify --repair` clears this notice",
             ),
             Self::HeldForSync => f.write_str(
-                "the link is slower than the space, so live changes are stopped until a waiting sync has ended",
+                "the link is slower than the space, so some new changes are kept back until a waiting sync has ended",
             ),
             Self::NotArriving => {
                 f.write_str("the node is not sending what this device lacks, which is asked for again")
@@ -103,9 +103,9 @@ struct Look {
 pub(crate) struct Lag {
     /// For each type whose feed is not at its end, how many changes the node has said are to come.
     to_come: BTreeMap<TypeName, u64>,
-    /// How many changes the node has said that it keeps back, because a `sync` has paused the feed.
-    withheld: u64,
-    /// How many a late relay has said that it lacks itself.
+    /// What the node has said that it keeps back, because a `sync` has paused the feed.
+    pub withheld: Option<Withheld>,
+    /// How many changes a late relay has said that it lacks itself.
     lacked: u64,
     /// The types' numbers of trees, as of the start of the stream.
     listed: Vec<(TypeName, u64)>,
@@ -122,10 +122,10 @@ pub(crate) struct Lag {
 impl Lag {
     pub fn hear(&mut self, message: &ToDevice, bytes: usize) {
         match message {
-            ToDevice::Withheld { changes, .. } => return self.withheld = *changes,
+            ToDevice::Withheld { what, .. } => return self.withheld = Some(what.clone()),
             ToDevice::Lacked { changes, .. } => return self.lacked = *changes,
-            ToDevice::Started { .. } | ToDevice::Beat { .. } => (self.withheld, self.lacked) = (0, 0),
-            ToDevice::Feed { .. } => self.withheld = 0,
+            ToDevice::Started { .. } | ToDevice::Beat { .. } => (self.withheld, self.lacked) = (None, 0),
+            ToDevice::Feed { is_passing: false, .. } => self.withheld = None,
             _ => {}
         }
         match message {
@@ -159,7 +159,8 @@ impl Space {
         for (ty, count) in absent {
             missing.entry(ty.clone()).and_modify(|to_come| *to_come = count.max(*to_come)).or_insert(count);
         }
-        missing.into_values().chain([lag.withheld, lag.lacked]).fold(0, u64::saturating_add)
+        let withheld = lag.withheld.as_ref().map_or(0, |it| it.changes);
+        missing.into_values().chain([withheld, lag.lacked]).fold(0, u64::saturating_add)
     }
 
     /// Judges the progress since the last look, if it is time for another.
@@ -213,7 +214,8 @@ impl Space {
             return Some(Problem::Storage(why));
         }
         if self.session.as_ref().is_some_and(|session| session.started && core.links.open.contains_key(&session.conn)) {
-            let held = self.syncs.hold_the_feed().then_some(Problem::HeldForSync);
+            let held =
+                (self.syncs.hold_the_feed() && self.meter.lag.withheld.is_some()).then_some(Problem::HeldForSync);
             let full = self.offers.lacks_room_for().map(Problem::ClusterFull);
             return full.or(held).or_else(|| self.meter.lag.slowness.clone());
         }

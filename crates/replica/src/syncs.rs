@@ -99,9 +99,9 @@ impl Syncs {
         !self.waiters.is_empty()
     }
 
-    /// Whether live changes are stopped until a sync has ended, however long that takes.
+    /// Whether the feed's pause has outlasted a short try.
     pub fn hold_the_feed(&self) -> bool {
-        self.last_step.is_held()
+        self.last_step.is_long()
     }
 
     /// Takes in that the subscription was refused. That answer may be older than a call which came after it was sent, so
@@ -208,6 +208,7 @@ impl Space {
 
     /// Decides whether the feed is paused, for the syncs that have had what they were owed.
     fn steer_last_step(&mut self, core: &mut Core) {
+        let is_in_the_way = self.is_pause_in_the_way();
         let Syncs { waiters, last_step, .. } = &mut self.syncs;
         if !waiters.values().any(|waiter| waiter.is_closing) {
             *last_step = LastStep::default();
@@ -223,10 +224,21 @@ impl Space {
         if !session.is_level {
             // A comparison, or a change of node or of a relay's owner, has moved a type on.
             pause.barrier = None;
-        } else if last_step.judge_pause(now, core.links.lag(), backlog, &mut core.clock) {
+        } else if last_step.judge_pause(now, (is_in_the_way, core.links.lag()), backlog, &mut core.clock) {
             // What is pending now is owed, and the next try comes once that is here.
             waiters.values_mut().filter(|waiter| waiter.is_closing).for_each(|waiter| waiter.owed.clear());
         }
+    }
+
+    /// Whether the pause keeps back more than large payloads that would wait behind others of their types anyway.
+    fn is_pause_in_the_way(&self) -> bool {
+        self.meter.lag.withheld.as_ref().is_some_and(|withheld| {
+            withheld.has_skipped && self.pins.len() > 0
+                || withheld
+                    .bulk_types
+                    .as_ref()
+                    .is_none_or(|types| types.iter().any(|ty| self.stash.downloading(ty) == 0))
+        })
     }
 
     fn ask_for_barrier(&mut self, core: &mut Core) {

@@ -5,7 +5,7 @@ mod accord;
 use std::sync::Arc;
 
 use instep_disk::{Job, PAGE_BYTES};
-use instep_model::{Change, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Payload, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
 use crate::{
@@ -222,6 +222,7 @@ impl NodeLog {
             end: 0,
             tag,
             ties,
+            has_large_payload: matches!(change.payload, Payload::Large { .. }),
         };
         logged.tip.heads.advance(change);
         logged.end = self.append(ties, |out| {

@@ -1,7 +1,7 @@
 //! The stored form of a change, in a device's content and in a node's log.
 
 use instep_model::{
-    Body, Change, ChangeId, DeviceId, Heads, Nonce, Root, SpaceId, TreeId, TypeName,
+    Body, Change, ChangeId, DeviceId, Heads, Nonce, Payload, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
 
@@ -79,6 +79,8 @@ pub struct Logged {
     pub tag: u64,
     /// Its place in its batch.
     pub ties: Ties,
+    /// Whether its payload is apart from it.
+    pub has_large_payload: bool,
 }
 
 impl Logged {
@@ -222,8 +224,9 @@ impl Entry {
         let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
         let heads = heads.map(|heads| if heads.is_empty() { Heads::one(id) } else { heads }).unwrap_or_default();
         let tip = Tip { last: Some(offset), heads, ..Tip::default() };
-        let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag, ties };
         let body = Body::decode_tail(input, author, parents)?;
+        let has_large_payload = matches!(body.payload, Payload::Large { .. });
+        let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag, ties, has_large_payload };
         Ok(Self::Change(logged, body))
     }
 }

@@ -40,7 +40,7 @@ pub use sample::Sample;
 use serde::{Serialize, de::DeserializeOwned};
 pub use stamp::{NodeClock, Stamp};
 pub use standing::Standing;
-pub use to_device::{End, Refusal, ToDevice, TypeState, Verdict};
+pub use to_device::{End, Refusal, ToDevice, TypeState, Verdict, Withheld};
 pub use to_node::{Fetch, Opening, ToNode};
 
 /// A driver's name for one connection. It is never used again.

@@ -59,6 +59,9 @@ pub enum ToDevice {
         state: Option<TypeState>,
         /// Whether that cut is the round's goal.
         is_for_goal: bool,
+        /// Whether it passes a [pause](crate::ToNode::Pause). Its changes are then small, and each is a batch by itself. So a
+        /// device that had no part of a batch still has none.
+        is_passing: bool,
     },
     /// A round is complete: every type has reached its goal. If the last state of each type matched, the device has the
     /// heads of all that was saved before the barrier for `token`.
@@ -198,12 +201,12 @@ pub enum ToDevice {
         /// The groups.
         groups: crate::Differing,
     },
-    /// Comes each second while a [`crate::ToNode::Pause`] keeps changes back. It holds until the next `Feed` or `Beat`.
+    /// Comes each second while a [`crate::ToNode::Pause`] keeps changes back. It holds until the next `Beat`, or `Feed` that does not pass.
     Withheld {
         /// The subscription.
         channel: Channel,
-        /// About how many.
-        changes: u64,
+        /// Those changes.
+        what: Withheld,
     },
     /// Comes each second from a relay whose copy is late. It holds until the next `Beat`.
     Lacked {
@@ -220,6 +223,17 @@ pub enum ToDevice {
         /// stream is over.
         places: Result<Vec<Option<u64>>, End>,
     },
+}
+
+/// What a pause keeps back.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withheld {
+    /// About how many changes.
+    pub changes: u64,
+    /// The selected types among them, if those are few and all their changes have large payloads.
+    pub bulk_types: Option<Vec<TypeName>>,
+    /// Whether some are of skipped types.
+    pub has_skipped: bool,
 }
 
 /// One type on the node at one instant.

@@ -27,6 +27,9 @@ pub(crate) struct Entry {
     pub replaced: u8,
     /// Whether another tree has the same prefix.
     pub ambiguous: bool,
+    /// Whether the change has a large payload, and whether its batch has others. Neither is known of a rebuilt entry.
+    pub has_large_payload: bool,
+    pub is_tied: bool,
     /// Of a first change.
     pub root: Option<Arc<(DeviceId, Nonce)>>,
     /// On a relay, which has no store to read it from.
@@ -80,7 +83,8 @@ impl Tips {
 
 impl Entry {
     pub fn new(tree: TreeId, (start, end): (Option<Offset>, Offset), tips: Tips, ambiguous: bool) -> Self {
-        Self { tree, start, end, tips, replaced: 0, ambiguous, root: None, change: None }
+        let (replaced, has_large_payload, is_tied, root, change) = Default::default();
+        Self { tree, start, end, tips, replaced, ambiguous, has_large_payload, is_tied, root, change }
     }
 
     /// The entry for a change that is about to go into the index.
@@ -102,7 +106,14 @@ impl Entry {
         };
         let replaced = if before.len() <= FEW_HEADS { (before.len() + 1).saturating_sub(after.len()) as u8 } else { 0 };
         let root = logged.root.as_ref().map(|root| Arc::new((root.author, root.nonce)));
-        Self { replaced, root, ..Self::new(logged.tree, (logged.tip.last, logged.end), tips, ambiguous) }
+        let (has_large_payload, is_tied) = (logged.has_large_payload, logged.ties.to_previous || logged.ties.to_next);
+        Self {
+            replaced,
+            has_large_payload,
+            is_tied,
+            root,
+            ..Self::new(logged.tree, (logged.tip.last, logged.end), tips, ambiguous)
+        }
     }
 
     /// About the size of its change.

@@ -70,6 +70,9 @@ pub(crate) struct History {
     pub(super) refusal: Refusal,
     /// Where the type's last change ends.
     pub changed: Offset,
+    /// Every change after the first offset has a large payload. None after the second has one, or shares its batch.
+    pub only_large_from: Offset,
+    pub only_light_from: Offset,
     pub(super) entries: Chunks,
     /// The type at each cut before which it changed, by where the last of those changes ends.
     pub(super) states: VecDeque<(Offset, TypeState)>,
@@ -79,8 +82,22 @@ impl History {
     /// An empty history of a type whose last change ends at `changed`.
     pub fn new(space: SpaceId, ty: TypeName, changed: Offset, is_copy: bool) -> Self {
         let (rebuilt, is_extending, refusal, entries, states) = Default::default();
-        let (from, content_from) = (changed, changed);
-        Self { space, ty, is_copy, from, content_from, rebuilt, is_extending, refusal, changed, entries, states }
+        let [from, content_from, only_large_from, only_light_from] = [changed; 4];
+        Self {
+            space,
+            ty,
+            is_copy,
+            from,
+            content_from,
+            rebuilt,
+            is_extending,
+            refusal,
+            changed,
+            only_large_from,
+            only_light_from,
+            entries,
+            states,
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -201,6 +218,12 @@ impl History {
     pub fn push(&mut self, entry: Entry) {
         if entry.end > self.changed {
             self.changed = entry.end;
+            if !entry.has_large_payload {
+                self.only_large_from = entry.end;
+            }
+            if entry.has_large_payload || entry.is_tied {
+                self.only_light_from = entry.end;
+            }
             self.entries.push(entry);
         }
     }

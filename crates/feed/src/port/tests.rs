@@ -7,7 +7,16 @@ const NOW: Now = Now::ZERO;
 
 fn feed(channel: Channel, bytes: usize) -> ToDevice {
     let (ty, batch) = (TypeName::new("order").unwrap(), vec![7; bytes].into());
-    ToDevice::Feed { channel, ty, batch, cursor: Cursor::default(), behind: 0, state: None, is_for_goal: false }
+    ToDevice::Feed {
+        channel,
+        ty,
+        batch,
+        cursor: Cursor::default(),
+        behind: 0,
+        state: None,
+        is_for_goal: false,
+        is_passing: false,
+    }
 }
 
 fn verdicts() -> ToDevice {

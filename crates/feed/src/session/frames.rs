@@ -63,7 +63,10 @@ impl Session {
             self.content_owed_since = None;
             return Ok(None);
         }
-        let frame = self.frame(turn, (walk.place, &walk.goal, walk.aim), turn.config.frame_bytes);
+        let mut frame = self.frame(turn, (walk.place, &walk.goal, walk.aim), turn.config.frame_bytes);
+        if let Ok(Some(ToDevice::Feed { is_passing, .. })) = &mut frame {
+            *is_passing = walk.passing.is_some();
+        }
         walk.pass_turn(matches!(frame, Ok(Some(_))));
         self.flushing = Some(walk);
         frame
@@ -74,6 +77,7 @@ impl Session {
         let has_news = |place: &usize| {
             let track = &self.tracks[*place];
             (track.selected || walk.aim == Aim::Heads)
+                && walk.passing.as_ref().is_none_or(|places| places.binary_search(place).is_ok())
                 && track.has_news(&space.types[*place], walk.goal.offset, walk.aim)
         };
         let earlier = if walk.aim == Aim::Content { 0..walk.place.min(self.tracks.len()) } else { 0..0 };
@@ -84,8 +88,8 @@ impl Session {
 
     /// The next frame of the round, which begins if it is time.
     pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
-        if let Some(changes) = self.withheld.0.take().filter(|_| self.round.is_none()) {
-            return Ok(Some(ToDevice::Withheld { channel: self.channel, changes }));
+        if let Some(what) = self.withheld.0.take().filter(|_| self.round.is_none()) {
+            return Ok(Some(ToDevice::Withheld { channel: self.channel, what }));
         }
         let mut round = match self.round.take() {
             Some(round) => round,

@@ -8,6 +8,7 @@ mod doubt;
 mod frames;
 mod grouping;
 mod overtaking;
+mod pausing;
 mod riding;
 mod starting;
 mod state;

@@ -169,7 +169,16 @@ impl Session {
         let is_found = |track: &Track| track.shared && !track.is_at_rest() && self.sampling == Sampling::Answered;
         found.filter(move |(track, _)| is_found(track)).map(|(track, history)| {
             let (channel, ty, cursor) = (self.channel, history.ty.clone(), track.cursor.clone());
-            ToDevice::Feed { channel, ty, batch: Default::default(), cursor, behind: 0, state: None, is_for_goal: true }
+            ToDevice::Feed {
+                channel,
+                ty,
+                batch: Default::default(),
+                cursor,
+                behind: 0,
+                state: None,
+                is_passing: false,
+                is_for_goal: true,
+            }
         })
     }
 

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{
-    Channel, ConnId, Cursor, Now, Opening,
+    Channel, ConnId, Cursor, Now, Opening, Withheld,
     limits::{FAILED_RELAYS, SHORTEST_BEAT},
 };
 
@@ -23,8 +23,6 @@ use crate::{
 /// After a round that a `sync` waited for, a save on the same connection within this time gets a round at once. The
 /// `sync` is probably waiting to see it.
 pub(super) const ECHO: Duration = Duration::from_secs(1);
-/// A device that has paused its stream hears this often how much it is missing.
-const WITHHELD_EVERY: Duration = Duration::from_secs(1);
 
 /// Once a space has not changed for this long, its writes count as stopped.
 pub(super) const QUIET: Duration = Duration::from_secs(2);
@@ -74,8 +72,8 @@ pub(crate) struct Session {
     pub(super) echoed: u64,
     /// Since when the device has wanted no rounds but those that it asks for.
     pub(super) paused_at: Option<Now>,
-    /// How many changes the pause keeps back, if the device is to be told, and when they are next counted.
-    pub(super) withheld: (Option<u64>, Now),
+    /// What the pause keeps back, if the device is to be told, and when that is next counted.
+    pub(super) withheld: (Option<Withheld>, Now),
     pub(super) tracks: Vec<Track>,
     /// Since when the selected content has failed to reach a round's goal.
     pub(super) content_owed_since: Option<Now>,
@@ -200,13 +198,6 @@ impl Session {
         self.barriers.push_back((token, barrier));
     }
 
-    pub fn pause(&mut self, is_paused: bool, now: Now) {
-        (self.paused_at, self.withheld) = (is_paused.then_some(now), (None, now + WITHHELD_EVERY));
-        if !is_paused {
-            self.next_round.0 = self.next_round.0.min(now);
-        }
-    }
-
     /// The device is being told what has become of changes of its own.
     pub fn note_verdict(&mut self, now: Now) {
         if self.echo_until.take().is_some_and(|until| now < until) && self.paused_at.is_none() {
@@ -246,17 +237,8 @@ impl Session {
         if let Some(round) = &mut self.round {
             round.flush(now);
         }
-        if let Some(paused_at) = self.paused_at.filter(|_| self.round.is_none() && !self.is_awaited) {
-            if now >= self.withheld.1 {
-                let changes = Some(self.changes_to(space, &newest)).filter(|changes| *changes > 0);
-                self.withheld = (changes, now + WITHHELD_EVERY);
-            }
-            // Digests are promised to agree once writes have stopped, whatever content is owed.
-            let is_due = now >= (paused_at + config.content_patience).max(stopped_at(space, config));
-            // A relay that has changed owner answers no fetch until the device's heads are in the new owner's order.
-            let is_out_of_order = self.rounded < space.reordered_at;
-            self.next_round =
-                (if is_due && has_news || is_out_of_order { now } else { now + self.beat.max(QUIET) }, false);
+        if self.round.is_none() && !self.is_awaited {
+            self.flush_in_pause(space, &newest, config, now);
         }
         if self.round.is_none() && self.is_routine() && now >= self.next_round.0 {
             self.round = Some(self.begin_round(space, newest.clone(), now));

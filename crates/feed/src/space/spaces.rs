@@ -202,6 +202,7 @@ mod tests {
             end: 1,
             tag: 0,
             ties: Default::default(),
+            has_large_payload: false,
         };
         (store, logged)
     }

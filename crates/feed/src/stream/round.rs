@@ -27,11 +27,13 @@ pub(crate) struct Walk {
     pub place: usize,
     /// Whether no type has anything left to send.
     pub is_through: bool,
+    /// In a pause, the places of the only types that go on, in order.
+    pub passing: Option<Vec<usize>>,
 }
 
 impl Walk {
     pub fn new(goal: Arc<Mark>, aim: Aim) -> Self {
-        Self { goal, aim, place: 0, is_through: false }
+        Self { goal, aim, place: 0, is_through: false, passing: None }
     }
 
     /// Ends the turn of a type of content, if that `has_sent` its frame.

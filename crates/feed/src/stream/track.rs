@@ -69,7 +69,7 @@ impl Fed {
 
     pub fn message(self, channel: Channel, ty: &TypeName) -> ToDevice {
         let Self { batch, cursor, behind, state, .. } = self;
-        ToDevice::Feed { channel, ty: ty.clone(), batch, cursor, behind, state, is_for_goal: false }
+        ToDevice::Feed { channel, ty: ty.clone(), batch, cursor, behind, state, is_for_goal: false, is_passing: false }
     }
 }
 

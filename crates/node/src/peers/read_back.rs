@@ -165,7 +165,8 @@ fn a_backfilled_change_is_shipped_apart_as_a_remnant() {
             Change::sign(&key, TreeId::default(), parents, offset, Kind::Opaque, Payload::Inline(Bytes::new()));
         let (change, ty, end) = (change.unwrap(), TypeName::members(), offset + 1);
         let (space, tree, root, tip, previous, ties) = Default::default();
-        let logged = Logged { space, ty, tree, id: change.id(), root, tip, previous, end, tag, ties };
+        let logged =
+            Logged { space, ty, tree, id: change.id(), root, tip, previous, end, tag, ties, has_large_payload: false };
         Ok(Record { offset, end, entry: Entry::Change(logged, change.into_body()) })
     };
     let parts = frame((0..).zip([0, BACKFILLED.0, 0]).map(record), 0..3, 3, |_| true).unwrap();

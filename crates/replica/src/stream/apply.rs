@@ -113,7 +113,8 @@ impl Space {
         };
         if source != Source::Content && !ty.is_members() {
             self.goal.take_if(|_| !matches!(arrival.message, ToDevice::Feed { is_for_goal: true, .. }));
-            self.session.iter_mut().for_each(|session| session.is_level = false);
+            let is_passing = matches!(arrival.message, ToDevice::Feed { is_passing: true, .. });
+            self.session.iter_mut().for_each(|session| session.is_level &= is_passing);
         }
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
         let may_set_back = self.may_set_back(&ty, source);

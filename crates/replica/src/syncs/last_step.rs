@@ -1,11 +1,11 @@
 //! When a `sync` may pause the feed.
 //!
-//! A sync must not end on a part of a batch, so it needs a moment with all types at one cut and nothing pending. A busy
-//! space has such a moment only if the feed is paused. But a pause stops live changes, so it is given up if it is not
-//! over soon, and tried again once the content that was in its way has come.
+//! A sync ends with no part of a batch and nothing pending. A busy space has such a moment only if the feed is paused. Most
+//! small changes pass a pause, and while it keeps back only large payloads, it lasts as long as content is arriving.
 //!
-//! If the space gets content faster than the link takes it, each try finds more in its way than the last. Only then is
-//! the pause held, for as long as content is arriving.
+//! One that is in the way of other changes is given up if it is not over soon, and tried again once the content that it
+//! waited for has come. If the space gets content faster than the link takes it, each try finds more of that than the
+//! last. Only then is the pause held whatever it keeps back.
 
 use std::time::Duration;
 
@@ -39,6 +39,7 @@ pub(super) struct Pause {
     pub barrier: Option<u64>,
     /// When the cut had come, or when content was last seen to be arriving.
     look: Option<Look>,
+    is_long: bool,
 }
 
 /// The closing of all the syncs of a space that have what they were owed.
@@ -54,20 +55,27 @@ pub(super) struct LastStep {
 
 impl LastStep {
     pub fn begin(&mut self) {
-        self.pause.get_or_insert(Pause { barrier: None, look: None });
+        self.pause.get_or_insert(Pause { barrier: None, look: None, is_long: false });
     }
 
-    /// Whether the feed is paused for however long the content takes.
-    pub fn is_held(&self) -> bool {
-        self.pause.is_some() && (self.highs >= HIGHS || self.failed_tries >= TRIES)
+    pub fn is_long(&self) -> bool {
+        self.pause.as_ref().is_some_and(|pause| pause.is_long)
     }
 
     /// Judges a pause that has its cut, on a link with this `lag`. Says whether it has been given up.
-    pub fn judge_pause(&mut self, now: Look, lag: Duration, backlog: impl Fn() -> u64, clock: &mut Clock) -> bool {
-        let is_held = self.is_held();
+    pub fn judge_pause(
+        &mut self,
+        now: Look,
+        (is_in_the_way, lag): (bool, Duration),
+        backlog: impl Fn() -> u64,
+        clock: &mut Clock,
+    ) -> bool {
+        let is_held = !is_in_the_way || self.highs >= HIGHS || self.failed_tries >= TRIES;
         let Some(pause) = &mut self.pause else { return false };
-        let (before, patience) = (*pause.look.get_or_insert(now), if is_held { STALLED } else { SHORT });
-        if !clock.due(before.at + patience + SHORT_LAGS * lag) {
+        let before = *pause.look.get_or_insert(now);
+        pause.is_long = pause.is_long || clock.due(before.at + SHORT + SHORT_LAGS * lag);
+        let is_due = if is_held { clock.due(before.at + STALLED + SHORT_LAGS * lag) } else { pause.is_long };
+        if !is_due {
             return false;
         }
         clock.again();

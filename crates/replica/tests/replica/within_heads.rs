@@ -146,6 +146,7 @@ impl Script {
             behind,
             state,
             is_for_goal: true,
+            is_passing: false,
         });
     }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use instep_model::TreeId;
-use instep_replica::Problem;
+use instep_model::{TreeId, TypeName};
+use instep_replica::{Problem, Target};
 use instep_sim::{Link, Options, Tablet, World, ms, secs};
 
 use crate::{cluster, fill, link};
@@ -108,6 +108,59 @@ fn nothing_starves_a_sync_on_a_link_that_is_slower_than_the_space() {
     for (story, step) in stories.into_iter().enumerate() {
         let took = Field::new(0.6).sync_amid(step);
         assert!(took < secs(150), "story {story} took {took:?}");
+    }
+}
+
+#[test]
+fn a_sync_beside_more_photos_than_the_link_takes_ends_soon_and_holds_up_no_order() {
+    let orders = std::cell::RefCell::new(Vec::new());
+    let took = Field::new(0.6).sync_amid(|field, count| {
+        field.shoot(1, 20_000);
+        count.is_multiple_of(10).then(|| field.world.create(field.tablet, "order"));
+        orders.borrow_mut().push(field.world.create(field.writer, "order").object);
+        let due = orders.borrow().iter().rev().nth(15).copied();
+        assert!(
+            due.is_none_or(|order| !field.world.heads(field.tablet, order).is_empty()),
+            "an order has waited for 3 s"
+        );
+    });
+    // The photos that it is owed take 12 s, and those that are saved meanwhile 16 s.
+    assert!(took < secs(40), "{took:?}");
+}
+
+/// The simulator checks that a sync ends on no part of a batch.
+#[test]
+fn a_sync_ends_on_whole_batches_while_lone_changes_pass() {
+    for batch_types in [["order", "photo"], ["order", "note"], ["note", "photo"]] {
+        let mut field = Field::new(0.6);
+        field.world.select(field.writer, &["order", "photo", "note"]);
+        field.sync_amid(|field, count| {
+            field.shoot(1, 20_000);
+            field.world.create(field.writer, "order");
+            let batch = batch_types.map(|ty| (Target::Create(TypeName::new(ty).unwrap()), Some(10)));
+            count.is_multiple_of(35).then(|| field.world.write_batch(field.writer, batch.into()).unwrap());
+        });
+    }
+}
+
+#[test]
+fn a_pause_that_keeps_back_small_changes_gives_way_to_them() {
+    for (ty, is_batch) in [("photo", false), ("order", true)] {
+        let mut field = Field::new(1.0);
+        field.shoot(1, 500_000);
+        field.world.run_for(ms(500));
+        let (token, tablet) = (field.world.start_sync(field.tablet).unwrap(), field.tablet);
+        field.world.run_for(secs(1));
+        field.shoot(1, 5_000_000);
+        field.world.run_for(secs(15));
+        if !is_batch {
+            field.shoot(1, 100_000);
+        }
+        let edits = vec![(Target::Create(TypeName::new(ty).unwrap()), None); 1 + usize::from(is_batch)];
+        let object = field.world.write_batch(field.writer, edits).unwrap()[0].object;
+        field.world.wait_until("it comes", secs(6), |world| !world.heads(tablet, object).is_empty());
+        assert!(!field.world.has_synced(tablet, token));
+        field.world.wait_until("the sync ends", secs(60), |world| world.has_synced(tablet, token));
     }
 }
 
