@@ -15,8 +15,19 @@ any owner has logged it, and a limit can act only before that. Two histories sho
    its own, whatever A has told them beforehand. If they accept, and A has, the limit is passed when it returns. If they refuse, and A has not, a space with no types
    has refused 3,000. If they wait, two sound owners do not save.
 
-The second has one way out: A hands its whole batch to a co-owner first, and the owners agree on an order of all batches with new types, so that B can finish A's.
-That is a consensus protocol beside the leaderless log, and the first history would still pass the limit.
+The first history is a proof: no protocol keeps the limit across a restore. For the second, a review saw a way out: A hands its whole batch to a co-owner first, and the owners agree on an order
+of all batches with new types, so that B can finish A's.
+
+## Without restores, it would cost saving a promise
+
+Every way out is a consensus protocol. Suppose that the limit were exact: a batch is refused only if it does not fit beside the saved ones, and two sound owners always decide. Let each owner be offered a batch of 3,000 types of its own,
+with a value in it. Then exactly one batch is saved, and every sound owner learns which. So three nodes have agreed on one of their values, although one may stop.
+
+No deterministic protocol does that in every run if messages can take any time (Fischer, Lynch and Paterson, 1985). Saving today needs no such agreement, since any two owners can finish anything. So a first write to a type would get
+a wait that no other write has: two sound owners that reach each other, and go on outbidding a third that is slow. Time-outs or chance make such a wait short in practice, as in Paxos, but give it no bound.
+It would not be rare, either. An owner cannot skip the agreement while the space is far from the limit, since one batch that it has not heard of can have 4,096 types. And votes would have to outlast wiped disks and changes of map, or wait for those.
+
+So an exact limit can be built only by making saving less available, and would still not hold. It was not built. The limit is there to stop a program that names a type for each object, which the quota does as well.
 
 ## Options
 
@@ -32,6 +43,6 @@ That is a consensus protocol beside the leaderless log, and the first history wo
 An owner refuses a new type once it knows of 4,096. Each of three can admit that many unseen by the others, so a space can have up to 12,288, and all of it works.
 A device that brings back saved changes after a restore [says so](bugs/own-saved-change-is-refused-past-the-limit-on-types.md), and is held only to that number.
 
-A review pointed out that the second history has a way out, so the case that asks for an exact limit stays, as expected to fail.
+The case that asks for an exact limit stays, as expected to fail.
 `large_data/space_past_the_limit_on_types_fails_or_keeps_growing` passes the limit in the same way, and then requires that each owner refuses further types,
 that the saved ones can be written to, that a wiped owner refills, and that a new device gets them all.
