@@ -414,9 +414,16 @@ impl Space {
                 }
             }
             End::NotAMember => {
-                self.end_session(core);
+                let may_appeal = self.denied.as_ref().is_none_or(|it| !it.is_heard)
+                    && self.members.role(&core.config.key.id()).is_some();
+                let owners = core.config.map.owners(&self.id);
+                // A relay takes no offers, so only an owner can hear the appeal.
+                if let Some(relay) = self.end_session(core).filter(|node| may_appeal && !owners.contains(node)) {
+                    self.route.redirected(core, relay, &owners);
+                    return Ok(());
+                }
                 self.route.worked();
-                let appealed = self.denied.as_ref().is_none_or(|it| !it.is_heard) && self.appeal(core, conn)?;
+                let appealed = may_appeal && self.appeal(core, conn)?;
                 let denial = self.denied.get_or_insert_default();
                 denial.is_final = !appealed;
                 denial.backoff.pause_up_to(core, LONGEST_DENIAL_PAUSE);
@@ -432,11 +439,10 @@ impl Space {
         Ok(())
     }
 
-    /// Offers the held membership, if by that this device is a member: a cluster restored from a backup may lack it.
+    /// Offers the held membership, by which this device is a member: a cluster restored from a backup may lack it.
     fn appeal(&mut self, core: &mut Core, conn: ConnId) -> Result<bool> {
         let ty = TypeName::members();
-        let stub = core.store.stub(self.id, &ty, self.members.tree())?;
-        let Some(stub) = stub.filter(|_| self.members.role(&core.config.key.id()).is_some()) else { return Ok(false) };
+        let Some(stub) = core.store.stub(self.id, &ty, self.members.tree())? else { return Ok(false) };
         let (mut frames, mut frame) = (Vec::new(), Vec::new());
         for record in self.held_records(core, &ty, &stub)? {
             record.encode(&mut frame);

@@ -176,6 +176,22 @@ fn a_device_on_a_relay_writes_syncs_and_widens_and_is_cut_off_when_revoked() {
 }
 
 #[test]
+fn a_revoked_device_that_is_sent_to_a_relay_is_told_so_and_has_its_writes_refused() {
+    let mut hot = HotSpace::new();
+    for (revoked, _) in hot.relayed().into_iter().take(3) {
+        hot.world.isolate(revoked);
+        hot.world.drop_connections(revoked, None);
+        let revocation = hot.world.grant(&[revoked], None::<Role>);
+        hot.world.wait_saved(revocation);
+        hot.world.create(revoked, "order");
+        hot.world.reconnect(revoked);
+        hot.write_for(10);
+        let status = hot.world.status(revoked);
+        assert!(matches!(status.link, instep_replica::Link::Denied(_)) && status.refused == 1, "{status:?}");
+    }
+}
+
+#[test]
 fn a_device_that_must_compare_is_not_passed_to_and_fro() {
     let mut hot = HotSpace::new();
     for (reader, _) in hot.relayed() {

@@ -234,7 +234,8 @@ impl Feed {
         cursors: &[(TypeName, Cursor)],
     ) -> Welcome {
         self.note_arrival(source.me(), id);
-        if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive) {
+        // One who is no member may have to appeal, which a relay cannot hear.
+        if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive) || source.role(id, &guest.device) == Ok(None) {
             return Welcome::Serve;
         }
         let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id));
