@@ -4,7 +4,7 @@
 //! without such a lock, here or in a folder above, is a dead export's.
 
 use std::{
-    ffi::{OsStr, OsString},
+    ffi::OsStr,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -15,6 +15,8 @@ use instep_device::TreeId;
 
 const PREFIX: &str = ".instep-";
 const LOCK_SUFFIX: &str = ".lock";
+/// ntfs-3g leaves some entries out of a listing that is read in small pieces, so emptying a folder can take several passes.
+const MOST_PASSES: usize = 64;
 
 /// One export's claim to its hidden files.
 pub struct Mark {
@@ -41,7 +43,8 @@ impl Mark {
 
     /// Removes what dead exports have left in `folder`, below `root`. What cannot be removed does no harm.
     pub fn clear_away(&self, root: &Dir, folder: &Path) {
-        for name in names_in(root, folder).unwrap_or_default() {
+        for entry in root.read_dir(Path::new(".").join(folder)).into_iter().flatten().flatten() {
+            let name = entry.file_name();
             if mark_of(&name).is_some_and(|mark| mark != self.name && self.is_dead(mark, folder)) {
                 drop(remove_all(root, &folder.join(name)));
             }
@@ -62,20 +65,16 @@ impl Drop for Mark {
     }
 }
 
-/// Removes a file, or a folder with all that is in it. It follows no link.
+/// Removes a file, or a folder with all that is in it.
 pub fn remove_all(root: &Dir, path: &Path) -> io::Result<()> {
-    match root.remove_file(path) {
-        Err(_) if root.symlink_metadata(path)?.is_dir() => {
-            names_in(root, path)?.iter().try_for_each(|name| remove_all(root, &path.join(name)))?;
-            root.remove_dir(path)
+    let mut outcome = root.remove_file(path).or_else(|_| root.remove_dir_all(path));
+    for _ in 0..MOST_PASSES {
+        if !outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
+            break;
         }
-        removed => removed,
+        outcome = root.remove_dir_all(path);
     }
-}
-
-/// Lists a whole folder before anything in it is removed: ntfs-3g would skip entries otherwise.
-fn names_in(root: &Dir, folder: &Path) -> io::Result<Vec<OsString>> {
-    root.read_dir(Path::new(".").join(folder))?.map(|entry| Ok(entry?.file_name())).collect()
+    outcome
 }
 
 /// Whether this is the name of a hidden file or folder of an export.
