@@ -8,6 +8,8 @@
 
 **Fix.** The lock is opened as it is. If the whole reserve is needed and cannot be truncated, it is removed.
 
-**Left.** A command also overwrites `api/address`, which btrfs can refuse. More rarely, opening itself still fails with "the disk is full", for a cause that is not known. `device_disk/commands_fail_on_a_device_at_its_quota` in `checks/bugs` is expected to fail.
+Commands still failed there, since they [overwrite `api/address`](unwritable-address-fails-every-command.md), and since closing failed if its last commit did not fit. Closing now succeeds then: each call has had its own answer.
 
-**Test.** `taking_the_lock_changes_no_file` in `crates/disk`. Removing the reserve has no test.
+**Left.** More rarely, opening itself has failed with "the disk is full", for a cause that is not known.
+
+**Test.** `taking_the_lock_changes_no_file` in `crates/disk`. `device_disk/commands_fail_on_a_device_at_its_quota` in `checks/bugs`. Removing the reserve has no test.

@@ -12,6 +12,6 @@
 For the first, "failed" was the wrong answer, and is now given only once the withdrawal is durable: see [the decision](../unconfirmed-calls.md).
 For the second, the withdrawal is fsynced in both copies and asks for a flush, which drops the write's commit and its record together.
 
-**Cost.** One flush for each failed fsync that had writes waiting. Until that flush, damage to both copies of the withdrawal can still bring the write back.
+**Cost.** One flush for each failed fsync that had writes waiting. It is left out on a full disk. Until that flush, damage to both copies of the withdrawal can still bring the write back.
 
 **Test.** `outcomes::a_flush_that_fails…` and `a_failed_write_is_gone…` in `crates/replica`; `driver::commits::tests` and `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.

@@ -8,7 +8,7 @@
 
 **Fix.** Under half the headroom, a backlog's new objects leave without becoming content, and are fetched once there is room. On a tight disk, a backlog that has drained asks for a flush. After a flush that was asked for, as by narrowing, a failed merge is tried at once.
 
-A model testing that fix then filled the disk before the device came online, which left no room at all. That case is **open**.
+A model testing that fix then filled the disk before the device came online, which left no room at all. A saved change leaves only once its heads are stored, and those did not fit.
 
 **Tried, and undone.** Once nothing was unsaved on a tight disk, the spares of the records were deleted, and no content was taken until the backlog had left. A review and a model testing the change found three bugs in it, each worse than a full disk:
 
@@ -16,11 +16,13 @@ A model testing that fix then filled the disk before the device came online, whi
 - A sound spare was deleted unread beside a damaged run, at any opening under the headroom. Repeats of keyed writes then doubled their objects.
 - A space that was not served never drained its outbox, so content stopped in all spaces until a restart.
 
-A second attempt should compare both copies first, act only after a real backlog, and end as soon as there is room.
+**Second fix.** An outbox of over 1 MiB [holds back the room that it needs to leave](../room-for-a-backlog.md). Simulated fills then showed two more causes:
 
-**Cost.** On a tight disk some of the device's own objects are pending for a while, and are downloaded.
+- All edits that a barrier covered became content in one commit, which takes three times their size. On a tight disk they now leave in slices, and wait for each flush.
+- The commit log took the whole loan before a flush was due, most of all under a quota. So there is one every 2 MiB meanwhile.
 
-**Left.** A quota gives no warning, and edits of held objects [have to be kept](own-edit-is-undone-on-a-tight-disk.md). So in those cases it can still take narrowing.
-With 100-byte writes on a disk of 60 MB, too small for their content, one run in three kept its dead records even after narrowing. With spares that give way again after a merge, one run in five still had them after 12 s. Asking for one more flush at the end did not help (four of twelve), and was taken out. The cause is not known.
+**Cost.** On a tight disk some of the device's own objects are pending for a while, and are downloaded. A disk holds a smaller backlog: about a third of its size, and a quarter for edits or tiny writes.
 
-**Test.** `full_disk::a_backlog_that_takes_most_of_the_disk…` in `crates/replica`. `a_backlog_that_has_filled_the_disk…` is expected to fail.
+**Left.** In the simulator a quota of 16 MiB still stuck, since the two commit logs alone take half of it; 24 MiB did not. A backlog that 0.7.0 wrote gets its reserve only if there is room at the upgrade.
+
+**Test.** `full_disk::a_backlog_…` in `crates/replica`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

@@ -42,6 +42,8 @@ pub(crate) enum Table {
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.
     Discarded = b'd',
+    /// The id of such a change, and no value. It is known not to have begun the batch of 0.7.0 that follows it.
+    DiscardedApart = b'e',
     /// A tree id and a hash; the key of that large payload, whose change was discarded or withdrawn, until it is removed.
     Dropped = b'g',
     /// A type's name, a zero byte and an application's key; what was created with that key.
@@ -64,7 +66,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 17] = [
+    pub const OF_A_SPACE: [Self; 18] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -77,6 +79,7 @@ impl Table {
         Self::Verdicts,
         Self::Refused,
         Self::Discarded,
+        Self::DiscardedApart,
         Self::Dropped,
         Self::Keys,
         Self::Changed,

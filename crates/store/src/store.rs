@@ -163,6 +163,11 @@ impl<S: Side> StoreOf<S> {
         self.index.is_overflowing()
     }
 
+    /// Whether a flush is under way that has not failed. It is about to free the commits before it.
+    pub fn is_flushing(&self) -> bool {
+        self.index.is_flushing()
+    }
+
     /// Whether jobs are behind, so that bulk writers should pause until one ends.
     pub fn is_backlogged(&self) -> bool {
         self.index.is_backlogged()

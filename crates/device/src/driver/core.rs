@@ -130,7 +130,11 @@ impl Core {
     pub(super) fn flush(&mut self) -> Result<()> {
         let flushed = self.replica.flush();
         self.decide_writes();
-        flushed.inspect_err(|_| drop(self.replica.flush()))?;
+        match flushed.inspect_err(|_| drop(self.replica.flush())) {
+            // Each call has had its own answer. What else has not fitted can be fetched or worked out again.
+            Err(instep_replica::Error::StorageFull) => return Ok(()),
+            flushed => flushed?,
+        }
         let ((now, _), waiters) = (self.clock.read(), &mut self.waiters);
         while let Some(output) = self.replica.poll(now) {
             if let Output::Event(event) = output {

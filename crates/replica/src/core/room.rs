@@ -70,7 +70,7 @@ impl DiskRoom {
     }
 
     pub fn is_tight(&self) -> bool {
-        self.room.free_bytes < TIGHT_BYTES || self.reserve.bytes() < self.whole_bytes
+        self.room.free_bytes < TIGHT_BYTES || self.reserve.bytes() < self.whole_bytes || self.backlog.has_met_quota()
     }
 
     /// How many bytes of bulk may be on their way.
@@ -146,6 +146,14 @@ impl DiskRoom {
 }
 
 impl super::Core {
+    /// Has the next commit start a flush, which drops all before it. Damage to a commit that has taken writes back can
+    /// then no longer bring them out again. On a full disk, trying would take the room of new writes.
+    pub fn drop_earlier_commits(&mut self) {
+        if self.room.level() > Level::Nothing {
+            self.store.flush_next();
+        }
+    }
+
     /// Whether the disk can take nothing that is received. Turning to another node would only have it sent again.
     pub fn is_blocked(&self) -> bool {
         self.room.level() == Level::Nothing || self.check_disk().is_err()

@@ -247,6 +247,8 @@ pub(crate) struct Outbox {
     children: BTreeSet<(u64, Seq)>,
     /// Trees whose entry or queued changes have moved since their overlay was made.
     pub stale: BTreeMap<TreeId, News>,
+    /// Changes that are free to leave, and did not fit in their commit.
+    put_off: VecDeque<(TreeId, Vec<Seq>)>,
     /// How many numbers each lane has given out.
     taken: [u64; 3],
     /// How many changes have left for the index since the outbox was last nearly empty, and their bytes.
@@ -339,6 +341,7 @@ impl Outbox {
             payloads,
             children,
             stale,
+            put_off,
             batches: _,
             broken: _,
             foreign: _,
@@ -357,6 +360,7 @@ impl Outbox {
         self.payloads.extend(payloads);
         self.children.extend(children);
         self.stale.extend(stale);
+        self.put_off.extend(put_off);
         for (ty, TypeOverlay { trees, hash, created, present }) in types {
             let totals = self.types.entry(ty).or_default();
             totals.trees.extend(trees);

@@ -140,7 +140,28 @@ impl RefusedList {
             let (seq, (reason, record)) = (outbox.take_seq(Lane::Lost), &unnumbered[at]);
             list.add(space, record, *reason, Place::alone(seq));
         }
+        list.doubt_earlier_discards(store, space)?;
         Ok(list)
+    }
+
+    /// 0.7.0 stored neither a batch's length nor where it began. So a change that it discarded just before a batch may have
+    /// been that batch's first, unless it ended another.
+    fn doubt_earlier_discards(&mut self, store: &Store, space: SpaceId) -> Result<()> {
+        for entry in Table::Discarded.scan(store, space) {
+            let (name, value) = entry?;
+            let Ok(seq) = meta::decode::<Seq>(&value) else { continue };
+            let Some(next) = self.unsized_after(seq).filter(|_| self.members(seq).next().is_none()) else { continue };
+            if undamaged(store.meta(&Table::DiscardedApart.key(space, &name)))?.flatten().is_none() {
+                self.changes.entry(next).and_modify(|it| it.place.changes = Some(0));
+            }
+        }
+        Ok(())
+    }
+
+    /// The change that has the number after `seq`, if the length of its batch is not stored.
+    fn unsized_after(&self, seq: Seq) -> Option<ChangeId> {
+        let (next, id) = self.order.range((seq.checked_add(1)?, ChangeId([0; 32]))..).next()?;
+        (*next == seq + 1 && self.changes[id].place.changes.is_none()).then_some(*id)
     }
 
     fn add(&mut self, space: SpaceId, record: &Record, reason: Reason, place: Place) {
@@ -338,6 +359,9 @@ impl Space {
                 RefusedList::store(&mut core.store, self.id, record, *reason, *place)?;
             }
             store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
+            if self.refused.unsized_after(rejection.place.seq).is_some() {
+                Table::DiscardedApart.put(&mut core.store, self.id, &id.0, &())?;
+            }
             Table::Discarded.put(&mut core.store, self.id, &id.0, &rejection.place.seq)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
         })?;

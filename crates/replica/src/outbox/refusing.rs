@@ -73,8 +73,11 @@ impl Space {
         slice.iter_mut().for_each(|(seq, reason)| *reason = doomed.remove(seq).unwrap_or(*reason));
         if !doomed.is_empty() {
             core.clock.again();
+        } else if !slice.is_empty() {
+            core.drop_earlier_commits();
         }
         for (&seq, &reason) in &slice {
+            core.store.make_durable_twice();
             let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
             let changes = Some(self.outbox.size(last).changes as u32);
             self.list_refused(core, &record, reason, Place { seq, last, changes })?;

@@ -21,6 +21,8 @@ use crate::{
 
 /// Once this much has left the outbox, the rest of it is bulk.
 const BULK_BYTES: usize = 1 << 20;
+/// A commit takes three times the room of the content in it, so on a tight disk no more than this leaves in one.
+const TIGHT_SLICE_BYTES: usize = 512 << 10;
 /// A backlog counts as drained once this many changes have left for each that stays.
 const DRAINED_PER_QUEUED: usize = 8;
 
@@ -78,6 +80,16 @@ impl Outbox {
             }
         }
         free
+    }
+
+    /// Takes `leaving` changes out of what is left of a slice, and keeps those that do not fit for a later one.
+    fn put_off_beyond(&mut self, tree: TreeId, leaving: &mut BTreeSet<Seq>, slice_bytes: &mut usize) {
+        let mut is_beyond = |seq: &&Seq| {
+            std::mem::replace(slice_bytes, slice_bytes.saturating_sub(self.changes[seq].bytes as usize)) == 0
+        };
+        if let Some(first) = leaving.iter().find(&mut is_beyond).copied() {
+            self.put_off.push_back((tree, leaving.split_off(&first).into_iter().collect()));
+        }
     }
 
     /// Whether a covered change has stopped being a head, with nothing to show that the index still covers it. A restore
@@ -161,8 +173,9 @@ impl Space {
     /// While a tree's entry only moves forward, that costs nothing for the changes that stay queued.
     pub fn refresh_overlays(&mut self, core: &mut Core, retiring: bool) -> Result<()> {
         let mut not_retired = Vec::new();
+        let mut slice_bytes = if retiring { self.slice_bytes(core) } else { usize::MAX };
         while let Some((tree, News { mut is_upset, has_parent, stored, proven, due, mut moved })) =
-            self.outbox.stale.pop_first()
+            self.outbox.stale.pop_first().or_else(|| (retiring && slice_bytes > 0).then(|| self.next_put_off())?)
         {
             let Some(edited) = self.outbox.trees.get(&tree) else { continue };
             let (ty, old_end) = (edited.ty.clone(), edited.overlay.stored_to);
@@ -181,7 +194,8 @@ impl Space {
             }
             let is_covered = |seq: &Seq| self.outbox.changes.get(seq).is_some_and(|queued| queued.is_covered);
             due.iter().filter(|seq| !is_covered(seq)).for_each(|seq| self.offers.offer_again(*seq));
-            let leaving = self.outbox.free_to_leave(covered.iter().copied().chain(proven).collect());
+            let mut leaving = self.outbox.free_to_leave(covered.iter().copied().chain(proven).collect());
+            self.outbox.put_off_beyond(tree, &mut leaving, &mut slice_bytes);
             for seq in covered.iter().filter(|seq| !leaving.contains(seq)).chain(&leaving) {
                 // A parent that the index still has as a head becomes one again.
                 let queued = &self.outbox.changes[seq];
@@ -209,7 +223,29 @@ impl Space {
             self.outbox.set_overlay(tree, overlay);
         }
         not_retired.into_iter().for_each(|tree| self.outbox.upset(tree));
+        // Otherwise the end of the store's job brings the next turn.
+        if !self.outbox.put_off.is_empty() && self.slice_bytes(core) > 0 {
+            core.clock.again();
+        }
         Ok(())
+    }
+
+    /// How much may leave the outbox in the next commit. On a tight disk a backlog must not outrun the flushes.
+    fn slice_bytes(&self, core: &Core) -> usize {
+        match core.room.is_tight() && self.outbox.claim.record_bytes > TIGHT_SLICE_BYTES as u64 {
+            false => usize::MAX,
+            true if core.store.is_flushing() => 0,
+            true => TIGHT_SLICE_BYTES,
+        }
+    }
+
+    /// The next tree with changes that could have left in an earlier commit.
+    fn next_put_off(&mut self) -> Option<(TreeId, News)> {
+        let (tree, seqs) = self.outbox.put_off.pop_front()?;
+        // Placing a tree anew forgets what a barrier has shown, and only another verdict brings another barrier.
+        let uncovered = seqs.iter().filter(|seq| self.outbox.changes.get(seq).is_some_and(|it| !it.is_covered));
+        uncovered.for_each(|seq| self.offers.offer_again(*seq));
+        Some((tree, News { proven: seqs, ..News::default() }))
     }
 
     /// Works out which of a tree's changes are overlaid, forgets which are covered, and returns those that are stored.

@@ -2,7 +2,6 @@
 //!
 //! Their commits stay in the log, and a later fsync would make them durable. So the commit that removes them must not be
 //! able to fail: it reads nothing, needs no room, and is made in the same step as the failure is told.
-//! A flush follows, which drops those commits, so that damage to the withdrawal cannot bring them back.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -78,7 +77,7 @@ impl Replica {
                 core.store.commit_written().unwrap_or_else(|error| tracing::warn!(%error, "cannot write a withdrawal"));
             }
             space.guarded(core, |_, _| Ok(()));
-            core.store.flush_next();
+            core.drop_earlier_commits();
             core.store.commit().unwrap_or_else(|error| tracing::warn!(%error, "cannot flush after a withdrawal"));
         }
     }

@@ -149,7 +149,7 @@ fn no_lost_commit_has_a_discarded_write_saved() {
     });
 }
 
-/// The write is in one run of `meta`. Its refusal and its discard are in the next, which is lost in both copies.
+/// The write is in one run of `meta`. Its refusal and its discard are in the next two, which are lost in both copies.
 #[test]
 fn no_lost_block_has_a_discarded_write_saved() {
     for is_met_while_open in [false, true] {
@@ -177,8 +177,8 @@ fn no_lost_block_has_a_discarded_write_saved() {
         };
         let files = depot.world.disk(crew).files().into_iter();
         let runs = Vec::from_iter(files.map(|(path, _)| path).filter(|path| path.contains("/meta-")));
-        assert!(runs.len() > 1, "{runs:?}");
-        depot.world.flip_both_copies(crew.host, runs.iter().max().unwrap(), 20);
+        assert!(runs.len() > 2, "{runs:?}");
+        runs.iter().rev().take(2).for_each(|run| depot.world.flip_both_copies(crew.host, run, 20));
         if is_met_while_open {
             let stored = depot.world.call(crew, |replica, _| replica.store_mut().scan_meta(b"o", b"o").count());
             assert_eq!(stored, 1, "the damage brings the record back");

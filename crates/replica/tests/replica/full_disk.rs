@@ -131,8 +131,8 @@ enum Limit {
 }
 
 /// Writes batches of `count` changes of so many `bytes` offline, to new objects or to old ones, until the disk is full.
-fn fill_and_save(limit: Limit, (bytes, count): (usize, usize), are_edits: bool) {
-    const ROOM_BYTES: u64 = 50 << 20;
+fn fill_and_save(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: bool) {
+    let room_bytes = room_mib << 20;
     let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
     let space = world.create_space();
     let tablet = world.join(space, &["order"]);
@@ -146,13 +146,13 @@ fn fill_and_save(limit: Limit, (bytes, count): (usize, usize), are_edits: bool) 
     world.isolate(tablet);
     let disk = world.disk(tablet).clone();
     match limit {
-        Limit::Quota => world.set_quota(tablet, ROOM_BYTES),
-        Limit::Disk => world.set_free_bytes(tablet, Some(ROOM_BYTES)),
-        Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * ROOM_BYTES)),
+        Limit::Quota => world.set_quota(tablet, room_bytes),
+        Limit::Disk => world.set_free_bytes(tablet, Some(room_bytes)),
+        Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * room_bytes)),
     }
     world.crash(tablet, instep_sim::Crash::Kill);
     world.start(tablet);
-    while disk.used_bytes() < ROOM_BYTES + (2 << 20) && world.write_batch(tablet, batch.clone()).is_ok() {
+    while disk.used_bytes() < room_bytes + (2 << 20) && world.write_batch(tablet, batch.clone()).is_ok() {
         world.run_for(instep_sim::ms(20));
     }
     if limit == Limit::Neighbour {
@@ -172,16 +172,24 @@ fn fill_and_save(limit: Limit, (bytes, count): (usize, usize), are_edits: bool) 
 
 #[test]
 fn a_backlog_of_edits_or_of_tiny_writes_leaves_a_disk_that_it_has_filled() {
-    fill_and_save(Limit::Disk, (4000, 20), true);
-    fill_and_save(Limit::Disk, (100, 500), false);
+    fill_and_save(Limit::Disk, 50, (4000, 20), true);
+    fill_and_save(Limit::Disk, 130, (4000, 20), true);
+    fill_and_save(Limit::Disk, 50, (100, 500), false);
 }
 
 #[test]
 fn a_backlog_leaves_a_quota_that_it_has_used_up() {
-    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Quota, (4000, 20), are_edits));
+    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Quota, 50, (4000, 20), are_edits));
 }
 
 #[test]
 fn a_backlog_leaves_a_disk_that_another_program_has_filled() {
-    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Neighbour, (4000, 20), are_edits));
+    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Neighbour, 50, (4000, 20), are_edits));
+}
+
+/// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
+#[test]
+#[should_panic(expected = "all is saved and present")]
+fn a_backlog_leaves_a_quota_that_the_commit_logs_take_half_of() {
+    fill_and_save(Limit::Quota, 16, (4000, 20), false);
 }

@@ -4,7 +4,10 @@ use instep_model::{ChangeId, Role, TreeId};
 use instep_replica::{Refused, SaveState, Target};
 use instep_sim::{Crash, ms, secs};
 
-use crate::Depot;
+use crate::{
+    Depot,
+    damaged_batches::{commit_bodies, flip_both},
+};
 
 impl Depot {
     /// Has the crew make `writes` offline, and be revoked before it comes back.
@@ -112,20 +115,35 @@ fn what_follows_a_discarded_change_stays_refused_with_its_batch_and_paging_goes_
 
 #[test]
 fn a_batch_that_has_lost_any_one_change_stays_refused_with_what_follows_it() {
-    // 0.7.0 stored no batch's length, so there damage to a batch's first change goes unseen.
-    let cases = (0..3).flat_map(|gone| [(gone, true, false), (gone, false, false), (gone, true, true)]);
-    for (gone, is_discarded, is_of_0_7_0) in cases.chain([(1, false, true), (2, false, true)]) {
-        retry_after_losing(gone, is_discarded, is_of_0_7_0);
+    for (gone, loss) in (0..3).flat_map(|gone| [Loss::Discard, Loss::Damage].map(|loss| (gone, loss))) {
+        retry_after_losing(gone, loss, false);
+        if (gone, loss) != (0, Loss::Damage) {
+            retry_after_losing(gone, loss, true);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "a part of a batch is saved")]
-fn a_batch_whose_first_change_went_under_0_7_0_stays_refused() {
-    retry_after_losing(0, false, true);
+fn a_batch_that_lost_a_change_to_a_discard_under_0_7_0_stays_refused() {
+    (0..3).for_each(|gone| retry_after_losing(gone, Loss::EarlierDiscard, true));
 }
 
-fn retry_after_losing(gone: usize, is_discarded: bool, is_of_0_7_0: bool) {
+/// An open bug: see journal/bugs/retry-saves-part-of-a-batch-from-0-7-0.md.
+#[test]
+#[should_panic(expected = "a part of a batch is saved")]
+fn a_batch_of_0_7_0_whose_first_change_is_lost_to_damage_stays_refused() {
+    retry_after_losing(0, Loss::Damage, true);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Discard,
+    /// By 0.7.0.
+    EarlierDiscard,
+    Damage,
+}
+
+fn retry_after_losing(gone: usize, loss: Loss, is_of_0_7_0: bool) {
     let mut depot = Depot::new(3);
     let (crew, space) = (depot.crew, depot.space);
     let (batch, follower, whole) = depot.be_refused(|Depot { world, .. }| {
@@ -137,8 +155,12 @@ fn retry_after_losing(gone: usize, is_discarded: bool, is_of_0_7_0: bool) {
     depot.world.call(crew, |replica, _| {
         let store = replica.store_mut();
         for (key, value) in store.scan_meta(b"r", b"r").map(Result::unwrap).collect::<Vec<_>>() {
-            if !is_discarded && key.ends_with(&batch[gone].change.0) {
+            if loss != Loss::Discard && key.ends_with(&batch[gone].change.0) {
                 store.remove_meta(&key).unwrap();
+                if loss == Loss::EarlierDiscard {
+                    let number = u64::from_be_bytes(*value[1..].first_chunk().unwrap());
+                    store.put_meta(&[b"d", &key[1..]].concat(), &instep_wire::encode(&number)).unwrap();
+                }
             } else if is_of_0_7_0 {
                 store.put_meta(&key, &[&[value[0] & !0x40], &value[1..17], &value[21..]].concat()).unwrap();
             }
@@ -146,7 +168,7 @@ fn retry_after_losing(gone: usize, is_discarded: bool, is_of_0_7_0: bool) {
         store.commit_durably().unwrap();
     });
     depot.restart_crew();
-    if is_discarded {
+    if loss == Loss::Discard {
         depot.world.call(crew, |replica, _| replica.discard_refused(space, batch[gone].change)).unwrap();
         depot.restart_crew();
     }
@@ -155,6 +177,46 @@ fn retry_after_losing(gone: usize, is_discarded: bool, is_of_0_7_0: bool) {
     let rest = batch.iter().map(|it| it.change).filter(|id| *id != batch[gone].change);
     assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain([follower])), "a part of a batch is saved");
     assert!(whole.iter().all(|it| depot.world.is_saved(it.change)));
+}
+
+#[test]
+fn a_write_is_not_called_refused_before_that_is_durable() {
+    let mut depot = Depot::new(5);
+    let (crew, space) = (depot.crew, depot.space);
+    depot.world.isolate(crew);
+    let written = depot.world.create(crew, "order");
+    depot.set_role(None);
+    depot.world.set_disk_stalled(crew, true);
+    depot.come_back();
+    depot.world.wait_until("it is refused", secs(10), |world| world.status(crew).refused == 1);
+    let state = |depot: &Depot| depot.world.replica(crew).save_state(space, written.change).unwrap();
+    assert_eq!(state(&depot), SaveState::Unsaved);
+    depot.world.set_disk_stalled(crew, false);
+    depot.world.run_for(secs(1));
+    assert!(matches!(state(&depot), SaveState::Refused(_)));
+}
+
+#[test]
+fn no_commit_that_is_damaged_in_both_copies_puts_a_refused_write_back_in_the_outbox() {
+    let mut depot = Depot::new(5);
+    depot.be_refused(|depot| depot.world.create(depot.crew, "order"));
+    let Depot { mut world, crew, .. } = depot;
+    world.run_for(secs(2));
+    world.isolate(crew);
+    // Damage before a durable commit cannot pass for a torn one.
+    world.select(crew, &["order", "photo"]);
+    world.run_for(secs(2));
+    world.crash(crew, Crash::Kill);
+    world.note_corruption(crew.host);
+    let (disk, sound) = (world.disk(crew).clone(), world.disk(crew).snapshot());
+    let (path, bodies) = commit_bodies(&disk);
+    for body in bodies {
+        disk.rewind(&sound);
+        flip_both(&disk, &path, body);
+        world.start(crew);
+        assert_eq!(world.status(crew).unsaved, 0, "the refused write is back");
+        world.crash(crew, Crash::Kill);
+    }
 }
 
 #[test]

@@ -314,6 +314,11 @@ impl Index {
         writing && self.load_bytes() >= self.folder.overlay_bytes
     }
 
+    /// Whether a flush is under way that has not failed.
+    pub fn is_flushing(&self) -> bool {
+        self.jobs.flush.is_some() && self.jobs.flush_error.is_none()
+    }
+
     /// Takes in the results of the jobs that have run.
     pub fn collect(&mut self) {
         let jobs = &mut self.jobs;

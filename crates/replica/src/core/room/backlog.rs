@@ -19,8 +19,8 @@ const LEAST_RECORD_BYTES: u64 = 1 << 20;
 const COMMIT_LOG_BYTES: u64 = 8 << 20;
 /// The file grows by this much in a turn, and only while that leaves as much again.
 const STEP_BYTES: u64 = 1 << 20;
-/// The store fits its flushes to the size of the disk. It cannot see a quota, whose room the commits would then take.
-const QUOTA_FLUSH_BYTES: u64 = 2 << 20;
+/// The store fits its flushes to the size of the disk, so its commits would take all of a loan, or of a quota.
+const FLUSH_BYTES: u64 = 2 << 20;
 /// The pause after the disk has refused a step.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -53,18 +53,23 @@ pub(super) struct BacklogReserve {
     grow_at: Now,
     /// Until then the free room is on loan, and is not for content that can be fetched later.
     lent_until: Now,
-    /// Once a backlog has met a quota, the commit at which the next flush is asked for.
-    flush_at: Option<u64>,
+    has_met_quota: bool,
+    /// On loan or under a quota, the commit at which the next flush is asked for.
+    flush_at: u64,
 }
 
 impl BacklogReserve {
     pub fn new(file: Noise) -> Self {
-        let (claims, total, grow_at, lent_until, flush_at) = Default::default();
-        Self { file, claims, total, grow_at, lent_until, flush_at }
+        let (claims, total, grow_at, lent_until, has_met_quota, flush_at) = Default::default();
+        Self { file, claims, total, grow_at, lent_until, has_met_quota, flush_at }
     }
 
     pub fn is_on_loan(&self, now: Now) -> bool {
         now < self.lent_until
+    }
+
+    pub fn has_met_quota(&self) -> bool {
+        self.has_met_quota
     }
 
     pub fn note_claim(&mut self, space: SpaceId, claim: Claim) {
@@ -77,7 +82,7 @@ impl BacklogReserve {
         match self.total {
             Claim { record_bytes: ..LEAST_RECORD_BYTES, .. } => 0,
             Claim { record_bytes, leaving_bytes } => {
-                leaving_bytes + (2 * record_bytes).min(COMMIT_LOG_BYTES + 2 * overlay_bytes)
+                leaving_bytes + (3 * record_bytes).min(COMMIT_LOG_BYTES + 2 * overlay_bytes)
             }
         }
     }
@@ -98,10 +103,11 @@ impl DiskRoom {
 impl Core {
     /// Fits the file to the claims. If a space `is_draining`, saved changes of it wait for what its node sends.
     pub fn tend_backlog_reserve(&mut self, is_draining: bool) {
-        if self.room.backlog.flush_at.is_some_and(|at| self.store.committed() >= at) {
+        let backlog = &self.room.backlog;
+        if (backlog.has_met_quota || backlog.is_on_loan(self.clock.now)) && self.store.committed() >= backlog.flush_at {
             self.store.flush_next();
             if self.store.commit().is_ok() {
-                self.room.backlog.flush_at = Some(self.store.committed() + QUOTA_FLUSH_BYTES);
+                self.room.backlog.flush_at = self.store.committed() + FLUSH_BYTES;
             }
         }
         let (room, now, overlay_bytes) = (&mut self.room, self.clock.now, self.store.overlay_bytes() as u64);
@@ -109,7 +115,7 @@ impl Core {
         // Enough for a flush, and for the commits that come during it.
         let loan = 2 * (overlay_bytes + STEP_BYTES);
         if kept > 0 && is_draining && (room.is_refused || room.room.free_bytes < loan) {
-            room.backlog.flush_at = room.backlog.flush_at.or((room.room.free_bytes >= loan).then_some(0));
+            room.backlog.has_met_quota |= room.room.free_bytes >= loan;
             room.backlog.shrink_to(kept.saturating_sub(loan));
             (room.backlog.lent_until, room.is_refused) = (now + LONGEST_PAUSE, false);
         } else if kept > 2 * wanted {

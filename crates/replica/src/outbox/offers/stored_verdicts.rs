@@ -11,7 +11,7 @@ use instep_wire::Now;
 
 use super::Seq;
 use crate::{
-    Error, Replica, Result, SaveState, State,
+    Error, Event, Replica, Result, SaveState, State,
     core::Core,
     meta::{self, Table},
     outbox::Outbox,
@@ -123,6 +123,10 @@ impl Replica {
         space.check_loaded()?;
         Ok(match space.refused.changes.get(&change) {
             _ if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
+            // Until that is durable, a crash would put it back in the outbox.
+            Some(_) if core.is_telling(|event| matches!(event, Event::Refused { change: it, .. } if *it == change)) => {
+                SaveState::Unsaved
+            }
             Some(rejection) => SaveState::Refused(rejection.reason.text()),
             None if space.outbox.find(&change).is_some() || core.lately_saved.has(&change) => SaveState::Saved,
             None if space.refused.withdrawn.contains(&change) => {

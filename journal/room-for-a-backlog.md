@@ -1,0 +1,17 @@
+# How a saved backlog leaves a full disk
+
+A saved change leaves the outbox only once its heads are stored, and its record frees the disk only in a later merge. Both need room first.
+
+| option | why not, or why |
+|---|---|
+| Delete the second copies of the records | [Tried, and undone](bugs/saved-outbox-keeps-the-disk-full.md). The same files hold refused writes and keys, and on a full disk the copies may never have been made. |
+| Merge into the room of a second copy | Safer, but it too needs a copy that may be lacking, and each round rewrites the whole backlog. |
+| Drop saved changes before the index has them | Objects would go back, or all reads would have to fail until a sync. |
+| Refuse writes while less is free than the backlog needs | Neither a quota nor another program would respect that, and writes would fail beside free room. |
+| Hold back room for all of the content, and never leave any out | It would remove the rule that twice undid edits. But a backlog would take three times its size, and one that fits today would not. |
+| **Hold back room for heads, edits and commits, in a file** | Chosen. It deletes nothing, and adds no way for a write to fail. |
+
+The rule in `retire` stays: only a new object with a single change is left out, and that cannot be edited until it is back.
+The file is lent in small parts, so that downloads and new writes cannot take it all before the backlog has left.
+
+**Cost.** A backlog of over 1 MiB writes that much noise once: 320 bytes for each change, the size of each edit, and up to 32 MiB.
