@@ -26,6 +26,7 @@ Left: writers that never all catch up leave no waist, and each read of new heads
 
 Deriving the nonce from the key needs no storage. But a device that has lost or left its index would sign a second first change for the same root, with another
 time or payload, and a history is listed as having one. A record in the write's own commit costs about 150 bytes for each keyed object, and changes nothing on the wire.
+A [tag in the nonce](bugs/keyed-write-doubles-after-a-restore.md) stands in for a record that was lost with its folder.
 
 The record can outlive its write, which is taken back if its fsync fails. So a key counts only while its object or its refused change is here. The first version answered
 `not_held` after a restart on a device that had never been online, for ever. The test of a failed fsync showed it.

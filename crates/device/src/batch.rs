@@ -9,7 +9,7 @@ use std::{
 };
 
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
-use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target};
+use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target, WriteKey};
 
 use crate::{
     Result, Written,
@@ -33,6 +33,7 @@ pub(crate) struct Batch<'a> {
     driver: &'a Driver,
     space: SpaceId,
     time_ms: u64,
+    key: Option<WriteKey>,
     /// The writes that are not in `long`, each with its place in the batch.
     waiting: Vec<(usize, Staged)>,
     /// How many of their edits go to new objects.
@@ -46,6 +47,7 @@ pub(crate) struct Batch<'a> {
 pub(crate) struct Closed {
     space: SpaceId,
     time_ms: u64,
+    key: Option<WriteKey>,
     long: Option<LongWrite>,
     rest: Edits,
     written: Vec<Option<Written>>,
@@ -59,12 +61,15 @@ struct Edits {
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn new(driver: &'a Driver, space: SpaceId) -> Self {
+    pub(crate) fn new(driver: &'a Driver, space: SpaceId, key: Option<WriteKey>) -> Self {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        Self { driver, space, time_ms, waiting: Vec::new(), new_edits: 0, long: None, written: Vec::new() }
+        Self { driver, space, time_ms, key, waiting: Vec::new(), new_edits: 0, long: None, written: Vec::new() }
     }
 
     pub(crate) fn push(&mut self, write: Staged) -> Result<()> {
+        if let Some((key, (_, earlier))) = self.key.as_mut().zip(self.waiting.last()) {
+            key.add_earlier(&earlier.target, &earlier.contents);
+        }
         // Not after the push, so that the last write is always among those that wait.
         if self.new_edits >= PART_EDITS {
             self.store_new()?;
@@ -76,29 +81,25 @@ impl<'a> Batch<'a> {
     }
 
     /// Does all that is left but the commit.
-    pub(crate) fn close(self) -> Result<Closed> {
-        self.close_before(None)
-    }
-
-    /// [`Batch::close`], which keeps the last write for the commit, since the key is that write's.
-    pub(crate) fn close_for_key(mut self) -> Result<Closed> {
-        let last = self.waiting.pop();
-        self.close_before(last)
-    }
-
-    fn close_before(mut self, last: Option<(usize, Staged)>) -> Result<Closed> {
+    pub(crate) fn close(mut self) -> Result<Closed> {
+        // A key is stored with the last write, so that one is kept for the commit.
+        let last = self.key.as_ref().and_then(|key| {
+            let (place, mut last) = self.waiting.pop()?;
+            self.driver.stager.tag(key, last.contents.last_mut()?);
+            Some((place, last))
+        });
         if self.long.is_some() || self.new_edits > SHORT_EDITS {
             self.store_new()?;
         }
         self.waiting.extend(last);
-        let Self { driver, space, time_ms, waiting, long, written, .. } = self;
+        let Self { driver, space, time_ms, key, waiting, long, written, .. } = self;
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
         let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.ty);
         driver.stager.file_drafts(space, &mut rest.edits, type_of)?;
         driver.wait_for_disk()?;
         let held = held_heads(driver, space, &rest.edits)?;
         sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
-        Ok(Closed { space, time_ms, long, rest, written })
+        Ok(Closed { space, time_ms, key, long, rest, written })
     }
 
     /// Moves the waiting writes that start objects to the long write.
@@ -127,17 +128,17 @@ impl Closed {
         Ok((commit, (&written).into()))
     }
 
-    /// Commits under the key of the last write. If that has been used, no write is listed.
-    pub(crate) fn commit_once(self, key: &str, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
-        let (commit, changes) =
-            replica.write_keyed(self.space, key, (self.long, self.rest.edits), self.time_ms, now)?;
-        Ok((commit, changes.map_or(Vec::new(), |changes| in_order(self.written, &self.rest.ends, &changes))))
-    }
-
+    /// If it is a repeat under its key, no write is listed.
     pub(crate) fn commit(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
-        let (commit, changes) = match self.long {
-            Some(long) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
-            None => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
+        let (commit, changes) = match (&self.key, self.long) {
+            (Some(key), long) => {
+                match replica.write_keyed(self.space, key, (long, self.rest.edits), self.time_ms, now)? {
+                    (commit, Some(changes)) => (commit, changes),
+                    (commit, None) => return Ok((commit, Vec::new())),
+                }
+            }
+            (None, Some(long)) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
+            (None, None) => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
         };
         Ok((commit, in_order(self.written, &self.rest.ends, &changes)))
     }

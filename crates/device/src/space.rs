@@ -131,7 +131,7 @@ impl Space {
     /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ, and
     /// with [`Error::Refused`] while that change is on the refused list.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
-        let batch = self.stage([Write::create(ty.parse()?, content)])?;
+        let batch = self.stage(Some(key), [Write::create(ty.parse()?, content)])?;
         self.driver.write(|replica, now| batch.commit_keyed(key, replica, now))
     }
 
@@ -156,16 +156,16 @@ impl Space {
     /// Any number of new objects is stored a slice at a time, unseen. Other calls wait while changes to existing objects
     /// are stored, so keep those to some dozens where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
-        let batch = self.stage(writes)?;
+        let batch = self.stage(None, writes)?;
         self.driver.write(|replica, now| batch.commit(replica, now))
     }
 
-    /// [`Space::batch`], safe to repeat. The last write starts an object, and `key` is that write's as in
-    /// [`Space::create_keyed`]. If the key has been used, nothing is written and nothing is listed.
+    /// [`Space::batch`], safe to repeat. The last write starts an object, and has the `key` as in
+    /// [`Space::create_keyed`]. A repeat writes and lists nothing. If any write differs, it is [`Error::KeyReused`].
     #[doc(hidden)]
     pub fn batch_keyed(&self, key: &str, writes: Vec<Write<'_>>) -> Result<Vec<Written>> {
-        let batch = self.stage_then(writes, Batch::close_for_key)?;
-        self.driver.write(|replica, now| batch.commit_once(key, replica, now))
+        let batch = self.stage(Some(key), writes)?;
+        self.driver.write(|replica, now| batch.commit(replica, now))
     }
 
     /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
@@ -175,7 +175,7 @@ impl Space {
         write: Write<'_>,
         on_durable: impl FnOnce(Result<&Written>) + Send + 'static,
     ) -> Result<Written> {
-        let batch = self.stage([write])?;
+        let batch = self.stage(None, [write])?;
         self.driver.update(|core, now| {
             let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
@@ -185,23 +185,17 @@ impl Space {
     }
 
     /// Does all for a batch but its commit.
-    fn stage<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Closed> {
-        self.stage_then(writes, Batch::close)
-    }
-
-    fn stage_then<'a, 's>(
-        &'s self,
-        writes: impl IntoIterator<Item = Write<'a>>,
-        close: fn(Batch<'s>) -> Result<Closed>,
-    ) -> Result<Closed> {
+    fn stage<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Closed> {
         // Staging writes to the folder, which may be another opening's once this device has closed.
         self.driver.ensure_writable()?;
         // That opening clears away this one's drafts, which is no fault of the disk.
-        self.stage_each(writes).and_then(close).map_err(|error| self.driver.ensure_writable().err().unwrap_or(error))
+        let closed = self.stage_each(key, writes).and_then(Batch::close);
+        closed.map_err(|error| self.driver.ensure_writable().err().unwrap_or(error))
     }
 
-    fn stage_each<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
-        let (mut batch, mut selection) = (Batch::new(&self.driver, self.id), None);
+    fn stage_each<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
+        let key = key.map(instep_replica::WriteKey::new).transpose()?;
+        let (mut batch, mut selection) = (Batch::new(&self.driver, self.id, key), None);
         for write in writes {
             // Better to refuse now than after gigabytes have been copied.
             let streamed = match write.streams_to() {
@@ -312,20 +306,24 @@ impl Space {
         self.driver.read(|replica| replica.snapshot(self.id, ty))
     }
 
-    /// The one object whose id starts with these hex digits.
+    /// The one object whose id starts with these hex digits. One whose creation is on the refused list counts too.
     pub fn resolve(&self, id_prefix: &str) -> Result<TreeId> {
         let prefix = id_prefix.to_ascii_lowercase();
         let lowest = format!("{prefix:0<64}").parse().ok().filter(|_| !prefix.is_empty());
-        let lowest = lowest.ok_or_else(|| Error::Invalid(format!("{id_prefix:?} is not the start of an object id")))?;
+        let lowest: TreeId =
+            lowest.ok_or_else(|| Error::Invalid(format!("{id_prefix:?} is not the start of an object id")))?;
         if prefix.len() == 64 {
             return Ok(lowest);
         }
         let status = self.status()?;
-        let mut found = Vec::new();
+        let mut found = self.driver.read(|replica| replica.refused_objects(self.id, lowest, 2))?;
         for (ty, _) in status.by_type {
-            let page = self.list_now(&Query { ty: Some(ty), state: None, after: Some(lowest), limit: 2 })?;
-            found.extend(page.items.iter().map(|entry| entry.id).filter(|id| id.to_string().starts_with(&prefix)));
+            let page = self.list_now(&Query { ty: Some(ty), state: None, after: id_before(lowest), limit: 2 })?;
+            found.extend(page.items.iter().map(|entry| entry.id));
         }
+        found.retain(|id| id.to_string().starts_with(&prefix));
+        found.sort();
+        found.dedup();
         match found[..] {
             [id] => Ok(id),
             [] if status.index_complete => Err(Error::NotFound(format!("no object's id starts with {prefix}"))),
@@ -544,4 +542,12 @@ impl Space {
         self.driver.ensure_unforked()?;
         self.driver.events.after(self.id, cursor, timeout)
     }
+}
+
+/// The next lower id, if there is one.
+fn id_before(TreeId(mut id): TreeId) -> Option<TreeId> {
+    let last = id.iter().rposition(|byte| *byte > 0)?;
+    id[last] -= 1;
+    id[last + 1..].fill(u8::MAX);
+    Some(TreeId(id))
 }

@@ -18,6 +18,7 @@ use rand::rngs::StdRng;
 use crate::{
     Error, Result,
     outbox::{Guess, Signed},
+    write_key::Tag,
 };
 
 /// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
@@ -33,6 +34,8 @@ pub struct Content {
     pub(crate) signed: Option<Signed>,
     /// The change that [`Stager::sign_edits`] has made of it, which is used if its parents turn out right.
     pub(crate) guess: Option<Box<Guess>>,
+    /// What [`Stager::tag`] has made of it, for the nonce of the object that it starts.
+    pub(crate) tag: Option<Tag>,
 }
 
 impl Content {
@@ -52,7 +55,7 @@ impl Content {
     }
 
     fn inline(kind: Kind, bytes: Bytes) -> Self {
-        Self { kind, payload: Payload::Inline(bytes), draft: None, lease: None, signed: None, guess: None }
+        Self { kind, payload: Payload::Inline(bytes), draft: None, lease: None, signed: None, guess: None, tag: None }
     }
 }
 

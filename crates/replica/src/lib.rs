@@ -36,6 +36,7 @@ mod trust;
 mod value;
 mod verify;
 mod view;
+mod write_key;
 
 pub use changed::{Changed, ChangedCursor};
 pub use config::Config;
@@ -55,3 +56,4 @@ pub use view::{
     ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,
     Unsaved,
 };
+pub use write_key::WriteKey;

@@ -363,6 +363,15 @@ impl Replica {
         Ok(Page { items: items.collect(), next })
     }
 
+    /// Up to `limit` objects that have refused changes, in order, from `lowest` on.
+    pub fn refused_objects(&self, space: SpaceId, lowest: TreeId, limit: usize) -> Result<Vec<TreeId>> {
+        let space = self.space(space)?;
+        space.check_loaded()?;
+        let trees = || space.refused.changes.values().map(|refused| refused.tree);
+        let after = |last: &TreeId| trees().filter(|tree| tree > last).min();
+        Ok(std::iter::successors(trees().filter(|tree| *tree >= lowest).min(), after).take(limit).collect())
+    }
+
     /// Up to `limit` refused changes in the order of writing, from just after `after`.
     pub fn refused(&self, space: SpaceId, after: Option<ChangeId>, limit: usize) -> Result<Page<Refused, ChangeId>> {
         self.space(space)?.check_loaded()?;

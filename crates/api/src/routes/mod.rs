@@ -112,10 +112,11 @@ fn add_shared_rules(operation: &mut Operation) {
         let failure = Ref::from_response_name(failure_name(code));
         operation.responses.responses.insert(code.status().as_str().into(), failure.into());
     }
-    // An optional parameter that is empty counts as absent.
+    // An optional parameter that is empty counts as absent, but for `parents`, which a pending object has none of.
     for parameter in operation.parameters.iter_mut().flatten() {
         if let RefOr::T(parameter) = parameter
             && parameter.required != Required::True
+            && parameter.name != "parents"
         {
             let empty = ObjectBuilder::new().schema_type(Type::String).max_length(Some(0));
             parameter.schema = parameter.schema.take().map(|given| AnyOfBuilder::new().item(given).item(empty).into());

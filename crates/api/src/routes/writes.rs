@@ -122,7 +122,7 @@ pub struct NewObject {
     ty: String,
     /// Makes the request safe to repeat: with the same key, type and payload, this device gives the same object again,
     /// and writes nothing. At most 256 bytes.
-    #[param(min_length = 1, max_length = 256)]
+    #[param(max_length = 256)]
     key: Option<String>,
     /// A merge patch to write before the body, in one batch with it, such as a file's name. Not with a `key`.
     patch: Option<String>,
@@ -148,7 +148,7 @@ pub async fn create_object(
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
-    let (key, patch) = (new.key, new.patch.filter(|patch| !patch.is_empty()));
+    let [key, patch] = [new.key, new.patch].map(|given| given.filter(|given| !given.is_empty()));
     if key.is_some() && patch.is_some() {
         return Err(Code::Invalid.because("give `key` or `patch`, not both"));
     }
@@ -211,9 +211,9 @@ pub async fn delete_object(space: Joined, Path(path): Path<ObjectPath>, until: U
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct BatchKey {
-    /// Makes the request safe to repeat. It is the key of the last write, which must start an object with one payload.
-    /// If it has been used, nothing is written, and the answer lists no writes.
-    #[param(min_length = 1, max_length = 256)]
+    /// Makes the request safe to repeat. The last write must start an object with one payload. A repeat writes nothing,
+    /// and its answer lists no writes. If any write differs, it fails with `key_reused`.
+    #[param(max_length = 256)]
     key: Option<String>,
 }
 
@@ -238,7 +238,7 @@ pub async fn write_batch(
             batch_write(write).map_err(|error| error.error.because(format!("writes[{index}]: {error}")))
         };
         let writes = writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>()?;
-        let written = match key {
+        let written = match key.filter(|key| !key.is_empty()) {
             Some(key) => space.batch_keyed(&key, writes)?.into_iter(),
             None => space.batch(writes)?.into_iter(),
         };

@@ -89,8 +89,6 @@ fn bad_requests_name_their_cause_and_change_nothing() {
         (&format!("POST /objects/{id}/changes?parents=xyz"), "{}", 400, "invalid"),
         (&format!("POST /objects/{id}/changes?parents="), "{}", 400, "invalid"),
         ("POST /batch", &json!({"writes": [{"object": id, "parents": [], "patch": {}}]}).to_string(), 400, "invalid"),
-        ("POST /objects?type=order&key=", "{}", 400, "invalid"),
-        ("POST /batch?key=", r#"{"writes": [{"type": "order", "patch": {}}]}"#, 400, "invalid"),
         (&format!("POST /objects/{unknown}/changes"), "{}", 409, "not_held"),
         ("PUT", r#"{"types": "some"}"#, 400, "invalid"),
         ("PUT", r#"{"types": ["photo", ""]}"#, 400, "invalid"),

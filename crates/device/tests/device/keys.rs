@@ -1,8 +1,8 @@
-//! A folder with another device's key in it.
+//! The device's key, and the keys of writes.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
-use instep_device::{Device, Error, Write};
+use instep_device::{Content, Device, Error, Write};
 use instep_disk::RealDisk;
 use instep_store::{Config, device::Store};
 
@@ -65,6 +65,8 @@ fn a_repeated_keyed_write_fails_while_the_first_is_refused() {
     let space = Device::open(&folder).unwrap().space(site.space).unwrap();
     assert!(matches!(space.wait_saved(&first, WAIT), Err(Error::Refused(_))));
     assert!(matches!(space.create_keyed("note", "form", numbered(1)), Err(Error::Refused(_))));
+    // The refused list shows its id, so the start of that has to name it.
+    assert_eq!(space.resolve(&first.id.to_string()[..8]).unwrap(), first.id);
 }
 
 #[test]
@@ -103,4 +105,66 @@ fn no_fault_in_one_key_file_strands_the_unsaved_writes() {
     }
     flip(&spare);
     assert_eq!(problems(), 1);
+}
+
+/// So many lines, of which the first has these `hours`, and then their sheet.
+fn timesheet(lines: usize, hours: usize) -> Vec<Write<'static>> {
+    let numbers = [hours].into_iter().chain(0..lines);
+    numbers.map(|n| Write::create("note".parse().unwrap(), numbered(n))).collect()
+}
+
+#[test]
+fn a_key_stands_for_its_whole_batch() {
+    let (_folder, _device, space) = alone();
+    for lines in [1, 2500] {
+        let key = format!("sheet of {lines}");
+        let sheet = space.batch_keyed(&key, timesheet(lines, 1)).unwrap().pop().unwrap();
+        assert_eq!(space.batch_keyed(&key, timesheet(lines, 1)).unwrap(), []);
+        let edit = |n| [Write::change(sheet.id, numbered(n))].into_iter().chain(timesheet(0, 0)).collect();
+        assert_eq!(space.batch_keyed(&format!("edit of {key}"), edit(1)).unwrap().len(), 2);
+        assert_eq!(space.batch_keyed(&format!("edit of {key}"), edit(1)).unwrap(), []);
+        for other in
+            [space.batch_keyed(&key, timesheet(lines, 8)), space.batch_keyed(&format!("edit of {key}"), edit(2))]
+        {
+            assert!(matches!(other, Err(Error::KeyReused(_))), "{other:?}");
+        }
+        assert_eq!(space.create_keyed("note", &key, numbered(lines - 1)).unwrap(), sheet);
+    }
+}
+
+#[test]
+fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced() {
+    let (site, pixels) = (Site::start(), noise(300_000));
+    site.open("tablet", only(["note"])).0.close().unwrap();
+    let (folder, copy) = (site.folder("tablet"), site.folder("tablet").with_file_name("copy"));
+    assert!(Command::new("cp").arg("-R").args([&folder, &copy]).status().unwrap().success());
+    let create = |space: &instep_device::Space| {
+        [("form", numbered(7)), ("photo", Content::bytes(pixels.clone()))]
+            .map(|(key, content)| space.create_keyed("note", key, content).unwrap())
+    };
+    let (device, space) = site.open("tablet", only(["note"]));
+    let first = create(&space);
+    space.change(first[0].id, numbered(8)).unwrap();
+    space.batch_keyed("sheet", timesheet(2, 1)).unwrap();
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(copy, folder).unwrap();
+
+    let (device, space) = site.open("tablet", only([]));
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    let (device, space) = site.open_with("tablet", only(["note"]), offline());
+    assert!(matches!(space.create_keyed("note", "form", numbered(7)), Err(Error::NotHeld(_))));
+    device.close().unwrap();
+
+    let (_device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    assert_eq!(create(&space), first);
+    space.wait_saved(&first[0], WAIT).unwrap();
+    assert_eq!(bytes_of(&space, first[1].id), pixels);
+    assert_eq!(space.batch_keyed("sheet", timesheet(2, 1)).unwrap(), []);
+    // A counter that was restored too gives its keys again, and those writes must not be lost.
+    assert_eq!(space.batch_keyed("sheet", timesheet(2, 8)).unwrap().len(), 3);
+    assert_ne!(space.create_keyed("note", "form", numbered(9)).unwrap().id, first[0].id);
 }

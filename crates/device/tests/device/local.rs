@@ -145,7 +145,11 @@ fn entries_read_together_are_those_listed_also_before_they_are_saved() {
 #[test]
 fn the_start_of_an_id_names_an_object_if_it_is_unambiguous() {
     let (_folder, _, space) = alone();
-    let id = create_many(&space, "note", 500)[0].id;
+    let notes = create_many(&space, "note", 500);
+    for note in &notes {
+        assert_eq!(space.resolve(&note.id.to_string()[..63]).unwrap(), note.id);
+    }
+    let id = notes[0].id;
     let text = id.to_string();
     assert_eq!(space.resolve(&text[..15].to_uppercase()).unwrap(), id);
     assert_eq!(space.resolve(&text).unwrap(), id);

@@ -1,21 +1,22 @@
 //! Creating by key, so that an application which was cut off can repeat a write without making a second object.
 //!
-//! The key is stored in the write's own commit, and never leaves the device.
+//! The key is stored in the write's own commit, and never leaves the device. Where that record is lost with the folder,
+//! the object is known by its [tag](crate::write_key) once it has come back.
 
-use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, SpaceId, TreeId};
+use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use super::{Edit, Target, Written, batches::Binder};
 use crate::{
-    Commit, Error, LongWrite, Now, Replica, Result,
+    Commit, Content, Error, LongWrite, Now, Replica, Result, WriteKey,
     core::Core,
     meta::{self, Table},
+    replay::Replay,
     space::Space,
+    write_key::{Earlier, NONE_EARLIER, Tag, tag_of},
 };
 
-const KEY_BYTES: usize = 256;
-
-/// What a key has created.
+/// What a key has created. The hash of its batch's earlier writes is stored after it, but was not up to 0.7.0.
 #[derive(Serialize, Deserialize)]
 struct Created {
     object: TreeId,
@@ -50,6 +51,11 @@ impl Created {
     }
 }
 
+/// The name of a tag among the keys. No type's name is empty.
+fn name_of_tag(ty: &TypeName, tag: &Tag) -> Vec<u8> {
+    [&[0][..], tag, ty.as_str().as_bytes()].concat()
+}
+
 /// What became of a write under a key.
 enum Keyed {
     New(Vec<Written>),
@@ -57,12 +63,12 @@ enum Keyed {
 }
 
 impl Replica {
-    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, under the `key` of the last edit, which starts an
-    /// object. If that key has been used, it writes nothing and gives `None`.
+    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, under a `key`. The last edit starts an object.
+    /// If the same write has been made under that key, it writes nothing and gives `None`.
     pub fn write_keyed(
         &mut self,
         space: SpaceId,
-        key: &str,
+        key: &WriteKey,
         (long, edits): (Option<LongWrite>, Vec<Edit>),
         time_ms: u64,
         now: Now,
@@ -75,7 +81,7 @@ impl Replica {
 
 impl Space {
     pub fn create_keyed(&mut self, core: &mut Core, key: &str, edit: Edit, time_ms: u64) -> Result<(Commit, Written)> {
-        Ok(match self.write_keyed(core, key, None, vec![edit], time_ms)? {
+        Ok(match self.write_keyed(core, &WriteKey::new(key)?, None, vec![edit], time_ms)? {
             (commit, Keyed::New(mut written)) => (commit, written.remove(0)),
             (commit, Keyed::Repeated(written)) => (commit, written),
         })
@@ -84,29 +90,37 @@ impl Space {
     fn write_keyed(
         &mut self,
         core: &mut Core,
-        key: &str,
+        key: &WriteKey,
         long: Option<LongWrite>,
         mut edits: Vec<Edit>,
         time_ms: u64,
     ) -> Result<(Commit, Keyed)> {
-        if !(1..=KEY_BYTES).contains(&key.len()) {
-            return Err(Error::Invalid(format!("a key has 1 to {KEY_BYTES} bytes")));
-        }
+        edits.last_mut().into_iter().for_each(|last| core.stager.tag(key, &mut last.content));
         core.stager.sign(self.id, &mut edits, time_ms)?;
-        let Some((Target::Create(ty), Some(signed))) = edits.last().map(|edit| (&edit.target, &edit.content.signed))
+        let Some(Edit { target: Target::Create(ty), content: Content { signed: Some(signed), tag: Some(tag), .. } }) =
+            edits.last()
         else {
             return Err(Error::Invalid("only a new object takes a key".into()));
         };
         // No type's name has a zero byte.
-        let (name, change) = ([ty.as_str().as_bytes(), &[0], key.as_bytes()].concat(), &signed.record.change);
+        let (name, change) = ([ty.as_str().as_bytes(), &[0], key.text.as_bytes()].concat(), &signed.record.change);
         let (space, new) = (self.id, Created::by(change));
-        match self.created_with(core, &name)? {
-            Some(old) if !old.is_repeated_by(&new) => Err(Error::KeyReused(old.object)),
-            Some(Created { change, .. }) if self.refused.changes.contains_key(&change) => {
+        // The last write alone may stand for its batch: nothing is left out then, and it gives that object's id.
+        let is_same_batch =
+            |old: Option<Earlier>| key.earlier == NONE_EARLIER || old.is_none_or(|it| it == key.earlier);
+        let first = match self.created_with(core, &name)? {
+            Some((old, earlier)) if old.is_repeated_by(&new) && is_same_batch(earlier) => {
+                Some((old.object, old.change))
+            }
+            Some((old, _)) => return Err(Error::KeyReused(old.object)),
+            None => self.tagged_with(core, ty, tag)?,
+        };
+        match first {
+            Some((_, change)) if self.refused.changes.contains_key(&change) => {
                 Err(Error::KeyRefused(change, self.refused.changes[&change].reason.text()))
             }
             // The first write may still be waiting for its fsync.
-            Some(Created { object, change, .. }) => {
+            Some((object, change)) => {
                 core.check_disk()?;
                 // The cluster shows no object without its first change. Once that is no head, nothing else here tells
                 // an application that waits for it.
@@ -118,7 +132,7 @@ impl Space {
                 Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }
             None => {
-                let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &new);
+                let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &(&new, key.earlier));
                 let (commit, written) = match long {
                     Some(long) => self.finish_write_with(core, long, edits, time_ms, keep_key)?,
                     None => self.write_with(core, edits, time_ms, Binder::default(), keep_key)?,
@@ -130,19 +144,44 @@ impl Space {
     }
 
     /// A write that was refused and then discarded has left no object, and its key is free again.
-    fn created_with(&self, core: &Core, name: &[u8]) -> Result<Option<Created>> {
+    fn created_with(&self, core: &Core, name: &[u8]) -> Result<Option<(Created, Option<Earlier>)>> {
         let Some(record) = core.store.meta(&Table::Keys.key(self.id, name))? else { return Ok(None) };
-        let created: Created = meta::decode(&record)?;
+        let whole = meta::decode::<(Created, Earlier)>(&record).map(|(created, earlier)| (created, Some(earlier)));
+        let (created, earlier) = whole.or_else(|_| meta::decode(&record).map(|created| (created, None)))?;
         if self.refused.changes.contains_key(&created.change) {
-            return Ok(Some(created));
+            return Ok(Some((created, earlier)));
         }
         let is_dropped = core.store.meta(&Table::Discarded.key(self.id, &created.change.0))?.is_some();
         match self.locate(core, created.object) {
-            Ok(_) => Ok(Some(created)),
+            Ok(_) => Ok(Some((created, earlier))),
             Err(Error::NotFound(_)) => Ok(None),
             // Otherwise damage may have taken a saved object from the index, and only a sync can tell.
             Err(Error::NotHeld(_)) if is_dropped => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Notes the tag of an own object that comes from the cluster, and not from the outbox.
+    pub fn note_if_keyed(&self, core: &mut Core, object: TreeId, root: &Root) -> Result<()> {
+        match tag_of(&root.nonce) {
+            Some(tag) if root.author == core.config.key.id() && !self.outbox.trees.contains_key(&object) => {
+                Table::Keys.put(&mut core.store, self.id, &name_of_tag(&root.ty, tag), &object)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The object that has come back with this tag, and its first change.
+    fn tagged_with(&self, core: &Core, ty: &TypeName, tag: &Tag) -> Result<Option<(TreeId, ChangeId)>> {
+        let Some(record) = core.store.meta(&Table::Keys.key(self.id, &name_of_tag(ty, tag)))? else { return Ok(None) };
+        let object = meta::decode(&record)?;
+        let stub = match self.locate(core, object) {
+            // A restored cluster has lost it.
+            Err(Error::NotFound(_)) => return Ok(None),
+            located => located?.1,
+        };
+        let held = self.entry(ty.clone(), object, stub.clone()).held_heads;
+        let first = Replay::new(self, core, ty, object, stub.as_ref(), &held)?.order().first().copied();
+        Ok(Some((object, first.ok_or(Error::NotHeld("the key has created an object whose content is not here"))?)))
     }
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::HashMap, sync::PoisonError};
 
-use instep_model::{Change, Heads, Root, SpaceId, TreeId, TypeName, limits::PARENTS};
+use instep_model::{Change, Heads, Nonce, Root, SpaceId, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Lease;
 use instep_wire::Record;
 use rand::Rng;
@@ -150,7 +150,8 @@ impl Stager {
         content: &mut Content,
         time_ms: u64,
     ) -> Result<Signed> {
-        let nonce = self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random();
+        let mut nonce: Nonce = self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random();
+        content.tag.iter().for_each(|tag| nonce[..tag.len()].copy_from_slice(tag));
         let root = Root { space, ty, author: self.key.id(), nonce };
         let tree = root.id();
         let mut signed = self.sign_next(space, (&root.ty, tree), Heads::one(tree.as_change()), content, time_ms)?;

@@ -257,6 +257,7 @@ impl Space {
                 // A space has one membership tree, whose root is fixed.
                 (None, TreeRef::Id(id), Some((root, heads))) if !ty.is_members() || id == self.members.tree() => {
                     core.store.insert_hashed(id, root, heads.clone())?;
+                    self.note_if_keyed(core, id, root)?;
                     (Stub { id, known: heads, ..Stub::default() }, true)
                 }
                 _ => return Ok(()),

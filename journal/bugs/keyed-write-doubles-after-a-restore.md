@@ -1,0 +1,29 @@
+# A keyed write doubles after the folder is restored from a copy
+
+**Found by** a model testing the clients.
+
+**Symptom.** A keyed write was saved. The folder was then restored from an older copy, and synced. A repeat made a second object.
+
+**Cause.** A key was known only by its record, which is in the folder.
+
+**Options.**
+
+| option | why not, or why |
+|---|---|
+| Derive the whole nonce from the key | A repeat before the sync would sign a second first change, with another time. That is concurrent with all later edits, and wins over them if its id is higher. A double is better than that |
+| The same, with a fixed time | Every keyed object would have a false time |
+| Save the keys in the space | Every device would carry every other's keys |
+| **Put a tag in the nonce, and keep four bytes of it random** | Chosen. Roots come back in any selection, and nothing changes on the wire |
+
+**Fix.** The tag is a hash of the device's secret key, the write's key and the whole write. When an own root with a tag arrives and is not in the outbox, the device notes it. A key without a record is looked up there.
+The first change comes from the object's history, so the repeat is `not_held` until that is here.
+
+The tag has the payloads in it because nothing else could tell a batch's earlier writes. So a lost key with another payload makes a new object, and does not give `key_reused`. No write is dropped that way.
+
+Discards and refusals are as before, since those objects never come from the cluster. After `leave` and a new join, keys come back just as after a restore.
+
+**Cost.** One hash and one more lookup for each keyed write. Members can see which objects were made with a key, but not the key.
+
+**Left.** A repeat before the restored device has synced makes a second object. A copy cannot tell that it is one, so the only other choice is to refuse all keyed writes offline. Objects that 0.7.0 made have no tags.
+
+**Test.** `keys::a_folder_that_is_restored_from_a_copy…` in `crates/device`.
