@@ -47,6 +47,7 @@ pub(crate) enum Table {
     /// A tree id and a hash; the key of that large payload, whose change was discarded or withdrawn, until it is removed.
     Dropped = b'g',
     /// A type's name, a zero byte and an application's key; what was created with that key.
+    /// Or a zero byte, a nonce's tag and a type's name; the own object that has come back with that tag.
     Keys = b'i',
     /// No name, and the extent of the log of changed objects; or a big-endian number, and that note of it.
     Changed = b'j',
