@@ -12,6 +12,6 @@ That was not enough if each space had an unsaved write: all such spaces took a t
 
 **Cost.** 4,096 spaces take 16 times a subscription's round trips. On loopback they are in step within 9 s, in a debug build.
 
-**Left.** Each space has its own beat, about 40 KB a second for 4,096 spaces, which a thin link cannot carry.
+**Left.** Each space had its own beat, [which a thin link cannot carry](beats-of-idle-spaces-fill-a-thin-link.md).
 
 **Tests.** `thousands_of_spaces_do_not_subscribe_all_at_once` and `thousands_of_restless_spaces…` in `crates/replica`, `a_barrier_that_is_decided…` in `crates/feed/tests`, and `large_data/device_with_4096_spaces_never_gets_in_step` in `checks/bugs`.

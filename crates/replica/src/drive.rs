@@ -79,6 +79,17 @@ impl Replica {
                 self.core.answer_appeal(conn, space, &keys, ends);
             }
             ToDevice::Seeking { space, node, list } => self.core.meet_seeker(space, node, list),
+            ToDevice::Beats { added, removed, age_ms, stamp } => {
+                let Some(link) = self.core.links.open.get_mut(&conn) else { return };
+                link.idle_channels.extend(added);
+                removed.iter().for_each(|channel| _ = link.idle_channels.remove(channel));
+                link.idle_channels.retain(|channel| self.core.channels.contains_key(channel));
+                let mut bytes = bytes;
+                for channel in link.idle_channels.clone() {
+                    let beat = ToDevice::Beat { channel, token: 0, age_ms, stamp, is_level: true };
+                    self.queue(conn, beat, std::mem::take(&mut bytes));
+                }
+            }
             ToDevice::Map(map) => self.learn_map(map),
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
             message => self.queue(conn, message, bytes),
@@ -285,23 +296,14 @@ impl Replica {
 
     fn queue(&mut self, conn: ConnId, message: ToDevice, bytes: usize) {
         let channel = match &message {
-            ToDevice::Started { channel, .. }
-            | ToDevice::WantSamples { channel, .. }
-            | ToDevice::WantCursors { channel, .. }
-            | ToDevice::Goal { channel, .. }
-            | ToDevice::Feed { channel, .. }
-            | ToDevice::Beat { channel, .. }
-            | ToDevice::Withheld { channel, .. }
-            | ToDevice::Lacked { channel, .. }
-            | ToDevice::Located { channel, .. }
-            | ToDevice::Ended { channel, .. } => *channel,
             ToDevice::Compared { request, .. }
             | ToDevice::Page { request, .. }
             | ToDevice::Pulled { request, .. }
-            | ToDevice::Later { request, .. } => Session::channel_of(*request),
-            _ => return,
+            | ToDevice::Later { request, .. } => Some(Session::channel_of(*request)),
+            message => message.channel(),
         };
-        let Some(space) = self.core.channels.get(&channel).and_then(|space| self.spaces.get_mut(space)) else { return };
+        let space = channel.and_then(|channel| self.core.channels.get(&channel));
+        let Some(space) = space.and_then(|space| self.spaces.get_mut(space)) else { return };
         if space.session.as_ref().is_none_or(|session| session.conn != conn) {
             return;
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Deserialize;
 
-use crate::{Malformed, PayloadMessage, ToDevice};
+use crate::{Channel, Malformed, PayloadMessage, ToDevice};
 
 /// A shorter batch is cheaper to copy than to keep apart.
 const LEAST_SHARED_BYTES: usize = 1 << 10;
@@ -34,16 +34,19 @@ pub struct Frame {
     shared: (usize, Bytes),
     /// A TLS record is of no use until all of it has come. So no two frames with this flag share one.
     pub is_apart: bool,
+    /// The subscription that its message names.
+    pub channel: Option<Channel>,
 }
 
 impl Frame {
     /// The same bytes as [`crate::encode`] gives.
     pub fn of(message: &ToDevice) -> Self {
+        let channel = message.channel();
         let Some(bulk) = bulk!(message).filter(|bulk| bulk.len() >= LEAST_SHARED_BYTES) else {
-            return crate::encode(message).into();
+            return Self { channel, ..crate::encode(message).into() };
         };
         let around = Around { bulk, own: Vec::with_capacity(192), shared: Default::default() };
-        postcard::serialize_with_flavor(message, around).expect("a vector grows")
+        Self { channel, ..postcard::serialize_with_flavor(message, around).expect("a vector grows") }
     }
 
     /// Its length.
@@ -106,7 +109,7 @@ impl Flavor for Around<'_> {
     }
 
     fn finalize(self) -> postcard::Result<Frame> {
-        Ok(Frame { own: self.own.into(), shared: self.shared, is_apart: false })
+        Ok(Frame { own: self.own.into(), shared: self.shared, ..Frame::default() })
     }
 }
 

@@ -223,6 +223,37 @@ pub enum ToDevice {
         /// stream is over.
         places: Result<Vec<Option<u64>>, End>,
     },
+    /// One `Beat` for many idle subscriptions: level, and with no new token. It is for the same channels as the last of its
+    /// kind on this connection, but for those named. It may come between the fragments of a frame.
+    Beats {
+        /// The channels that it is now for as well,
+        added: Vec<Channel>,
+        /// and those that it is no longer for.
+        removed: Vec<Channel>,
+        /// As in `Beat`, for the oldest of them.
+        age_ms: u32,
+        /// As in `Beat`.
+        stamp: crate::Stamp,
+    },
+}
+
+impl ToDevice {
+    /// The subscription that it names.
+    pub fn channel(&self) -> Option<Channel> {
+        match self {
+            Self::Started { channel, .. }
+            | Self::WantSamples { channel, .. }
+            | Self::WantCursors { channel, .. }
+            | Self::Goal { channel, .. }
+            | Self::Feed { channel, .. }
+            | Self::Beat { channel, .. }
+            | Self::Withheld { channel, .. }
+            | Self::Lacked { channel, .. }
+            | Self::Located { channel, .. }
+            | Self::Ended { channel, .. } => Some(*channel),
+            _ => None,
+        }
+    }
 }
 
 /// What a pause keeps back.

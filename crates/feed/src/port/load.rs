@@ -60,6 +60,16 @@ impl Load {
         self.items.push(Item::Frame(frame));
     }
 
+    /// The last frame, unless that is a ring's piece.
+    pub(super) fn last_frame(&self) -> Option<&Frame> {
+        if let Item::Frame(frame) = self.items.last()? { Some(frame) } else { None }
+    }
+
+    pub(super) fn drop_last_frame(&mut self) {
+        self.bytes -= self.last_frame().map_or(0, Frame::len);
+        self.items.pop_if(|item| matches!(item, Item::Frame(_)));
+    }
+
     /// Drops the frames that are not to be kept, and says how many bytes they had.
     pub(super) fn retain(&mut self, mut keeps: impl FnMut(&Frame) -> bool) -> usize {
         let mut dropped = 0;

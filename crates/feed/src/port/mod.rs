@@ -4,6 +4,7 @@
 //! first, and need no credit. Then come the pieces of the rings in which the device has seats, and last the frames that the
 //! serving thread has made for it alone. So a device in step needs no other thread, until its port [calls](Port::calls).
 
+mod beats;
 mod hush;
 mod known;
 mod load;
@@ -21,6 +22,7 @@ use std::{
     time::Duration,
 };
 
+use beats::Beats;
 use hush::Hush;
 use instep_wire::{
     Channel, Fragmenter, Frame, Now, PayloadMessage, ToDevice, ToNode,
@@ -169,6 +171,7 @@ struct State {
     /// When the marks came that have no echo yet. Like a heartbeat, an echo says that the node is at work.
     marks: VecDeque<Now>,
     hush: Option<Hush>,
+    beats: Beats,
     /// All others, in order, and how many have been begun before them.
     queued: VecDeque<Frame>,
     begun: u64,
@@ -276,19 +279,33 @@ impl Port {
         {
             if let Some(next) = state.seats.get_mut(seat).filter(|_| state.unfinished.bytes_left() == 0) {
                 match next.take(state.begun, state.flow.frame_bytes, &mut load, now) {
-                    Some(bytes) => state.flow.count(bytes),
+                    Some(_) if load.last_frame().is_some_and(|frame| state.beats.takes(frame, now)) => {
+                        load.drop_last_frame()
+                    }
+                    Some(bytes) => {
+                        if load.last_frame().is_none() {
+                            state.beats.stir(next.pass.channel);
+                        }
+                        state.flow.count(bytes);
+                    }
                     None => seat += 1,
                 }
-            } else if let Some(frame) = state.next_frame() {
-                state.send(frame, &mut load);
+            } else if state.unfinished.bytes_left() > 0 || !state.queued.is_empty() {
+                state.next_frame(now).into_iter().for_each(|frame| state.send(frame, &mut load));
                 // A seat may have been waiting for that frame.
                 seat = 0;
             } else {
                 break;
             }
         }
+        if state.flow.may_send(window_bytes)
+            && let Some(beats) = state.beats.next(state.hush.is_some(), now)
+        {
+            state.send(Frame::of(&beats), &mut load);
+        }
         state.hush.take_if(|_| Hush::is_broken_by(&load));
-        if let Some(hush) = &mut state.hush {
+        // A joint beat relies on all others having been sent.
+        if let Some(hush) = state.hush.as_mut().filter(|_| !state.beats.are_joined()) {
             let dropped = load.retain(|frame| hush.lets_through(frame, now));
             state.flow.sent_bytes -= dropped as u64;
             state.flow.unflushed_bytes -= dropped;
@@ -448,15 +465,16 @@ impl State {
         load.add_frame(frame);
     }
 
-    /// The next of the queued frames, or of the fragments of one.
-    fn next_frame(&mut self) -> Option<Frame> {
+    /// The next of the queued frames, or of the fragments of one, unless a joint beat stands for it.
+    fn next_frame(&mut self, now: Now) -> Option<Frame> {
         let mut bytes = self.unfinished.bytes_left();
         if bytes == 0 {
             let frame = self.queued.pop_front()?;
             self.begun += 1;
+            let is_joined = self.beats.takes(&frame, now);
             if frame.len() <= WHOLE_FRAMES * self.flow.frame_bytes {
                 self.queued_bytes -= frame.len();
-                return Some(frame);
+                return Some(frame).filter(|_| !is_joined);
             }
             bytes = frame.len();
             self.unfinished.begin(frame);

@@ -13,14 +13,15 @@ mod stall;
 mod uplink;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{
-    Approach, Beginnings, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, ToNode,
+    Approach, Beginnings, Channel, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId,
+    ToNode,
     limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
 };
 
@@ -95,6 +96,8 @@ pub(crate) struct Connection {
     /// When it last carried more than beats.
     stirred: Now,
     is_hushed: bool,
+    /// The subscriptions that the node's joint beats are for.
+    pub idle_channels: BTreeSet<Channel>,
     /// When a sounding was last asked for, and when one last came as only a fast link brings it.
     sounding_at: Now,
     broad_at: Now,
@@ -126,6 +129,7 @@ impl Connection {
             downloads: BTreeMap::new(),
             stirred: now,
             is_hushed: false,
+            idle_channels: BTreeSet::new(),
             sounding_at: Now::ZERO,
             broad_at: Now::ZERO,
             lane: None,

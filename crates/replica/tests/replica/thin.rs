@@ -232,8 +232,8 @@ fn a_device_that_is_not_getting_in_step_says_why_and_how_far_behind_it_is() {
     world.wait_until("it knows why", secs(40), |world| world.status(crew).problem == Some(Problem::NotServed));
 }
 
-/// Whether so many idle spaces, which were in step on a fast link, are all in step at any time in their second minute at 5 kbit/s.
-fn idle_spaces_stay_in_step(count: usize) -> bool {
+/// So many further spaces of the crew's, which are all in step.
+fn idle_spaces(count: usize) -> (World, Vec<Tablet>) {
     let Depot { mut world, crew, .. } = Depot::new(0);
     let tablets = Vec::from_iter((0..count).map(|_| Tablet { space: world.create_space(), ..crew }));
     for tablet in &tablets {
@@ -241,20 +241,25 @@ fn idle_spaces_stay_in_step(count: usize) -> bool {
         world.wait_saved(grant);
         world.select(*tablet, &["order"]);
     }
-    let is_in_step = |world: &mut World| tablets.iter().all(|tablet| world.status(*tablet).in_step);
     world.run_for(secs(5));
-    assert!(is_in_step(&mut world));
-    world.set_link(crew, Link { delay: ms(150), jitter: ms(0), bits_per_second: 5_000 });
+    assert!(tablets.iter().all(|tablet| world.status(*tablet).in_step));
+    (world, tablets)
+}
+
+/// Whether so many idle spaces, which were in step on a fast link, are all in step throughout their second minute at 5 kbit/s.
+fn idle_spaces_stay_in_step(count: usize) -> bool {
+    let (mut world, tablets) = idle_spaces(count);
+    let is_in_step = |world: &mut World| tablets.iter().all(|tablet| world.status(*tablet).in_step);
+    world.set_link(tablets[0], Link { delay: ms(150), jitter: ms(0), bits_per_second: 5_000 });
     world.run_for(secs(60));
-    (0..60).any(|_| {
+    (0..60).all(|_| {
         world.run_for(secs(1));
         is_in_step(&mut world)
     })
 }
 
-/// A known issue: each space has its own beat. At 20 kbit/s, 2,000 spaces show the same, but take longer to simulate.
+/// It stands for 2,000 spaces at 20 kbit/s, which take longer to simulate.
 #[test]
-#[should_panic(expected = "the beats of idle spaces overfill the link")]
 fn a_thin_link_keeps_many_idle_spaces_in_step() {
     assert!(idle_spaces_stay_in_step(20));
     assert!(idle_spaces_stay_in_step(500), "the beats of idle spaces overfill the link");
@@ -270,4 +275,29 @@ fn dials_that_are_only_slow_are_not_blamed_on_the_nodes() {
         assert_ne!(world.status(crew).problem, Some(Problem::NotServed));
         world.status(crew).in_step
     });
+}
+
+#[test]
+fn a_space_among_many_idle_ones_still_gets_its_own_news() {
+    let (mut world, tablets) = idle_spaces(100);
+    world.run_for(secs(30));
+    let [edited, synced, revoked] = [tablets[10], tablets[20], tablets[30]];
+    let writer = world.join(edited.space, &["order", "photo"]);
+    world.sync(writer);
+    for ty in ["order", "photo", "photo"] {
+        let object = world.create(writer, ty).object;
+        world.wait_until("its heads come", secs(3), |world| !world.heads(edited, object).is_empty());
+        world.run_for(secs(25));
+        world.try_sync(synced, secs(1)).expect("the sync ends");
+    }
+    let revocation = world.grant(&[revoked], None);
+    world.wait_saved(revocation);
+    world.run_for(secs(10));
+    assert!(tablets.iter().all(|tablet| world.status(*tablet).in_step == (*tablet != revoked)));
+
+    let owners = world.owners(edited.space);
+    owners.iter().for_each(|from| owners.iter().for_each(|to| world.set_cut(*from, *to, from != to)));
+    world.run_for(secs(10));
+    let is_behind = |status: instep_replica::Status| !status.in_step && status.time_behind > Some(secs(8));
+    assert!(tablets.iter().all(|tablet| is_behind(world.status(*tablet))), "no node can say that it is current");
 }
