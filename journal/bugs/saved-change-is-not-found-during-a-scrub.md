@@ -2,7 +2,7 @@
 
 **Found by** a model testing the clients.
 
-**Symptom.** A device had lost a run of `roots`. For under a second after opening, the payload and the `/saved` of a saved change gave `not_found`, if its object had an unsaved edit.
+**Symptom.** A device had lost a run of `roots`. For under a second after opening, the payload and the `/saved` of a saved change gave `not_found`, if its object had an unsaved edit. As a parent of an edit it was `invalid`.
 
 **Cause.** Such an object's state comes from memory. The scrub had dropped its entry, but memory hears of that only when the scrub ends, so the object still counted as present.
 

@@ -79,6 +79,7 @@ pub(crate) struct Rejection {
     pub tree: TreeId,
     pub reason: Reason,
     pub(super) place: Place,
+    is_first: bool,
     large: Option<Box<PayloadKey>>,
 }
 
@@ -175,7 +176,8 @@ impl RefusedList {
         self.order.insert((place.seq, id));
         self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));
-        self.changes.insert(id, Rejection { tree, reason, place, large: large.map(Box::new) });
+        let is_first = record.change.is_first();
+        self.changes.insert(id, Rejection { tree, reason, place, is_first, large: large.map(Box::new) });
     }
 
     pub(super) fn forget(&mut self, id: &ChangeId) -> Option<Rejection> {
@@ -220,6 +222,12 @@ impl RefusedList {
 
     pub fn has_tree(&self, tree: TreeId) -> bool {
         self.by_tree.range((tree, ChangeId([0; 32]))..).next().is_some_and(|(first, _)| *first == tree)
+    }
+
+    /// A tree's first change, if that is listed.
+    pub fn creation_of(&self, tree: TreeId) -> Option<ChangeId> {
+        let listed = self.by_tree.range((tree, ChangeId([0; 32]))..=(tree, ChangeId([u8::MAX; 32])));
+        listed.map(|(_, id)| *id).find(|id| self.changes[id].is_first)
     }
 
     pub fn decode(value: &[u8], space: SpaceId) -> Result<(Reason, Record, Option<Place>)> {

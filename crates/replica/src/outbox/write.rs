@@ -8,7 +8,7 @@ use instep_store::device::Store;
 use instep_wire::Record;
 
 use super::{Lane, Overlay, Queued, Seq, Signed, Unconfirmed, batches::Binder, encode_record, put_record};
-use crate::{Commit, Content, Error, Event, Result, State, core::Core, meta::undamaged, space::Space};
+use crate::{Commit, Content, Error, Event, Result, core::Core, meta::undamaged, space::Space};
 
 /// The object that an [`Edit`] goes to.
 #[derive(Debug, Clone)]
@@ -265,7 +265,7 @@ impl Space {
             parents.iter().filter(|id| !overlay.held.has(id) && batch.ids.get(*id) != Some(&tree)).copied().collect();
         match self.lacking(core, ty, tree, &older)?.first() {
             None => Ok(parents),
-            Some(_) if self.state_of(ty, tree, &overlay.heads, &overlay.held) == State::Pending => {
+            Some(_) if !self.holds_all(ty, tree, core.store.stub(self.id, ty, tree)?) => {
                 Err(Error::NotHeld("a parent has not arrived yet"))
             }
             Some(id) => Err(Error::Invalid(format!("the parent {id} is not a change of this object"))),

@@ -258,6 +258,8 @@ impl Space {
                 (None, TreeRef::Id(id), Some((root, heads))) if !ty.is_members() || id == self.members.tree() => {
                     core.store.insert_hashed(id, root, heads.clone())?;
                     self.note_if_keyed(core, id, root)?;
+                    // The cluster shows no tree without its first change, whether or not that is still a head.
+                    self.refused.creation_of(id).into_iter().try_for_each(|first| self.pardon(core, first))?;
                     (Stub { id, known: heads, ..Stub::default() }, true)
                 }
                 _ => return Ok(()),

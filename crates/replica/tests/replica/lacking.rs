@@ -1,6 +1,7 @@
 //! What a device says of a saved change that it cannot show.
 
-use instep_replica::{Error, Target};
+use instep_model::{Heads, Role};
+use instep_replica::{Error, SaveState, Target};
 use instep_sim::{Crash, ms, secs};
 
 use crate::{Depot, ty};
@@ -30,11 +31,51 @@ fn a_saved_change_under_an_unsaved_edit_is_not_denied_while_its_entry_is_in_doub
     runs.iter().for_each(|(path, _)| disk.shared().remove(path).unwrap());
     world.start(crew);
     for _ in 0..1000 {
+        let edit = Target::Append { object: saved.object, parents: Some(Heads::one(saved.change)) };
+        let written = world.write_batch(crew, vec![(edit, None)]).map(drop);
         let replica = world.replica(crew);
         let read = replica.payload(space, saved.object, saved.change).map(drop);
-        for answer in [read, replica.check_shown(space, saved.object, saved.change)] {
+        for answer in [written, read, replica.check_shown(space, saved.object, saved.change)] {
             assert!(matches!(answer, Ok(()) | Err(Error::NotHeld(_) | Error::Damaged)), "{answer:?}");
         }
         world.run_for(ms(1));
     }
+}
+
+/// Copies a folder with a refused write, which is then retried, saved, and followed by another device's edit.
+/// The copy skips the type, and is restored.
+fn restore_with_a_refusal_that_was_overturned(is_creation: bool) {
+    let mut depot = Depot::new(0);
+    let (order, crew, space) = (depot.publish("order", 1, 10)[0], depot.crew, depot.space);
+    let target =
+        if is_creation { Target::Create(ty("order")) } else { Target::Append { object: order, parents: None } };
+    let write = depot.be_refused(|depot| depot.world.write_batch(crew, vec![(target, None)]).unwrap().remove(0));
+    depot.world.select(crew, &[]);
+    depot.world.run_for(secs(2));
+    let copy = depot.world.disk(crew).snapshot();
+    depot.set_role(Some(Role::Writer));
+    let Depot { mut world, office, .. } = depot;
+    world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
+    world.wait_saved(write.change);
+    world.sync(office);
+    world.edit(office, write.object);
+    world.sync(office);
+
+    world.restore(crew, &copy, false);
+    world.start(crew);
+    world.sync(crew);
+    let state = world.replica(crew).save_state(space, write.change).unwrap();
+    assert!(matches!(state, SaveState::Saved), "a saved change is called {state:?}");
+}
+
+#[test]
+fn a_refused_creation_is_saved_once_its_object_is_shown_even_if_that_is_skipped() {
+    restore_with_a_refusal_that_was_overturned(true);
+}
+
+/// An open bug: see journal/bugs/restored-device-calls-a-saved-write-refused.md.
+#[test]
+#[should_panic(expected = "a saved change is called Refused")]
+fn so_is_a_refused_edit_that_another_follows() {
+    restore_with_a_refusal_that_was_overturned(false);
 }
