@@ -75,6 +75,8 @@ impl Device {
             config.beat = options.beat.unwrap_or(config.beat);
             let copes = options.dialer.as_deref().unwrap_or(&TcpDialer).copes_with_loss();
             config.upload_lanes = if copes { 0 } else { UPLOAD_LANES };
+            // What a reader writes stays in its memory.
+            config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
             config.waiting = Some(Arc::clone(&waiting));
             Ok((endpoint, Replica::open(disk, config, instep_net::fresh_random(), Now::ZERO)?))
         })?;

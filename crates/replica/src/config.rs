@@ -28,7 +28,8 @@ pub struct Config {
     /// Over how many further connections a large payload goes up. Only a congestion control that takes loss for
     /// congestion needs any.
     pub upload_lanes: usize,
-    /// How much of the disk is held back, so that small writes and narrowing work when it is full.
+    /// How much of the disk is held back, so that small writes and narrowing work when it is full. With 0, none is
+    /// held back for a long outbox either.
     pub reserve_bytes: u64,
     /// The driver's count of the threads that wait for the replica. With it, slices of work are long, and end early
     /// while it is not zero. Without it they are of one length, and the replica is deterministic.

@@ -1,10 +1,14 @@
 //! Narrowing is the way out of a full disk, whatever the app has done before.
 
+use instep_disk::SimDisk;
 use instep_model::Selection;
-use instep_replica::State;
+use instep_replica::{Config, Replica, State};
 use instep_sim::{Options, World, secs};
 
-use crate::ty;
+use crate::{
+    alone::{self, Alone},
+    ty,
+};
 
 #[test]
 fn narrowing_works_after_repeated_joins_and_beside_more_pins_than_the_reserve_holds() {
@@ -185,6 +189,19 @@ fn a_backlog_leaves_a_quota_that_it_has_used_up() {
 #[test]
 fn a_backlog_leaves_a_disk_that_another_program_has_filled() {
     [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Neighbour, 50, (4000, 20), are_edits));
+}
+
+#[test]
+fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
+    for reserve_bytes in [0, 1 << 20] {
+        let (disk, config) = (SimDisk::new(0), Config { reserve_bytes, ..alone::config() });
+        let mut alone =
+            Alone { replica: Replica::open(disk.shared(), config, 0, secs(0)).unwrap(), disk, now: secs(0) };
+        alone.select(&["photo"]);
+        alone.write((0..100).map(|_| alone.photo(&[1; 16_000])).collect()).unwrap();
+        alone.run();
+        assert_eq!(alone.disk.files().iter().any(|(path, _)| path == "reserve-for-outbox"), reserve_bytes > 0);
+    }
 }
 
 /// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.

@@ -121,6 +121,7 @@ impl Core {
         } else if kept > 2 * wanted {
             room.backlog.shrink_to(wanted);
         } else if kept < wanted
+            && room.whole_bytes > 0
             && room.level > Level::Nothing
             && room.room.free_bytes >= 2 * STEP_BYTES + if is_draining { 2 * loan } else { 0 }
             && !room.backlog.is_on_loan(now)
