@@ -1,6 +1,6 @@
 # A revoked device on a relay is never told, and its writes are never refused
 
-**Found by** the outside check of the promises, with relays, in one run of CI. Four more tries of that fault showed it twice, once on an older build.
+**Found by** the outside check of the promises, with relays, in one run of CI. Four more tries of that fault showed it twice, once on an older build. One of 4,000 seeds of the simulator met it on the same day.
 
 **Symptom.** A device that had been revoked while it was off stayed at `connected: false` with no problem named. Its 93 writes were neither saved nor refused after two minutes.
 
