@@ -6,11 +6,11 @@
 
 **Cause.** An own change is a head until the index is known to cover it. With heads alone the device cannot tell a child of its change from a concurrent edit, where both are right. It guessed the second.
 
-**Fix.** It asks the node before it takes such heads: see [what new heads cover](../what-new-heads-cover.md). A queued change that the feed shows as a head is noted at once, since its child may replace it within the same commit. And retiring a change tells of the object if that moves its heads.
+**Fix.** It asks the node before it takes such heads: see [what new heads cover](../what-new-heads-cover.md). A queued change that the feed shows as a head is noted at once, since its child may replace it within the same commit. What heads cover is kept for as long as they stay, although the content goes, and is forgotten if the node says otherwise of later ones. And retiring a change tells of the object if that moves its heads.
 
 **Tests.** `reads::heads` in `crates/replica`.
 
 **Cost.** The space's stream waits a round trip for each frame that has such heads, and a device on a relay goes to its owner for the answer.
 
-**Left.** A change of a batch, or with a large payload, stays queued until its verdict, and that the heads cover it is kept only in memory. If the device restarts or narrows in between, the false head shows until the verdict and a barrier (`nor_does_it_after_a_restart…` is expected to fail).
-A stored note would cure it, and has not been tried: every batch whose echo beats its verdict would write one for each change, and a restore would have to take them back.
+**Left.** A change of a batch, or with a large payload, stays queued until its verdict, and that the heads cover it is kept only in memory. If the device restarts in between, the false head shows until the verdict and a barrier (`nor_does_it_after_a_restart…` is expected to fail).
+A stored note would cure it, and has not been tried. It would have to be written again whenever the heads move: one that outlived a restore would let an unsaved change leave the outbox.

@@ -103,6 +103,18 @@ impl Outbox {
         !stub.is_some_and(Stub::is_present) && indexed.difference(stub.map_or(&none, |stub| &stub.known)).any(is_lost)
     }
 
+    /// Notes that new heads do not cover a queued change. After a restore, the old ones may have.
+    pub fn note_uncovered(&mut self, id: &ChangeId) {
+        let covered = self.find(id).filter(|(_, queued)| queued.is_covered);
+        covered.map(|(_, queued)| queued.tree).into_iter().for_each(|tree| self.upset(tree));
+    }
+
+    /// A tree's changes that the index has covered, if its heads have not moved since. Without the content, nothing else shows it.
+    fn still_covered(&self, tree: TreeId, stub: Option<&Stub>) -> Vec<Seq> {
+        let is_unmoved = stub.is_some_and(|stub| stub.known == self.trees[&tree].overlay.indexed);
+        self.of_tree(tree).filter(|(_, queued)| is_unmoved && queued.is_covered).map(|(seq, _)| seq).collect()
+    }
+
     /// Notes that the held content has these changes of a tree, so that they no longer extend it.
     fn note_held(&mut self, tree: TreeId, seqs: &[Seq]) {
         for seq in seqs {
@@ -182,8 +194,10 @@ impl Space {
             let stub = undamaged(core.store.stub(self.id, &ty, tree))?.flatten();
             let end = stub.as_ref().and_then(|stub| stub.held.last);
             is_upset |= end < old_end || has_parent && end > old_end;
+            let still_covered = if is_upset { self.outbox.still_covered(tree, stub.as_ref()) } else { Vec::new() };
             let mut shown = if is_upset { self.place_anew(core, &ty, tree, stub.as_ref())? } else { stored };
             self.outbox.note_held(tree, &shown);
+            shown.extend(still_covered);
             shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known, is_upset)));
             // A tree that is present shows exactly what its heads cover, whatever a beat implied.
             shown.extend(due.iter().filter(|_| stub.as_ref().is_some_and(|stub| !stub.is_present())));

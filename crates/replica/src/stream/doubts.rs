@@ -43,6 +43,8 @@ struct Finding {
     unplaced: Vec<ChangeId>,
     /// The changes and held heads that the new heads cover.
     covered: Vec<ChangeId>,
+    /// The queued changes that they do not.
+    uncovered: Vec<ChangeId>,
     is_held_lost: bool,
 }
 
@@ -65,7 +67,7 @@ impl Space {
         may_set_back: bool,
     ) -> Result<bool> {
         let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let Finding { unplaced, covered, is_held_lost } = self.weigh(&stub, &heads, may_set_back);
+        let Finding { unplaced, covered, uncovered, is_held_lost } = self.weigh(&stub, &heads, may_set_back);
         if !unplaced.is_empty() {
             self.ask_for_places(core, ty, steps, may_set_back)?;
             return Ok(false);
@@ -74,6 +76,7 @@ impl Space {
             self.rescue(core, ty, &mut stub)?;
             self.update(core, ty, &stub)?;
         }
+        uncovered.iter().for_each(|id| self.outbox.note_uncovered(id));
         self.note_shown(covered);
         Ok(true)
     }
@@ -137,7 +140,12 @@ impl Space {
         };
         let mut looks = FEW_QUEUED;
         while let Some(id) = queued.next().filter(|_| looks > 0) {
-            looks = if is_covered(id, &mut finding) { looks + 3 } else { looks - 1 };
+            if is_covered(id, &mut finding) {
+                looks += 3;
+            } else {
+                looks -= 1;
+                finding.uncovered.push(id);
+            }
         }
         finding.is_held_lost = held.into_iter().filter(|id| !is_covered(*id, &mut finding)).count() > 0;
         finding

@@ -445,3 +445,24 @@ fn a_device_on_a_relay_gets_a_photo_that_the_relays_owner_has_no_room_for() {
         assert_eq!(lacking, 0);
     }
 }
+
+#[test]
+fn a_device_on_a_relay_asks_an_owner_whether_new_heads_cover_its_edit() {
+    let mut hot = HotSpace::new();
+    let ((reader, _), object) = (hot.relayed()[0], hot.objects[0]);
+    let (writer, answers) = (hot.writer, Rc::new(RefCell::new(Vec::new())));
+    let noted = answers.clone();
+    hot.world.sync(reader);
+    hot.world.intercept(reader, move |message| match message {
+        ToDevice::Verdicts { verdicts, .. } => verdicts.clear(),
+        ToDevice::Located { places, .. } => noted.borrow_mut().push(places.is_ok()),
+        _ => {}
+    });
+    let own = hot.world.edit(reader, object);
+    hot.world.select(reader, &[]);
+    hot.world.wait_until("the edit is saved", secs(1), |world| world.heads(writer, object).has(&own));
+    let child = hot.world.edit(writer, object);
+    hot.world.wait_until("the child has come", secs(5), |world| world.heads(reader, object).has(&child));
+    assert_eq!(hot.world.heads(reader, object).len(), 1, "an edit is a head beside its own child");
+    assert_eq!(answers.take(), [false, true]);
+}

@@ -90,17 +90,67 @@ fn the_answer_about_an_own_edit_passes_a_catch_up_that_has_used_all_its_credit()
     let mut depot = Depot::new(0);
     let (crew, object) = (depot.crew, depot.publish("order", 1, 10)[0]);
     depot.world.select(crew, &["order", "photo"]);
+    depot.publish("photo", 1, 10);
     let child = depot.lose_answers(object, |depot| depot.world.edit(crew, object));
     depot.world.select(crew, &["photo"]);
+    // The first frame of photos waits for a job, the order's heads behind it, and all that the credit allows behind those.
     depot.world.hold_jobs(crew.host, Some(instep_replica::PREPARE_JOB));
     depot.publish("photo", 10, 5000);
+    depot.world.run_for(secs(10));
+    let answers = Rc::new(Cell::new(0));
+    let count = answers.clone();
+    depot.world.intercept(crew, move |it| count.update(|n| n + u32::from(matches!(it, ToDevice::Located { .. }))));
     depot.come_back();
     depot.world.run_for(secs(1));
     depot.publish("photo", 1000, 5000);
     depot.world.run_for(secs(3));
     depot.world.hold_jobs(crew.host, None);
-    depot.world.wait_until("it has caught up", secs(10), |world| world.status(crew).counts.present == 1010);
+    depot.world.wait_until("it has caught up", secs(10), |world| world.status(crew).counts.present == 1011);
+    assert_eq!((depot.world.heads(crew, object), answers.get()), (Heads::one(child), 1));
+}
+
+/// The crew's edit with a large payload is saved and followed by another, but gets no verdict. Gives both.
+fn follow_an_unanswered_edit(depot: &mut Depot, object: TreeId) -> [ChangeId; 2] {
+    let (crew, office, world) = (depot.crew, depot.office, &mut depot.world);
+    world.intercept(crew, |message| {
+        if let ToDevice::Verdicts { verdicts, .. } = message {
+            verdicts.clear();
+        }
+    });
+    let append = Target::Append { object, parents: None };
+    let own = world.write_batch(crew, vec![(append, Some(1 << 20))]).unwrap()[0].change;
+    world.wait_until("it is held", secs(10), |world| {
+        world.heads(office, object).has(&own) && world.status(office).in_step
+    });
+    let child = world.edit(office, object);
+    world.wait_until("the child has come", secs(5), |world| world.heads(crew, object) == Heads::one(child));
+    [own, child]
+}
+
+#[test]
+fn narrowing_does_not_make_an_edit_without_a_verdict_a_head_again() {
+    let mut depot = Depot::new(0);
+    let (crew, object) = (depot.crew, depot.publish("order", 1, 10)[0]);
+    depot.world.sync(crew);
+    let [_, child] = follow_an_unanswered_edit(&mut depot, object);
+    depot.world.select(crew, &[]);
     assert_eq!(depot.world.heads(crew, object), Heads::one(child));
+}
+
+#[test]
+fn a_restore_that_takes_the_edit_and_its_child_does() {
+    let mut depot = Depot::new(0);
+    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
+    depot.world.settle();
+    let backup = depot.world.back_up_cluster();
+    let [own, _] = follow_an_unanswered_edit(&mut depot, object);
+    let world = &mut depot.world;
+    world.select(crew, &[]);
+    world.crash(office, Crash::Kill);
+    // The upload now takes over a minute.
+    world.set_link(crew, instep_sim::Link { bits_per_second: 100_000, ..crate::FIELD });
+    world.restore_cluster(&backup);
+    world.wait_until("the edit is the head", secs(40), |world| world.heads(crew, object) == Heads::one(own));
 }
 
 /// An open bug: see journal/bugs/skipped-object-keeps-a-false-head.md.
