@@ -132,12 +132,36 @@ fn a_key_stands_for_its_whole_batch() {
     }
 }
 
-#[test]
-fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced() {
-    let (site, pixels) = (Site::start(), noise(300_000));
+/// Copies the folder of a new tablet. The function that it gives puts the copy back.
+fn back_up_a_new_tablet(site: &Site) -> impl FnOnce() {
     site.open("tablet", only(["note"])).0.close().unwrap();
     let (folder, copy) = (site.folder("tablet"), site.folder("tablet").with_file_name("copy"));
     assert!(Command::new("cp").arg("-R").args([&folder, &copy]).status().unwrap().success());
+    move || {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(copy, folder).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the repeat has made a second object")]
+fn a_folder_that_is_restored_from_a_copy_doubles_no_keyed_write_before_it_has_synced() {
+    let site = Site::start();
+    let restore = back_up_a_new_tablet(&site);
+    let (device, space) = site.open("tablet", only(["note"]));
+    let first = space.create_keyed("note", "form", numbered(7)).unwrap();
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    restore();
+    let (_device, space) = site.open_with("tablet", only(["note"]), offline());
+    let repeat = space.create_keyed("note", "form", numbered(7)).unwrap();
+    assert!(repeat.id == first.id, "the repeat has made a second object");
+}
+
+#[test]
+fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced() {
+    let (site, pixels) = (Site::start(), noise(300_000));
+    let restore = back_up_a_new_tablet(&site);
     let create = |space: &instep_device::Space| {
         [("form", numbered(7)), ("photo", Content::bytes(pixels.clone()))]
             .map(|(key, content)| space.create_keyed("note", key, content).unwrap())
@@ -148,8 +172,7 @@ fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced
     space.batch_keyed("sheet", timesheet(2, 1)).unwrap();
     space.sync(WAIT).unwrap();
     device.close().unwrap();
-    fs::remove_dir_all(&folder).unwrap();
-    fs::rename(copy, folder).unwrap();
+    restore();
 
     let (device, space) = site.open("tablet", only([]));
     space.sync(WAIT).unwrap();

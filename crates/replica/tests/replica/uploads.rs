@@ -99,6 +99,16 @@ fn an_upload_or_a_long_batch_leaves_an_owner_that_is_cut_off_from_the_others() {
 
 #[test]
 fn an_upload_leaves_an_owner_that_is_cut_off_for_the_second_time_in_a_minute() {
+    upload_twice_at_a_cut_off_owner(false);
+}
+
+#[test]
+#[should_panic(expected = "bytes went up for 7000000")]
+fn an_upload_leaves_an_owner_that_is_cut_off_just_after_all_owners_were_apart() {
+    upload_twice_at_a_cut_off_owner(true);
+}
+
+fn upload_twice_at_a_cut_off_owner(are_all_apart_at_first: bool) {
     let mut depot = Depot::new(2);
     let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
     let others = Vec::from_iter(world.owners(crew.space).into_iter().filter(|owner| *owner != home));
@@ -117,10 +127,17 @@ fn an_upload_leaves_an_owner_that_is_cut_off_for_the_second_time_in_a_minute() {
         let change = world.try_create(crew, "order", Some(bytes)).unwrap().change;
         world.run_for(secs(2));
         set_cuts(world, home, true);
+        let are_all_apart = are_all_apart_at_first && bytes < 7_000_000;
+        if are_all_apart {
+            world.separate(others[0], &others[1..]);
+        }
         world.run_for(secs(17));
+        if are_all_apart {
+            world.heal();
+        }
         world.wait_until("it is saved", secs(100), |world| world.is_saved(change));
         let sent = world.traffic(crew).bytes_up - before;
-        assert!(sent < bytes + 5 * 250_000, "{sent} for {bytes}");
+        assert!(are_all_apart || sent < bytes + 5 * 250_000, "{sent} bytes went up for {bytes}");
         set_cuts(world, home, false);
         world.run_for(secs(6));
     }
@@ -186,7 +203,6 @@ fn an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink() 
         }
         (took, secs(limit_s))
     });
-    println!("{times:?}");
     assert!(times.iter().all(|(took, limit)| took < limit), "{times:?}");
 }
 
