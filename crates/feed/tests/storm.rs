@@ -1,6 +1,10 @@
 //! Thousands of sessions, callers that are no members, and very long messages must leave a node the time and memory to serve.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use instep_disk::SimDisk;
@@ -8,10 +12,12 @@ use instep_feed::{Config, Feed, Notice, Port, Recorder, Source, Standing};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, Role, SecretKey, Selection, SpaceId, TypeName};
 use instep_store::{Offset, Store};
 use instep_wire::{
-    Channel, ConnId, Cut, End, Fragments, Opening, PayloadKey, PayloadPart, ToDevice, ToNode, limits::FRAME_BYTES,
+    Channel, ConnId, Cut, End, Fragments, Opening, PayloadKey, PayloadMessage, PayloadPart, ToDevice, ToNode,
+    limits::FRAME_BYTES,
 };
 
 const DEVICES: usize = 5000;
+const PART_BYTES: usize = 100 << 10;
 const MEMBER: DeviceId = DeviceId([1; 32]);
 const STRANGER: DeviceId = DeviceId([2; 32]);
 const SPACE: SpaceId = SpaceId([1; 32]);
@@ -72,7 +78,9 @@ impl Source for Node {
     }
 
     fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
-        None
+        // They must not compress.
+        let hashes = (0..PART_BYTES / 8).map(|at| BuildHasherDefault::<DefaultHasher>::default().hash_one(at));
+        Some(hashes.flat_map(u64::to_le_bytes).collect())
     }
 }
 
@@ -206,4 +214,45 @@ fn a_message_of_any_length_reaches_a_member_in_frames_within_the_limit() {
         port.flushed(load.bytes());
     }
     assert!(arrived == messages);
+}
+
+#[test]
+fn bulk_is_made_no_faster_than_the_sockets_threads_take_it() {
+    let (mut node, mut feed) = node_and_feed();
+    node.standing = Standing::Ready;
+    let mut serve = |feed: &mut Feed| {
+        for _ in 0..1000 {
+            work(feed, &mut node);
+            while feed.poll(NOW).is_some() {}
+        }
+    };
+    let ports = Vec::from_iter((0..400).map(|conn| (ConnId(conn), open(&mut feed, ConnId(conn), MEMBER))));
+    let key = PayloadKey {
+        space: SPACE,
+        ty: "photo".parse().unwrap(),
+        tree: Default::default(),
+        hash: Default::default(),
+        len: 1 << 20,
+    };
+    for (conn, _) in &ports {
+        feed.received(*conn, subscription(1, SPACE, Selection::All, Opening::default()), NOW);
+        let want = PayloadMessage::Want { request: 1, key: key.clone(), part: PayloadPart::Chunk(0) };
+        feed.received(*conn, ToNode::Payload(want), NOW);
+    }
+    let mut written_bytes = 0;
+    for _ in 0..10 {
+        serve(&mut feed);
+        let waiting_bytes: usize = ports.iter().map(|(_, port)| port.queued_bytes()).sum();
+        assert!(waiting_bytes < 9 << 20, "{waiting_bytes} bytes are ahead of any live frame");
+        for (conn, port) in &ports {
+            while let Some(load) = port.take(NOW) {
+                written_bytes += load.bytes();
+                port.flushed(load.bytes());
+            }
+            if port.calls(NOW) {
+                feed.called(*conn, NOW);
+            }
+        }
+    }
+    assert!(written_bytes > ports.len() * PART_BYTES, "only {written_bytes} bytes have gone");
 }

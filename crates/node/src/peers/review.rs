@@ -187,7 +187,7 @@ impl Peers {
             return;
         }
         self.has_news = false;
-        shared.counters.pairs_reviewed += self.votes.pacts.len() as u64;
+        shared.counters.pairs_reviewed += self.pairs_to_review(shared) as u64;
         let (given_up, owed) = (shared.ledger.pledges.given_up.clone(), shared.ledger.owed.len());
         self.pass_over_given_up(shared);
         self.make_pledges(shared, lacking);

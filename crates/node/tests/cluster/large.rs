@@ -87,3 +87,14 @@ fn a_node_hears_from_each_peer_only_a_few_times_what_it_knows_of_a_change_of_map
     });
     assert!(heard <= 16 * count as u64, "{heard} messages");
 }
+
+#[test]
+fn reviews_pause_while_links_come_up_after_a_seal_although_no_pact_is_under_way() {
+    let count = 24;
+    let mut cluster = Cluster::new(count);
+    cluster.propose(0, &Vec::from_iter(0..=count));
+    cluster.start(count);
+    cluster.until("it is sealed", seconds(10), |it| it.status(0).transition.is_some_and(|step| step.sealed));
+    let pairs = pairs_per_millisecond(&mut cluster, |it| it.run(10 * STEP));
+    assert!((1..=MOST_PAIRS_PER_MILLISECOND).contains(&pairs), "{pairs} pairs a millisecond");
+}

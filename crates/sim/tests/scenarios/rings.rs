@@ -218,8 +218,21 @@ fn a_tablet_keeps_its_seat_while_it_widens() {
 fn a_tablet_that_is_revoked_while_it_widens_in_its_seat_gets_no_further_page() {
     let mut story = widening(9);
     story.world.run_for(secs(2));
-    let revocation = story.world.grant(&[story.tablet], None);
-    story.world.wait_saved(revocation);
+    story.world.set_link(story.tablet, link(200.0, 2));
+    story.world.run_for(ms(100));
+    // The ring notices a revocation only at its next flush, which is furthest away just after one.
+    let (node, space) = (story.node, story.tablet.space);
+    let digest = |world: &World| world.node(node).store().space_digest(space);
+    for is_revocation in [false, true] {
+        let before = digest(&story.world);
+        assert_eq!(story.world.node(node).feed_stats().in_rings, 1);
+        if is_revocation {
+            _ = story.world.grant(&[story.tablet], None)
+        } else {
+            story.edit(1)
+        }
+        story.world.wait_until("its node has that", secs(1), |world| digest(world) != before);
+    }
     let sent = |story: &Story| story.world.node(story.node).feed_stats().totals.sent_bytes;
     let before = sent(&story);
     story.world.run_for(secs(5));
