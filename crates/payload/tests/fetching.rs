@@ -460,3 +460,19 @@ fn a_download_that_gives_way_frees_its_room_and_waits_while_shorter_ones_go_on()
     rig.run(60.0);
     assert!(target.has(&long));
 }
+
+#[test]
+fn a_disk_that_showed_as_full_takes_long_payloads_again_as_soon_as_it_has_room() {
+    let ((_, source), (disk, target)) = (sim_files(0), sim_files(1));
+    let keys = [1, 2].map(|seed| store(&source, &noise(seed, 30 * MIB)));
+    let mut rig = Rig::new(&source, &target, 160.0, 2);
+    keys.iter().for_each(|key| _ = rig.fetcher.want(key, ConnId(1), false));
+    rig.run(2.0);
+    disk.set_capacity(Some(disk.used_bytes()));
+    // The second finds the room that the first has given back.
+    keys.iter().for_each(|key| rig.fetcher.give_way(key, rig.now));
+    rig.run(3.0);
+    disk.set_capacity(None);
+    rig.run(6.0);
+    assert!(keys.iter().all(|key| target.has(key)));
+}

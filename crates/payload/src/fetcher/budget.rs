@@ -12,6 +12,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// keeps that waste to this rate, and for an hour at most.
 const WASTED_BYTES_PER_S: u64 = 256 << 10;
 const LONGEST_BELIEF: Duration = Duration::from_secs(3600);
+/// A write that fails this soon after the disk has shown as full needs no other explanation, though room may have been made since.
+const FULLNESS_KEPT: Duration = Duration::from_secs(2);
 /// A payload that has found no room is taken to be waiting for this long. Whoever offered it tries again sooner.
 const REFUSAL_KEPT: Duration = Duration::from_secs(60);
 
@@ -33,6 +35,7 @@ pub(super) struct Budget {
     waiting: BTreeMap<Attempt, u64>,
     /// The longest payload that is taken to fit under such a limit, and until when.
     hidden_limit: Option<(u64, Now)>,
+    full_until: Now,
     refusal: Option<Refusal>,
     look_at: Now,
 }
@@ -53,8 +56,15 @@ impl Budget {
         self.hidden_limit.map_or(spare, |(bytes, _)| spare.min(bytes))
     }
 
-    /// Notes that the disk was full after so many `bytes` of one payload. Half of those are left to other writes.
-    pub fn note_hidden_limit(&mut self, files: &Files, bytes: u64, now: Now) {
+    /// Notes that a write has found no room after so many `bytes` of one payload. Call it before any room is made.
+    /// If the disk does not show why, half of those bytes are left to other writes.
+    pub fn note_full(&mut self, files: &Files, bytes: u64, now: Now) {
+        if files.spare_bytes() == 0 {
+            self.full_until = now + FULLNESS_KEPT;
+        }
+        if now < self.full_until {
+            return;
+        }
         let reserve_bytes = if files.reserve.is_of_use(&*files.disk) { files.reserve.bytes } else { 0 };
         self.refusal = Some(Refusal { bytes, until: now + REFUSAL_KEPT, is_hidden: true });
         let belief =

@@ -331,14 +331,14 @@ impl Fetcher {
     }
 
     /// Takes back what a payload has filled the disk with, and all remains of others. A quota shows only when a write fails,
-    /// and must be left to the writes that cannot wait. Nothing as long is tried again for a while.
+    /// and must be left to the writes that cannot wait. Under one, nothing as long is tried again for a while.
     pub fn give_way(&mut self, key: &PayloadKey, now: Now) {
         self.clear_remains();
         let Some(&attempt) = self.attempts.get(key).filter(|it| !self.fetches[it].in_job) else { return };
         let Some(fetch) = self.remove(attempt) else { return };
+        self.budget.note_full(&self.files, key.len.saturating_sub(fetch.bytes_left()), now);
         // If this fails, the file is among the remains.
         _ = self.files.disk.remove(&partial_path(key));
-        self.budget.note_hidden_limit(&self.files, key.len.saturating_sub(fetch.bytes_left()), now);
         let attempt = self.add(Fetch { parts: None, queued_on: None, paused: false, ..fetch });
         self.advance(attempt, false);
     }

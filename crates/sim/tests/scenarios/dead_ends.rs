@@ -74,7 +74,7 @@ fn an_upload_that_does_not_fit_is_turned_away_by_its_length_and_holds_up_nothing
         let write = |bytes: &usize| (instep_replica::Target::Create("photo".parse().unwrap()), Some(*bytes));
         world.write_batch(tablet, lengths.iter().map(write).collect()).unwrap();
         assert!(traffic_of_a_minute(&mut world, tablet) < MB / 10);
-        assert_eq!(world.status(tablet).problem, Some(Problem::ClusterFull(lengths[0] as u64)));
+        assert_eq!(world.status(tablet).problem, Some(Problem::ClusterFull(25 * MB as u64)));
         for bytes in [None, Some(MB)] {
             let other = world.try_create(tablet, "photo", bytes).unwrap().change;
             assert!(world.wait_saved(other) < ms(500));
@@ -82,6 +82,45 @@ fn an_upload_that_does_not_fit_is_turned_away_by_its_length_and_holds_up_nothing
         assert!(owners.iter().all(|node| world.node(*node).status().ready));
         assert!(world.settle() < secs(20));
     }
+}
+
+fn album(world: &mut World, tablet: Tablet, count: usize, bytes: usize) -> ChangeId {
+    let writes = vec![(instep_replica::Target::Create("photo".parse().unwrap()), Some(bytes)); count];
+    world.write_batch(tablet, writes).unwrap()[count - 1].change
+}
+
+#[test]
+fn an_album_that_does_not_fit_holds_up_no_longer_photo_that_does() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let tablet = world.join(space, &["photo"]);
+    world.sync(tablet);
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(MB as u64)));
+    let album = album(&mut world, tablet, 11, MB);
+    world.run_for(secs(2));
+    let photo = world.try_create(tablet, "photo", Some(2 * MB)).unwrap().change;
+    world.run_for(secs(60));
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(8 * MB as u64)));
+    world.wait_until("the photo is saved", secs(21), |world| world.is_saved(photo));
+    assert!(!world.is_saved(album));
+}
+
+#[test]
+fn an_album_that_is_nearly_all_up_goes_on_beside_a_shorter_photo_that_does_not_fit() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let tablet = world.join(space, &["photo"]);
+    world.sync(tablet);
+    world.set_link(tablet, instep_sim::Link { delay: ms(10), jitter: ms(0), bits_per_second: 8_000_000 });
+    let album = album(&mut world, tablet, 11, MB);
+    world.wait_until("most is uploaded", secs(20), |world| world.traffic(tablet).bytes_up > 9 * MB);
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(0)));
+    let photo = world.try_create(tablet, "photo", Some(10 * MB)).unwrap().change;
+    // With an owner away, what has come of the album is kept.
+    world.crash(owners[2], Crash::Kill);
+    world.run_for(secs(60));
+    assert!(!world.is_saved(album));
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(9 * MB as u64)));
+    world.wait_until("the album is saved", secs(40), |world| world.is_saved(album));
+    assert!(!world.is_saved(photo));
 }
 
 #[test]

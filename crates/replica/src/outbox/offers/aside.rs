@@ -1,8 +1,12 @@
 //! Uploads that every owner has turned away. They wait aside, so that they hold up nothing else.
 //!
-//! The smallest is tried again after a growing pause. Once one of them is saved, the others follow.
+//! One is tried again after a growing pause, and once that is saved, the others follow. The smallest is the likeliest to
+//! fit, so it gets every other try. The rest take turns, since a node counts only what it lacks, and may have other reasons.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound::{Excluded, Unbounded},
+};
 
 use instep_model::OWNERS;
 
@@ -13,11 +17,14 @@ use crate::{core::Core, route::Backoff};
 pub(super) struct Aside {
     /// How many owners have turned each away, since it was last let go.
     tries: BTreeMap<Seq, usize>,
-    /// The length of each one's longest payload, and whether that was the cause.
+    /// The sum of each one's large payloads, and whether that was the cause.
     waiting: BTreeMap<Seq, (u64, bool)>,
     by_length: BTreeSet<(u64, Seq)>,
     /// The one that is being tried again.
     probe: Option<Seq>,
+    /// Whether the next try is for one of the rest, and the last of those that has had one.
+    is_turn_of_rest: bool,
+    last_of_rest: Option<(u64, Seq)>,
     pause: Backoff,
 }
 
@@ -26,7 +33,7 @@ impl Aside {
         self.probe != Some(last) && self.waiting.contains_key(&last)
     }
 
-    /// The length of the payload, if the smallest was turned away for want of room.
+    /// The sum of its payloads, if the smallest was turned away for want of room.
     pub fn lacks_room_for(&self) -> Option<u64> {
         let (bytes, lacks_room) = self.waiting[&self.by_length.first()?.1];
         lacks_room.then_some(bytes)
@@ -47,8 +54,12 @@ impl Aside {
 
     /// The one to offer again now.
     pub fn take_due(&mut self, core: &mut Core) -> Option<Seq> {
-        let &(_, last) = self.by_length.first().filter(|_| self.probe.is_none() && core.clock.due(self.pause.until))?;
-        self.probe = Some(last);
+        let &smallest = self.by_length.first().filter(|_| self.probe.is_none() && core.clock.due(self.pause.until))?;
+        let after = |it| self.by_length.range((Excluded(it), Unbounded)).next().copied();
+        let next = self.last_of_rest.and_then(after).or_else(|| after(smallest)).filter(|_| self.is_turn_of_rest);
+        self.last_of_rest = next.or(self.last_of_rest);
+        self.is_turn_of_rest = next.is_none();
+        self.probe = Some(next.unwrap_or(smallest).1);
         self.probe
     }
 

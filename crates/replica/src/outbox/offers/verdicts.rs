@@ -63,7 +63,7 @@ impl Space {
                 (Verdict::Unavailable, Some(sent)) => offers.probing.note_failed(sent),
                 _ => {}
             }
-            let payload = sent.and_then(|sent| sent.size.payload).filter(|_| verdict != Verdict::Crowded);
+            let is_upload = sent.is_some_and(|sent| sent.is_upload()) && verdict != Verdict::Crowded;
             match (verdict, sent.map(|sent| sent.membership_agreed)) {
                 (Verdict::Saved, _) => self.take_saved(core, last),
                 // It has gone to another owner since, whose answer will do.
@@ -72,10 +72,13 @@ impl Space {
                     offers.note_head_start(core, last);
                     offers.forget(last);
                     offers.again.insert(last);
-                    if let Some(bytes) = payload {
+                    if is_upload {
+                        let large =
+                            self.outbox.members(last).filter_map(|seq| self.outbox.changes.get(&seq)?.large.as_ref());
+                        let bytes = large.map(|key| key.len).sum();
                         offers.aside.note_turned_away(core, last, bytes, verdict == Verdict::NoRoom);
                     }
-                    *(if payload.is_some() { &mut is_upload_turned_away } else { &mut unavailable }) = true;
+                    *(if is_upload { &mut is_upload_turned_away } else { &mut unavailable }) = true;
                 }
                 (Verdict::Outdated(standing), _) => {
                     offers.told_standing = Some((Standing::of(&self.members, &core.config.key.id()), standing));
