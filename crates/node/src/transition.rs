@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_model::{DeviceId, NodeIndex, SpaceId};
+use instep_model::{DeviceId, NodeIndex, NodeInfo, SpaceId};
 use instep_wire::Now;
 
 use crate::{
@@ -207,7 +207,10 @@ impl Saver {
             Phase::Copying { next } => {
                 // A node that starts around the seal does not count for the spaces that it leaves. With a second one
                 // away, those would stop, where before the seal they can go on.
-                let unfit = map.nodes.iter().filter(|node| !self.peers.is_fit_to_seal(&self.shared, node.index));
+                // A new node that misses the seal would need that second one too, unless it is being given up.
+                let is_joining = |node: &&NodeInfo| map.node(node.index).is_none() && agreement.proposals.is_empty();
+                let owners = map.nodes.iter().chain(next.nodes.iter().filter(is_joining));
+                let unfit = owners.filter(|node| !self.peers.is_fit_to_seal(&self.shared, node.index));
                 let may_seal = may_go_on && unfit.count() <= 1;
                 may_seal.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
             }

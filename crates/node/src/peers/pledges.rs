@@ -88,17 +88,19 @@ impl Peers {
         }
     }
 
-    /// Each partner that this node could pledge to, with the third owner that it misses, and whether the partner does too.
-    fn openings(&self, shared: &Shared) -> Vec<(NodeIndex, NodeIndex, bool)> {
+    /// Whether the node could pledge to one of the pair.
+    fn is_open(&self, shared: &Shared, pair: Pair) -> bool {
         let (layout, me) = (&shared.ledger.layout, shared.me());
         // A pledge among the next map's owners would not be asked for at a start before the seal.
-        let is_open = |pair: Pair| {
-            (pair.is_under(layout.origin(), me) || pair.is_under(&layout.map, me)) && self.votes.is_whole_beside(pair)
-        };
+        (pair.is_under(layout.origin(), me) || pair.is_under(&layout.map, me)) && self.votes.is_whole_beside(pair)
+    }
+
+    /// Each partner that this node could pledge to, with the third owner that it misses, and whether the partner does too.
+    fn openings(&self, shared: &Shared) -> Vec<(NodeIndex, NodeIndex, bool)> {
         let partners = || shared.ledger.peers().filter_map(|peer| Some((peer, self.exchange.current(peer)?)));
         let missed = shared.ledger.peers().filter(|peer| !self.is_linked(*peer));
         let all = missed.flat_map(|third| partners().map(move |(it, said)| (it, third, said.misses.contains(&third))));
-        all.filter(|&(partner, third, _)| partner != third && is_open(Pair::new(partner, third))).collect()
+        all.filter(|&(partner, third, _)| partner != third && self.is_open(shared, Pair::new(partner, third))).collect()
     }
 
     pub(super) fn make_pledges(&mut self, shared: &Shared, lacking: &Lacking) {
@@ -140,6 +142,19 @@ impl Peers {
         self.has_news = true;
     }
 
+    /// Whether a third owner is away, and a peer that could pledge beside this node has only just lost its link.
+    fn awaits_partner(&self, shared: &Shared) -> bool {
+        let (peers, absence) = (|| shared.ledger.peers(), |peer| self.absence(peer, shared.now));
+        let mut relinking = peers().filter(|peer| self.exchange.current(*peer).is_none() && absence(*peer) < LINKS_UP);
+        relinking.any(|partner| {
+            let mut missed = peers().filter(|third| *third != partner && absence(*third) >= RELINK);
+            missed.any(|third| {
+                self.is_open(shared, Pair::new(partner, third))
+                    && !shared.ledger.pledges.notes.contains(&(partner, third))
+            })
+        })
+    }
+
     /// Whether no exchange is under way that a stop would leave a peer waiting for.
     pub fn may_stop(&self, shared: &Shared) -> bool {
         // A link to a peer that has died silently stands for a few seconds more.
@@ -157,6 +172,7 @@ impl Peers {
         let is_needless =
             |(pledger, third): &(NodeIndex, NodeIndex)| self.is_linked(*pledger) && self.is_linked(*third);
         !self.followers.values().any(is_in_doubt)
+            && !self.awaits_partner(shared)
             && !self.openings(shared).iter().any(lacks_notes)
             && !notes.iter().any(is_needless)
     }

@@ -37,6 +37,23 @@ fn a_clean_stop_finds_out_that_a_peer_has_died_silently() {
 }
 
 #[test]
+fn a_clean_stop_beside_a_dead_node_waits_for_a_partner_whose_links_are_being_made_again() {
+    let (mut cluster, space) = with_space();
+    cluster.stop(2);
+    cluster.run(seconds(5));
+    cluster.freeze(1);
+    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+    let has_stopped = cluster.within(seconds(1) / 5, |it| it.node(0).may_stop()).is_some();
+    cluster.thaw(1);
+    if !has_stopped {
+        cluster.until("it may stop", seconds(2), |it| it.node(0).may_stop());
+    }
+    cluster.stop(0);
+    cluster.start(0);
+    assert_saves(&mut cluster, 0, space);
+}
+
+#[test]
 fn a_clean_stop_among_sound_peers_takes_a_round_trip_and_pledges_nothing() {
     let (mut cluster, space) = with_space();
     cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
@@ -172,4 +189,33 @@ fn a_map_is_not_sealed_while_a_second_node_is_down() {
     cluster.run(seconds(45));
     cluster.start(0);
     assert_all_save(&mut cluster, &spaces);
+}
+
+#[test]
+fn a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down() {
+    let (mut cluster, spaces) = beside_the_dead();
+    // The step waits for the dead node for 30 s from here.
+    (0..2).for_each(|node| cluster.stop(node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.start(3);
+    cluster.run(seconds(10));
+    assert!(cluster.status(0).transition.is_some_and(|it| !it.sealed && it.waiting_for == [2]));
+    cluster.stop(3);
+    cluster.run(seconds(45));
+    cluster.start(3);
+    cluster.run(seconds(35));
+    assert_all_save(&mut cluster, &spaces);
+}
+
+#[test]
+fn a_new_node_that_dies_beside_a_dead_one_can_be_replaced() {
+    let (mut cluster, spaces) = beside_the_dead();
+    cluster.propose(0, &[0, 1, 3]);
+    cluster.run(seconds(10));
+    cluster.propose(0, &[0, 1, 4]);
+    cluster.start(4);
+    cluster.until_changed();
+    spaces.iter().for_each(|space| assert_saves(&mut cluster, 4, *space));
 }
