@@ -266,6 +266,23 @@ fn a_node_that_the_others_wait_for_is_named_and_is_replaced_only_if_the_loss_is_
 }
 
 #[test]
+fn a_repeated_replacement_does_not_say_that_nothing_was_changed_while_a_node_waits_for_the_one_that_leaves() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    shell.run("cluster replace-node c 2 --no-wait");
+    let status = || String::from_utf8(shell.command("cluster status c").output().unwrap().stdout).unwrap();
+    wait_for("the map to be chosen", || (status().matches(", copied ").count() == 3).then_some(()));
+    assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
+    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    let _survivors = [0, 1].map(&start);
+    wait_for("both to name it", || (status().matches("only copy").count() == 2).then_some(()));
+    shell.run("cluster replace-node c 2 --no-wait");
+    shell.fails(1, "cluster replace-node c 2", "the change cannot end");
+}
+
+#[test]
 fn init_keeps_keys_private_and_never_overwrites() {
     let shell = Shell::new();
     for third in ["c", "c:0", ":1", "http://c:1", "0.0.0.0:1"] {

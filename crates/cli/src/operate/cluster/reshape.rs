@@ -99,10 +99,14 @@ impl Command<'_> {
     /// Proposes until the cluster has chosen a map that does what was asked, or unless it is to `wait`, has no other to
     /// choose. Returns the first survey, which has the nodes that leave, and that map.
     async fn get_chosen(&mut self, wait: bool) -> Result<(Survey, ClusterMap)> {
-        let first = match self.reshape.leaver().filter(|_| !self.accept_loss) {
-            Some(leaver) => survey_if_spare(self.client, leaver).await.context("nothing was changed")?,
-            None => Survey::take(self.client, Depth::Nodes).await,
-        };
+        let mut first = Survey::take(self.client, Depth::Nodes).await;
+        // Once the map is chosen there is nothing to refuse. The nodes wait for the one that leaves, if they need it.
+        let is_chosen = first.newest().is_some_and(|newest| self.reshape.is_done_in(newest));
+        if let Some(leaver) = self.reshape.leaver().filter(|_| !self.accept_loss && !is_chosen) {
+            let is_proposed = first.proposals().iter().any(|map| self.reshape.is_done_in(map));
+            let state = if is_proposed { "the change stays proposed" } else { "nothing was changed" };
+            first = survey_if_spare(self.client, leaver, first).await.context(state)?;
+        }
         let newest = first.require_newest()?;
         if self.reshape.is_done_in(newest) {
             self.go_on_with(&first, newest).await?;
@@ -245,16 +249,16 @@ impl Command<'_> {
     }
 }
 
-/// Takes a survey, and fails if some node cannot do without `leaver`.
-async fn survey_if_spare(client: &Client, leaver: NodeIndex) -> Result<Survey> {
+/// Fails if by this survey, and by those of the next moments, some node cannot do without `leaver`.
+async fn survey_if_spare(client: &Client, leaver: NodeIndex, mut survey: Survey) -> Result<Survey> {
     let deadline = Instant::now() + STARTING;
     loop {
-        let survey = Survey::take(client, Depth::Nodes).await;
         match ensure_others_answer(&survey, leaver).and_then(|()| ensure_spare(&survey, leaver)) {
             Ok(()) => return Ok(survey),
             Err(error) if Instant::now() >= deadline => return Err(error),
             Err(_) => tokio::time::sleep(LOOK_EVERY).await,
         }
+        survey = Survey::take(client, Depth::Nodes).await;
     }
 }
 
