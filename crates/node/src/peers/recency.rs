@@ -63,9 +63,10 @@ impl Peers {
         self.recency.first_round(now)
     }
 
-    /// Whether the node could pass a round in the space in good time.
+    /// Whether the node passes rounds in the space, and saves what it logs, in good time. A co-owner with a full disk does only the first.
     pub fn keeps_up(&self, shared: &Shared, place: &Placement) -> bool {
         self.passed_round(shared, place) >= self.first_recent_round(shared.now)
+            && self.recency.oldest(shared.now).is_some_and(|(_, end)| shared.log.visible_to(place.space) >= end)
     }
 
     /// Whether it also would with only its slower co-owner left, and shows what it has taken in.

@@ -76,3 +76,22 @@ fn a_digest_that_is_ahead_of_the_records_is_marked_and_does_not_go_back_when_its
     cluster.until("it is current", seconds(10), |it| lack(it, 2, space).is_none());
     assert_eq!((digest(&cluster, 2), cluster.read(2, space)), (current, Ok(1000)));
 }
+
+#[test]
+fn a_node_is_not_ready_while_no_co_owner_can_write_what_it_has_logged() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let disks = [1, 2].map(|node| cluster.machines[node].disk.clone());
+    let offer = |cluster: &mut Cluster| {
+        let records = Vec::from_iter((0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)));
+        cluster.offer(0, space, &records);
+        cluster.run(seconds(5));
+    };
+    for (disk, is_ready) in disks.iter().zip([true, false]) {
+        disk.set_capacity(Some(disk.used_bytes()));
+        offer(&mut cluster);
+        assert_eq!((cluster.status(0).ready, cluster.status(0).unsaved == 0), (is_ready, is_ready));
+    }
+    disks[0].set_capacity(None);
+    cluster.until("it is ready", seconds(20), |it| it.status(0).ready);
+}
