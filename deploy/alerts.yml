@@ -78,7 +78,7 @@ groups:
           summary: "Nodes have lost data together, so spaces admit no device. `instep cluster status` lists them, and says how to open them."
 
       - alert: InstepDiskDamage
-        expr: max_over_time(instep_set_apart_bytes[1h]) > 0 or increase(instep_mended_blocks_total[1h]) > 0 or increase(instep_repaired_trees_total[1h]) > 0
+        expr: max_over_time(instep_set_apart_bytes[1h]) > 0 or increase(instep_damaged_log_bytes_total[1h]) > 0 or increase(instep_mended_blocks_total[1h]) > 0 or increase(instep_repaired_trees_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data. Parity or peers mend it, but the disk may be failing."

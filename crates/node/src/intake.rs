@@ -9,12 +9,13 @@
 //!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
-//! This file has the wait for the round. The later steps are `deciding`, `second_copies` for a batch with large payloads,
+//! This file has the wait for the round. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
 //! `run` and `verdicts`.
 
 mod deciding;
 mod gathering;
 mod isolation;
+mod room;
 mod run;
 mod second_copies;
 mod uploads;
@@ -223,6 +224,7 @@ impl Intake {
         }
         waiting.retain(|_, queue| !queue.is_empty());
         self.waiting = waiting;
+        std::mem::take(&mut self.uploads.new).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
         turn_away(shared, std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
         let dropped = std::mem::take(&mut self.uploads.dropped);
         dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));

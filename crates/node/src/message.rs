@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use instep_model::{Heads, NodeIndex, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, NodeIndex, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
 use instep_wire::{BootId, Now, PayloadKey, PayloadMessage, Position};
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,10 @@ pub(crate) enum Message {
     Pong(Box<Pong>),
     /// Shipper: what it knows about the next change of map.
     Agreement(Agreement),
+    /// Shipper: asks whether the follower has room for all these payloads of a batch that waits, by its device's connection and its last change.
+    WhetherFits { batch: (u64, ChangeId), keys: Vec<PayloadKey> },
+    /// Follower: the answer.
+    Fits { batch: (u64, ChangeId), has_room: bool },
     /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy.
     Hold(PayloadKey),
     /// More has come of a slow upload. The follower takes what there is, so that the device can go on there.

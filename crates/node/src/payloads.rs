@@ -13,6 +13,7 @@ mod patrol;
 mod recollection;
 mod roll;
 mod searches;
+mod stocktaking;
 mod third_copies;
 mod witness;
 
@@ -33,6 +34,7 @@ use lacks::Lacks;
 use orphans::Orphans;
 use patrol::Patrol;
 use roll::Roll;
+use stocktaking::Stocktaking;
 use third_copies::ThirdCopies;
 use witness::Witness;
 
@@ -67,6 +69,7 @@ pub(crate) struct Payloads {
     pub orphans: Orphans,
     roll: Roll,
     patrol: Patrol,
+    stocktaking: Option<Stocktaking>,
     third_copies: ThirdCopies,
     lacks: Lacks,
     appeals: Appeals,
@@ -138,6 +141,7 @@ impl Payloads {
             files,
             roll: Roll::open(shared),
             patrol: Patrol::default(),
+            stocktaking: Some(Stocktaking::begin(shared)),
             third_copies: ThirdCopies::default(),
             orphans: Orphans::default(),
             lacks: Lacks::default(),
@@ -165,6 +169,7 @@ impl Payloads {
         if !self.is_newly_missing(shared, &key, start) {
             return;
         }
+        self.stocktaking.iter_mut().for_each(|it| it.note_absent(start));
         self.lacks.set(key.space, start, Finding::Owed);
         if self.missing.len() < MISSING || self.fetcher.is_wanted(&key) && self.missing.len() < 2 * MISSING {
             self.fetch(shared, peers, key, start);
@@ -238,6 +243,13 @@ impl Payloads {
     /// Whether a logged change's payload is being fetched from the other holders.
     pub fn is_missing(&self, key: &PayloadKey) -> bool {
         self.missing.contains_key(key)
+    }
+
+    /// Whether the payloads of a batch fit on the disk together. If not, room is made for a later try where it can be.
+    pub fn has_room_for(&mut self, keys: &[PayloadKey]) -> bool {
+        let has_room = self.fetcher.has_room_for(keys);
+        self.orphans.is_room_wanted |= !has_room;
+        has_room
     }
 
     /// Takes a peer's `Hold`.
@@ -375,6 +387,7 @@ impl Payloads {
         for (key, start) in self.roll.advance(shared, &self.files) {
             self.need(shared, peers, key, start);
         }
+        self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()).into_iter().for_each(|it| it.end(shared));
         self.roll.write(shared);
         for _ in 0..TAKEN_UP {
             let Some(record) = self.untried.pop_front_if(|_| self.missing.len() < MISSING) else { break };

@@ -106,6 +106,7 @@ impl Salvage {
         let spans = logs.iter().map(|log| Span { log: log.clone(), range: 0..log.end }).collect();
         for log in &logs {
             tracing::error!(log.dir, "a log was damaged beyond its parity and is set apart; recovering from the peers");
+            shared.counters.damaged_log_bytes += log.end;
         }
         shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
         let left = Leftovers { spans, ..Leftovers::default() };

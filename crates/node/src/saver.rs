@@ -291,6 +291,9 @@ impl Saver {
                 peers.hear_words(shared, lane.0, *words);
             }
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
+            Message::WhetherFits { batch, keys } => {
+                shared.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });
+            }
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Holding(key, holding, recalls_loss) => {
                 self.payloads.hear_holder(shared, peers, lane.0, &key, (holding, recalls_loss));
@@ -324,6 +327,9 @@ impl Saver {
             Message::Held(_) if !peers.shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
             Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
+            Message::Fits { batch, has_room } => {
+                self.intake.hear_of_room(shared, peers, &mut self.payloads, conn, batch, has_room)
+            }
             Message::NoRoomFor(key) => self.intake.not_held(shared, peers, conn, &key),
             Message::WhetherUsed { question, mut keys } => {
                 shared.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });

@@ -160,6 +160,8 @@ pub struct Counters {
     pub pairs_reviewed: u64,
     /// Trees that a comparison of digests found short of a change, and fetched from a peer.
     pub repaired_trees: u64,
+    /// Bytes of the damaged logs that the start has found set apart.
+    pub damaged_log_bytes: u64,
     /// Changes taken back from a damaged log that was set apart, because the peers had not brought them.
     pub salvaged: u64,
     /// Blocks of the log mended from its parity.

@@ -42,7 +42,7 @@ pub enum Problem {
     SlowDevice,
     /// The oldest unsaved change has not been saved for a while.
     NotSaved,
-    /// No owner has room for an unsaved payload of so many bytes.
+    /// No owner has room for an unsaved payload, or the large payloads of a batch, of so many bytes.
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
     NotArriving,
@@ -73,7 +73,7 @@ impl fmt::Display for Problem {
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
             Self::ClusterFull(bytes) => {
-                write!(f, "the nodes' disks have no room for a payload of {bytes} bytes, which is offered again")
+                write!(f, "the nodes' disks have no room for a payload or batch of {bytes} bytes, which is offered again")
             }
             Self::RecordsLost => f.write_str(
                 "damage to this device's disk may have taken unsaved writes; `instep verify --repair` clears this notice",

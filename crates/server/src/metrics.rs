@@ -130,6 +130,7 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
         ("shipped_bytes_total", "Bytes of changes sent to peers.", counters.shipped_bytes),
         ("log_syncs_total", "Group commits.", counters.log_syncs),
         ("repaired_trees_total", "Trees found short or with a damaged payload.", counters.repaired_trees),
+        ("damaged_log_bytes_total", "Bytes of damaged logs that were set apart.", counters.damaged_log_bytes),
         ("salvaged_total", "Changes taken back from a log that was set apart.", counters.salvaged),
         ("mended_blocks_total", "Blocks of the log mended from its parity.", counters.mended_blocks),
         ("scrub_passes_total", "Full passes of the background scrub.", counters.scrub_passes),

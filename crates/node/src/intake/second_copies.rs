@@ -24,10 +24,11 @@ impl Intake {
         self.uploads.has(key)
     }
 
-    /// A payload is durable here. If changes wait for it, the co-owners are asked for the second copy.
+    /// A payload is durable here. If changes wait for it, the co-owners that have room are asked for the second copy.
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
-        if self.uploads.note_asked(key, shared.now) {
-            for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+        self.uploads.note_asked(key, shared.now).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
+        for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+            if self.uploads.fits(key, shipper.conn) == Some(true) {
                 shared.send(shipper.conn, &Message::Hold(key.clone()));
             }
         }
@@ -95,6 +96,7 @@ impl Intake {
             .uploads
             .abandon_in(|space, last| self.paused || self.isolation.is_lasting(shared, peers, space, Some(last)));
         turn_away(shared, stranded, Rebuff::Unavailable);
+        self.uploads.unbegun().into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
         let is_overdue =
             |key: &PayloadKey, asked| shared.now >= asked + HOLD_AGAIN || is_alone(shared, peers, key.space);
         let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));

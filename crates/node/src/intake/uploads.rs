@@ -8,6 +8,7 @@ use instep_wire::{
     limits::{BATCH_PAYLOADS, OFFERED_PAYLOADS},
 };
 
+use super::room::Room;
 use crate::{clearance::Rebuff, payloads::Payloads};
 
 /// How many payloads may be on their way from all devices.
@@ -20,7 +21,7 @@ const CONN_BYTES: usize = 128 << 20;
 const PAYLOADS_IN_A_CROWD: usize = 2;
 
 /// A batch's connection, and its last change.
-type Name = (ConnId, ChangeId);
+pub(super) type Name = (ConnId, ChangeId);
 
 pub(super) struct Parked {
     pub conn: ConnId,
@@ -29,13 +30,20 @@ pub(super) struct Parked {
     pub records: Vec<Record>,
     /// The last is asked for next.
     unasked: Vec<PayloadKey>,
-    awaited: BTreeSet<PayloadKey>,
+    pub awaited: BTreeSet<PayloadKey>,
+    /// By the link of the co-owner.
+    pub room: BTreeMap<ConnId, Room>,
     /// The payloads that have their second copy, by the link on which a co-owner said so.
     held: BTreeMap<ConnId, Vec<PayloadKey>>,
     load: Load,
 }
 
 impl Parked {
+    /// The payloads that lack their second copy.
+    pub fn unheld(&self) -> impl Iterator<Item = &PayloadKey> {
+        self.unasked.iter().chain(&self.awaited)
+    }
+
     /// The links on which co-owners have said that they hold its payloads.
     pub fn second_copies(&self) -> Vec<ConnId> {
         self.held.keys().copied().collect()
@@ -46,7 +54,7 @@ impl super::Intake {
     /// Takes out of `keys`, and gives, the payloads of the batches that wait here.
     pub fn take_used(&self, keys: &mut BTreeSet<PayloadKey>) -> Vec<PayloadKey> {
         let batches = self.uploads.parked.values();
-        let used = batches.flat_map(|it| it.unasked.iter().chain(&it.awaited).chain(it.held.values().flatten()));
+        let used = batches.flat_map(|it| it.unheld().chain(it.held.values().flatten()));
         used.filter_map(|key| keys.take(key)).collect()
     }
 }
@@ -72,6 +80,8 @@ pub(super) struct Uploads {
     payloads: BTreeMap<PayloadKey, Upload>,
     loads: BTreeMap<ConnId, Load>,
     total: Load,
+    /// Batches that the co-owners have yet to hear of.
+    pub new: Vec<Name>,
     /// Payloads that no batch waits for any more.
     pub dropped: Vec<PayloadKey>,
     /// Batches whose payloads cannot be asked for.
@@ -79,7 +89,7 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
-    /// Starts fetching a batch's `payloads` from the device, unless too much is on its way or they would not fit.
+    /// Has a batch wait for its `payloads`, unless too much is on its way or they would not fit.
     pub fn park(
         &mut self,
         store: &mut Payloads,
@@ -88,16 +98,15 @@ impl Uploads {
         mut payloads: Vec<PayloadKey>,
         now: Now,
     ) -> Result<(), Rebuff> {
-        let (name, fetcher) = ((conn, super::last_id(batch)), &mut store.fetcher);
+        let name = (conn, super::last_id(batch));
         if let Some(parked) = self.parked.get(&name) {
             // The device has waited in vain, perhaps while a slower one was asked for the same payloads.
             let own = parked.awaited.iter().filter(|key| self.payloads.get(key).is_some_and(|it| it.batches.len() > 1));
-            own.for_each(|key| fetcher.turn_to_if_faster(key, conn, now));
+            own.for_each(|key| store.fetcher.turn_to_if_faster(key, conn, now));
             return Ok(());
-        } else if !fetcher.has_room_for(&payloads) {
-            store.orphans.is_room_wanted = true;
+        } else if !store.has_room_for(&payloads) {
             return Err(Rebuff::NoRoom);
-        } else if fetcher.is_resting() {
+        } else if store.fetcher.is_resting() {
             return Err(Rebuff::Unavailable);
         }
         let bytes = super::weight(batch.iter().map(super::bulk_of).sum(), batch.len());
@@ -114,18 +123,18 @@ impl Uploads {
         for taken in [own, &mut self.total] {
             (taken.payloads, taken.bytes) = (taken.payloads + load.payloads, taken.bytes + load.bytes);
         }
-        fetcher.note_device(conn);
+        store.fetcher.note_device(conn);
         payloads.reverse();
-        let (awaited, held) = Default::default();
+        let (awaited, room, held) = Default::default();
         self.parked.insert(
             name,
-            Parked { conn, space, standing, records: batch.to_vec(), unasked: payloads, awaited, held, load },
+            Parked { conn, space, standing, records: batch.to_vec(), unasked: payloads, awaited, room, held, load },
         );
-        self.ask_for_more(store, name);
+        self.new.push(name);
         Ok(())
     }
 
-    fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {
+    pub fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {
         while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < batch.load.payloads)
             && let Some(key) = batch.unasked.pop()
         {
@@ -149,9 +158,31 @@ impl Uploads {
         self.payloads.contains_key(key)
     }
 
-    /// Notes that the co-owners are being asked to hold a payload. Returns false if nothing waits for it.
-    pub fn note_asked(&mut self, key: &PayloadKey, now: Now) -> bool {
-        self.payloads.get_mut(key).map(|upload| upload.asked = Some(now)).is_some()
+    /// The batches of which nothing has been asked for, since no co-owner has said that it has room.
+    pub fn unbegun(&self) -> Vec<Name> {
+        self.parked.iter().filter(|(_, batch)| batch.awaited.is_empty()).map(|(name, _)| *name).collect()
+    }
+
+    pub fn get_mut(&mut self, name: Name) -> Option<&mut Parked> {
+        self.parked.get_mut(&name)
+    }
+
+    /// Notes that the co-owners are being asked to hold a payload, and gives the batches that wait for it.
+    pub fn note_asked(&mut self, key: &PayloadKey, now: Now) -> Vec<Name> {
+        let Some(upload) = self.payloads.get_mut(key) else { return Vec::new() };
+        upload.asked = Some(now);
+        upload.batches.clone()
+    }
+
+    /// Whether a payload that a batch waits for has its first copy.
+    pub fn is_here(&self, key: &PayloadKey) -> bool {
+        self.payloads.get(key).is_some_and(|upload| upload.asked.is_some())
+    }
+
+    /// Whether a co-owner has said that any batch with this payload fits, or else that one does not.
+    pub fn fits(&self, key: &PayloadKey, link: ConnId) -> Option<bool> {
+        let batches = self.payloads.get(key)?.batches.iter().filter_map(|name| self.parked.get(name));
+        batches.filter_map(|batch| batch.room.get(&link)?.is_enough).max()
     }
 
     /// The payloads that are here and lack their second copy, each with when that was last asked for.
@@ -186,7 +217,7 @@ impl Uploads {
     pub fn note_no_room(&mut self, key: &PayloadKey, link: ConnId, mut links: impl Iterator<Item = ConnId>) -> bool {
         let Some(upload) = self.payloads.get_mut(key) else { return false };
         upload.without_room.insert(link);
-        links.all(|link| upload.without_room.contains(&link))
+        links.all(|link| self.payloads[key].without_room.contains(&link) || self.fits(key, link) == Some(false))
     }
 
     /// Takes out the batches that wait for a payload and came on the chosen connections.
@@ -207,7 +238,7 @@ impl Uploads {
         self.loads.remove(&conn);
     }
 
-    fn remove(&mut self, name: Name) -> Option<Parked> {
+    pub fn remove(&mut self, name: Name) -> Option<Parked> {
         let batch = self.parked.remove(&name)?;
         for taken in self.loads.get_mut(&batch.conn).into_iter().chain([&mut self.total]) {
             (taken.payloads, taken.bytes) = (taken.payloads - batch.load.payloads, taken.bytes - batch.load.bytes);

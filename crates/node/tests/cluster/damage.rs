@@ -169,6 +169,37 @@ fn the_payload_of_a_change_that_was_repaired_is_still_fetched_and_scrubbed() {
 }
 
 #[test]
+fn a_start_counts_the_payloads_that_have_gone_and_not_those_that_never_came() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let disk = cluster.machines[2].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + 800_000));
+    cluster.write(0, space, 1, 900_000);
+    let photos = cluster.write(0, space, 3, 50_000);
+    cluster.run(seconds(4));
+    for gone in [0, 2] {
+        cluster.stop(2);
+        photos[..gone].iter().for_each(|it| disk.remove(&cluster.payload_file(2, it).unwrap()).unwrap());
+        cluster.start(2);
+        cluster.run(seconds(5));
+        let status = cluster.status(2);
+        assert_eq!((status.counters.repaired_trees, status.missing_payloads), (gone as u64, 1));
+    }
+}
+
+#[test]
+fn a_log_that_was_set_apart_is_still_counted_once_it_is_gone() {
+    let (mut cluster, _, history) = with_history();
+    cluster.stop(1);
+    history.iter().for_each(|record| damage(&cluster, 1, record));
+    cluster.start(1);
+    cluster.until("it is set apart", seconds(20), |it| has_set_apart(it, 1));
+    cluster.until("it is mended", seconds(20), |it| is_mended(it, 1));
+    let status = cluster.status(1);
+    assert!(status.set_apart_bytes == 0 && status.counters.damaged_log_bytes > 39 * 15_000, "{status:?}");
+}
+
+#[test]
 fn verify_tells_a_lost_payload_from_one_that_is_yet_to_come() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");

@@ -124,6 +124,29 @@ fn an_album_that_is_nearly_all_up_goes_on_beside_a_shorter_photo_that_does_not_f
 }
 
 #[test]
+fn an_album_that_fits_on_one_owner_alone_leaves_the_others_their_room() {
+    for is_one_down in [true, false] {
+        let (mut world, space, [_, b, c]) = cluster(Options::large(1));
+        let [ada, ben] = [(); 2].map(|()| world.join(space, &["photo"]));
+        world.settle();
+        [b, c].into_iter().for_each(|node| world.set_free_bytes(node, Some(7 * MB as u64)));
+        if is_one_down {
+            world.crash(c, Crash::Kill);
+        }
+        let album = album(&mut world, ada, 58, 200_000);
+        for _ in 0..6 {
+            world.run_for(secs(7));
+            let photo = world.try_create(ben, "photo", Some(MB / 2)).unwrap().change;
+            world.wait_until("the photo is saved", secs(1), |world| world.is_saved(photo));
+        }
+        assert!(world.traffic(ada).bytes_up < MB, "the album is not sent");
+        assert_eq!(world.status(ada).problem, Some(Problem::ClusterFull(58 * 200_000)));
+        world.set_free_bytes(b, None);
+        world.wait_until("the album is saved", secs(30), |world| world.is_saved(album));
+    }
+}
+
+#[test]
 fn the_remains_of_an_upload_give_way_to_another_and_expire() {
     for (restarts, is_room_wanted) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, space, owners) = cluster(Options::large(2));

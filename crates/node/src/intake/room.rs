@@ -1,0 +1,64 @@
+//! Asking the co-owners whether all of a waiting batch's payloads fit, before the device sends any.
+//!
+//! Payloads that each fit would otherwise fill an owner's disk for a batch that can never be saved, and their room comes
+//! back only while all three owners are up. The answer promises nothing, and nothing is saved on it.
+
+use std::time::Duration;
+
+use instep_model::ChangeId;
+use instep_wire::{ConnId, Now};
+
+use super::{Intake, uploads::Name, verdicts::turn_away};
+use crate::{clearance::Rebuff, message::Message, payloads::Payloads, peers::Peers, shared::Shared};
+
+/// The pause before a co-owner that has not said yes is asked again, and what each payload adds, since it looks for them all.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+const ASK_AGAIN_PER_PAYLOAD: Duration = Duration::from_millis(1);
+
+/// What has been heard on one link about one batch.
+#[derive(Default)]
+pub(super) struct Room {
+    /// The last answer.
+    pub is_enough: Option<bool>,
+    ask_at: Now,
+}
+
+impl Intake {
+    pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Peers, name @ (device, last): Name) {
+        let Some(batch) = self.uploads.get_mut(name) else { return };
+        for link in peers.sinks(shared.me(), &shared.place(batch.space)).map(|shipper| shipper.conn) {
+            if batch.room.get(&link).is_none_or(|room| room.is_enough != Some(true) && shared.now >= room.ask_at) {
+                let keys = Vec::from_iter(batch.unheld().cloned());
+                batch.room.entry(link).or_default().ask_at =
+                    shared.now + ASK_AGAIN + ASK_AGAIN_PER_PAYLOAD * keys.len() as u32;
+                shared.send(link, &Message::WhetherFits { batch: (device.0, last), keys });
+            }
+        }
+    }
+
+    /// Takes a co-owner's answer. The first yes begins the upload.
+    pub fn hear_of_room(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Peers,
+        payloads: &mut Payloads,
+        link: ConnId,
+        (device, last): (u64, ChangeId),
+        is_enough: bool,
+    ) {
+        let name = (ConnId(device), last);
+        let Some(batch) = self.uploads.get_mut(name) else { return };
+        batch.room.entry(link).or_default().is_enough = Some(is_enough);
+        let (place, awaited) = (shared.place(batch.space), batch.awaited.clone());
+        let has_none = |link| batch.room.get(&link).is_some_and(|room| room.is_enough == Some(false));
+        if is_enough {
+            let here = awaited.into_iter().filter(|key| self.uploads.is_here(key));
+            here.for_each(|key| shared.send(link, &Message::Hold(key)));
+            self.uploads.ask_for_more(payloads, name);
+        } else if peers.sinks(shared.me(), &place).all(|shipper| has_none(shipper.conn)) {
+            turn_away(shared, Vec::from_iter(self.uploads.remove(name)), Rebuff::NoRoom);
+        } else {
+            awaited.iter().for_each(|key| self.not_held(shared, peers, link, key));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+# An album that fitted on one owner alone took the room of another
+
+**Found by** a model that checked its record of clients' requests against the promises.
+
+**How it showed.** One owner was down, and one had 5 MiB to spare. A device wrote a batch of 58 photos of 200 KB. The small owner took them until it was full, and another device's photo of 500 KB was unsaved 90 s later.
+With all three up, the room was freed and taken again at each try.
+
+**Cause.** Only the node that took the offer judged the batch's sum. Co-owners heard of one payload at a time, and [such files](uploads-without-their-batch-keep-room.md) are freed only while all three owners are up.
+
+**Options.**
+
+| option | why not, or why |
+|---|---|
+| Free them under a pledge too | The absent owner may still count on this node's word for a batch that waits there. And each try would take the room again |
+| Put the sum in each `Hold` | A co-owner may have most of the batch from an earlier try, and would refuse the rest for good |
+| Ask the co-owners while the upload begins | Tried. Each try brought a little more, until the batch filled the one large owner |
+| **Ask them first, with the payloads' names** | Chosen. It frees nothing, so it cannot cost a copy |
+
+**Fix.** The device is asked for nothing until a co-owner has said that all of the batch fits, and only such a co-owner is sent `Hold`s (`node/src/intake/room.rs`). That goes for a single payload too.
+
+**Test.** `dead_ends::an_album_that_fits_on_one_owner_alone…`.
+
+**Left.** The answer reserves nothing. Batches that each fit and begin together can still fill a disk between them, and beside a dead owner that room stays taken until one of them can end, or the owner is back or replaced.
+
+**Cost.** Two messages, and a round trip between nodes before each upload.
