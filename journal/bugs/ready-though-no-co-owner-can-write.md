@@ -8,7 +8,7 @@
 
 **Would a probe that fails on all nodes do harm?** It already does so when two are down. Nothing may route or restart by it, since a node becomes ready only by reaching its peers. It tells a rolling restart whether to go on, and there a false yes is the harm. So the code changed, and not the promise.
 
-**Fix.** A node is ready only if all that it had logged 3 s ago is saved, and says whose acknowledgement it waits for (`keeps_up` in `node/src/peers/recency.rs`). Until something is offered, no node knows that a disk takes no writes.
+**Fix.** A node is ready only if all that it had logged 3 s ago is saved, and otherwise says that it waits for a co-owner to write (`keeps_up` in `node/src/peers/recency.rs`). Until something is offered, no node knows that a disk takes no writes.
 
 **Test.** `health::a_node_is_not_ready_while_no_co_owner_can_write…`.
 

@@ -124,13 +124,12 @@ pub fn condition(status: &Status) -> String {
         let peers: Vec<_> = status.waits.iter().filter(|wait| wait.cause == cause).map(|wait| wait.peer).collect();
         (!peers.is_empty()).then(|| format!("waiting for {}, {why}", named(&peers)))
     });
-    let linked = || status.peers.iter().filter(|peer| peer.connected);
-    let silent = Vec::from_iter(linked().filter(|peer| peer.unacknowledged_bytes > 0).map(|peer| peer.index));
+    let is_level = status.peers.iter().all(|peer| !peer.connected || peer.behind_bytes == 0);
     if !status.waits.is_empty() {
         format!("{state}: {}", waits.collect::<Vec<_>>().join("; "))
-    } else if status.unsaved > 0 && !silent.is_empty() && linked().all(|peer| peer.behind_bytes == 0) {
+    } else if status.unsaved > 0 && is_level && lost.len() < status.peers.len() {
         let away = if lost.is_empty() { String::new() } else { format!("cannot reach {}; ", named(&lost)) };
-        format!("{away}waiting for {}, to write this node's changes", named(&silent))
+        format!("{away}waiting for a co-owner to write this node's last changes")
     } else if !lost.is_empty() {
         format!("cannot reach {}", named(&lost))
     } else {
