@@ -14,12 +14,13 @@ With all three up, the room was freed and taken again at each try.
 | Free them under a pledge too | The absent owner may still count on this node's word for a batch that waits there. And each try would take the room again |
 | Put the sum in each `Hold` | A co-owner may have most of the batch from an earlier try, and would refuse the rest for good |
 | Ask the co-owners while the upload begins | Tried. Each try brought a little more, until the batch filled the one large owner |
-| **Ask them first, with the payloads' names** | Chosen. It frees nothing, so it cannot cost a copy |
+| Always wait for their answer | Tried. The round trip made `stalls::photos_are_saved_although_every_node_is_slow…` miss its limit |
+| **Ask them with the payloads' names, and wait only after a no** | Chosen. It frees nothing, so it cannot cost a copy |
 
-**Fix.** The device is asked for nothing until a co-owner has said that all of the batch fits, and only such a co-owner is sent `Hold`s (`node/src/intake/room.rs`). That goes for a single payload too.
+**Fix.** Only a co-owner that has said that all of the batch fits is sent `Hold`s, and the batch is turned away if none does. For a minute after all have said no, the device is asked for nothing before a yes (`node/src/intake/room.rs`). That goes for a single payload too.
 
 **Test.** `dead_ends::an_album_that_fits_on_one_owner_alone…`.
 
 **Left.** The answer reserves nothing. Batches that each fit and begin together can still fill a disk between them, and beside a dead owner that room stays taken until one of them can end, or the owner is back or replaced.
 
-**Cost.** Two messages, and a round trip between nodes before each upload.
+**Cost.** Two messages to each co-owner for each upload, and a round trip between nodes before it while they lack room. The first try sends what the device gets out in that round trip.

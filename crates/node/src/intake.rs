@@ -32,6 +32,7 @@ use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
+use room::Doubts;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling, answer, rebuff, turn_away};
 pub(crate) use verdicts::{rebuff_all, recall};
@@ -82,6 +83,7 @@ pub(crate) struct Intake {
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
+    doubts: Doubts,
     isolation: Isolation,
     vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
@@ -224,7 +226,9 @@ impl Intake {
         }
         waiting.retain(|_, queue| !queue.is_empty());
         self.waiting = waiting;
-        std::mem::take(&mut self.uploads.new).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
+        for name in std::mem::take(&mut self.uploads.new) {
+            self.begin_upload(shared, peers, payloads, name);
+        }
         turn_away(shared, std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
         let dropped = std::mem::take(&mut self.uploads.dropped);
         dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));

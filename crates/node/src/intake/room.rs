@@ -1,9 +1,9 @@
-//! Asking the co-owners whether all of a waiting batch's payloads fit, before the device sends any.
+//! Asking the co-owners whether all of a waiting batch's payloads fit, before any is to be held.
 //!
 //! Payloads that each fit would otherwise fill an owner's disk for a batch that can never be saved, and their room comes
 //! back only while all three owners are up. The answer promises nothing, and nothing is saved on it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::ChangeId;
 use instep_wire::{ConnId, Now};
@@ -14,6 +14,18 @@ use crate::{clearance::Rebuff, message::Message, payloads::Payloads, peers::Peer
 /// The pause before a co-owner that has not said yes is asked again, and what each payload adds, since it looks for them all.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_PER_PAYLOAD: Duration = Duration::from_millis(1);
+/// How long a no casts doubt on a co-owner's room. A device tries again much sooner.
+const DOUBT: Duration = Duration::from_secs(60);
+
+/// The links on which a no has lately come, and when.
+#[derive(Default)]
+pub(super) struct Doubts(BTreeMap<ConnId, Now>);
+
+impl Doubts {
+    pub fn keep_time(&mut self, now: Now) {
+        self.0.retain(|_, since| now < *since + DOUBT);
+    }
+}
 
 /// What has been heard on one link about one batch.
 #[derive(Default)]
@@ -24,6 +36,16 @@ pub(super) struct Room {
 }
 
 impl Intake {
+    /// Waiting for the answer would cost each upload a round trip. But without that, each try of a batch that does not fit
+    /// would bring a little more of it, until it had filled this node. So it waits if all co-owners are in doubt.
+    pub(super) fn begin_upload(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, name: Name) {
+        self.ask_for_room(shared, peers, name);
+        let Some(place) = self.uploads.get_mut(name).map(|batch| shared.place(batch.space)) else { return };
+        if peers.sinks(shared.me(), &place).any(|shipper| !self.doubts.0.contains_key(&shipper.conn)) {
+            self.uploads.ask_for_more(payloads, name);
+        }
+    }
+
     pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Peers, name @ (device, last): Name) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
         for link in peers.sinks(shared.me(), &shared.place(batch.space)).map(|shipper| shipper.conn) {
@@ -36,7 +58,7 @@ impl Intake {
         }
     }
 
-    /// Takes a co-owner's answer. The first yes begins the upload.
+    /// Takes a co-owner's answer. A yes begins an upload that has waited for one.
     pub fn hear_of_room(
         &mut self,
         shared: &mut Shared,
@@ -47,6 +69,7 @@ impl Intake {
         is_enough: bool,
     ) {
         let name = (ConnId(device), last);
+        self.doubts.0.extend((!is_enough).then_some((link, shared.now)));
         let Some(batch) = self.uploads.get_mut(name) else { return };
         batch.room.entry(link).or_default().is_enough = Some(is_enough);
         let (place, awaited) = (shared.place(batch.space), batch.awaited.clone());

@@ -90,6 +90,7 @@ impl Intake {
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
     pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
         self.gathering.keep_time(shared.now);
+        self.doubts.keep_time(shared.now);
         self.isolation.keep_time(shared, peers);
         // The rest of an upload had better go to an owner that can save it, and which has most of what has come so far.
         let stranded = self
