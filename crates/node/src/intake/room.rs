@@ -71,11 +71,12 @@ impl Intake {
         let name = (ConnId(device), last);
         self.doubts.0.extend((!is_enough).then_some((link, shared.now)));
         let Some(batch) = self.uploads.get_mut(name) else { return };
-        batch.room.entry(link).or_default().is_enough = Some(is_enough);
+        let earlier = batch.room.entry(link).or_default().is_enough.replace(is_enough);
+        let has_sent_holds = earlier.unwrap_or(batch.has_one_payload());
         let (place, awaited) = (shared.place(batch.space), batch.awaited.clone());
         let has_none = |link| batch.room.get(&link).is_some_and(|room| room.is_enough == Some(false));
         if is_enough {
-            let here = awaited.into_iter().filter(|key| self.uploads.is_here(key));
+            let here = awaited.into_iter().filter(|key| !has_sent_holds && self.uploads.is_here(key));
             here.for_each(|key| shared.send(link, &Message::Hold(key)));
             self.uploads.ask_for_more(payloads, name);
         } else if peers.sinks(shared.me(), &place).all(|shipper| has_none(shipper.conn)) {

@@ -39,6 +39,10 @@ pub(super) struct Parked {
 }
 
 impl Parked {
+    pub fn has_one_payload(&self) -> bool {
+        self.unheld().nth(1).is_none() && self.held.is_empty()
+    }
+
     /// The payloads that lack their second copy.
     pub fn unheld(&self) -> impl Iterator<Item = &PayloadKey> {
         self.unasked.iter().chain(&self.awaited)
@@ -179,10 +183,12 @@ impl Uploads {
         self.payloads.get(key).is_some_and(|upload| upload.asked.is_some())
     }
 
-    /// Whether a co-owner has said that any batch with this payload fits, or else that one does not.
+    /// Whether a co-owner has said that any batch with this payload fits, or else that one does not. It judges a batch's only
+    /// payload when it is asked to hold that, so that is taken to fit until it has answered.
     pub fn fits(&self, key: &PayloadKey, link: ConnId) -> Option<bool> {
         let batches = self.payloads.get(key)?.batches.iter().filter_map(|name| self.parked.get(name));
-        batches.filter_map(|batch| batch.room.get(&link)?.is_enough).max()
+        let answer = |batch: &Parked| batch.room.get(&link).and_then(|room| room.is_enough);
+        batches.filter_map(|batch| answer(batch).or(batch.has_one_payload().then_some(true))).max()
     }
 
     /// The payloads that are here and lack their second copy, each with when that was last asked for.
