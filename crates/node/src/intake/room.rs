@@ -14,6 +14,8 @@ use crate::{clearance::Rebuff, message::Message, payloads::Payloads, peers::Peer
 /// The pause before a co-owner that has not said yes is asked again, and what each payload adds, since it looks for them all.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_PER_PAYLOAD: Duration = Duration::from_millis(1);
+/// A single payload up to this length takes little room, so a co-owner is asked about it only while that is in doubt.
+const SHORT_BYTES: u64 = 1 << 20;
 /// How long a no casts doubt on a co-owner's room. A device tries again much sooner.
 const DOUBT: Duration = Duration::from_secs(60);
 
@@ -22,6 +24,10 @@ const DOUBT: Duration = Duration::from_secs(60);
 pub(super) struct Doubts(BTreeMap<ConnId, Now>);
 
 impl Doubts {
+    pub fn note(&mut self, link: ConnId, now: Now) {
+        self.0.insert(link, now);
+    }
+
     pub fn keep_time(&mut self, now: Now) {
         self.0.retain(|_, since| now < *since + DOUBT);
     }
@@ -39,17 +45,19 @@ impl Intake {
     /// Waiting for the answer would cost each upload a round trip. But without that, each try of a batch that does not fit
     /// would bring a little more of it, until it had filled this node. So it waits if all co-owners are in doubt.
     pub(super) fn begin_upload(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, name: Name) {
-        self.ask_for_room(shared, peers, name);
         let Some(place) = self.uploads.get_mut(name).map(|batch| shared.place(batch.space)) else { return };
         if peers.sinks(shared.me(), &place).any(|shipper| !self.doubts.0.contains_key(&shipper.conn)) {
             self.uploads.ask_for_more(payloads, name);
         }
+        self.ask_for_room(shared, peers, name);
     }
 
     pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Peers, name @ (device, last): Name) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
+        let is_short = batch.has_one_payload() && batch.awaited.first().is_some_and(|key| key.len <= SHORT_BYTES);
         for link in peers.sinks(shared.me(), &shared.place(batch.space)).map(|shipper| shipper.conn) {
-            if batch.room.get(&link).is_none_or(|room| room.is_enough != Some(true) && shared.now >= room.ask_at) {
+            let is_due = |room: &Room| room.is_enough != Some(true) && shared.now >= room.ask_at;
+            if batch.room.get(&link).map_or(!is_short || self.doubts.0.contains_key(&link), is_due) {
                 let keys = Vec::from_iter(batch.unheld().cloned());
                 batch.room.entry(link).or_default().ask_at =
                     shared.now + ASK_AGAIN + ASK_AGAIN_PER_PAYLOAD * keys.len() as u32;
