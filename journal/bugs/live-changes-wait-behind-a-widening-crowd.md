@@ -19,11 +19,21 @@
 2. Each class has a queue of its own for devices that widen. While a crowd catches up, its content waits for turns of bulk.
 3. Only live frames are made while 8 MiB of others wait for a socket's thread, and not for a link.
 
+| p99 of the office's lag, on a quiet machine | before | after |
+|---|---|---|
+| the nodes share two cores | 0.52, 0.69 and 0.76 s | 0.07, 0.34 and 0.08 s |
+| one core | 21 and 24 s | 5.3 s |
+| one core, and nobody widens | 3.4, 5.7 and 3.6 s | 0.4, 0.9 and 6.5 s |
+
+Three further runs on one core, two of them with the fix, were cut off at 132 s before they had reported. One core does not carry the live load alone, so it cannot show whether anything is left.
+There the office's slowest save took 11 s with the fix, 28 and 53 s without, and 0.8 to 9 s with nobody widening. On two cores of a busy machine, the lag was 1.0 s with the fix.
+
 **Wrong guesses.** The third cause was the first suspect, and is the smallest. With the first and third fixed, bystanders still lagged 6 s.
 A class of its own for widening devices in step helped those that stayed on their node, and left one that had moved 23 s behind.
 Raising the runs' priority did not quieten the shared machine, so single runs there differed tenfold.
 
-**Test.** `rings::a_tablet_keeps_its_seat_while_it_widens` and `a_tablet_that_is_revoked_while_it_widens…` in the simulator; `a_crowd_that_widens…`, `only_bulk_that_waits…` and `an_answer_leaves_after…`
-in `crates/feed`; `late/live_changes_wait_behind_a_widening_crowd` in `checks/bugs`, which runs only when it is named.
+**Test.** `rings::a_tablet_keeps_its_seat_while_it_widens` and `a_tablet_that_is_revoked_while_it_widens…` in the simulator; `a_crowd_that_widens…`, `bulk_is_made_no_faster…`, `only_bulk_that_waits…` and `an_answer_leaves_after…`
+in `crates/feed`; `late/live_changes_wait_behind_a_widening_crowd` in `checks/bugs`, which runs only when it is named. Only that covers content waiting for turns of bulk, whose gain was not measured singly.
 
-**Cost.** Bulk and catch-ups stop while the sockets' threads are behind. Their rates on large machines have not been measured again.
+**Cost.** A widening tablet that has fallen behind shares its queue with that crowd, so on saturated nodes its own rounds can take seconds.
+Bulk and catch-ups stop while the sockets' threads are behind. Their rates on large machines have not been measured again.
