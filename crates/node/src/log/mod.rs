@@ -372,8 +372,8 @@ impl Log {
     }
 
     /// Whether any logged edit of the space's members is as `wanted`. It reads them all.
-    pub fn has_edit(&self, space: SpaceId, wanted: impl Fn(&Change) -> bool) -> Result<bool> {
-        let mut has_one = self.unsaved_edits(space).any(&wanted);
+    pub fn has_edit(&self, space: SpaceId, mut wanted: impl FnMut(&Change) -> bool) -> Result<bool> {
+        let mut has_one = self.unsaved_edits(space).any(&mut wanted);
         self.read_saved_edits(space, |change| has_one |= wanted(change))?;
         Ok(has_one)
     }

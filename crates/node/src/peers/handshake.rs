@@ -129,8 +129,12 @@ impl Peers {
     }
 
     /// Returns false if the node has not asked for an inventory, or is not to have one.
-    pub fn answer_with_inventory(&self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
+    pub fn answer_with_inventory(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
         let lane = self.agreed_lane(shared, id, follow).filter(|_| follow.wants_inventory);
+        // A copy does not wait for the stream, and must bring no space that has yet to be closed.
+        if lane.is_some() && shared.ledger.losses.own.is_some_and(|own| own.is_certain) {
+            shared.send(conn, &self.losses_to_tell(shared));
+        }
         lane.map(|lane| shared.send(conn, &Message::Inventory(inventory(shared, lane)))).is_some()
     }
 
@@ -164,7 +168,7 @@ impl Peers {
         self.has_news = true;
         self.tell_of_barred(shared, conn);
         shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
-        shared.send(conn, &Message::Losses(Box::new(shared.ledger.losses.clone())));
+        shared.send(conn, &self.losses_to_tell(shared));
     }
 
     pub fn welcomed(&mut self, shared: &mut Shared, lane: LaneOf, boot: BootId, start: Offset, seen: Option<Position>) {

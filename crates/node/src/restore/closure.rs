@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId, limits};
+use instep_model::{ChangeId, ClusterMap, DeviceId, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -13,7 +13,8 @@ use crate::{
 };
 
 /// How many opened losses are remembered. A node that has slept through more closes the spaces again, which is safe.
-const OPENED: usize = 4 * limits::NODES;
+/// One closure has to fit, and that can have a loss for each space.
+const OPENED: usize = 1 << 16;
 
 /// Names one loss of data. It is random, since the same backup can be restored twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,7 +34,7 @@ pub struct Closure {
     nodes: BTreeMap<LossId, NodeIndex>,
     /// The maps of that time. A later one may give a space owners that have lost nothing, but also never had it.
     maps: Vec<ClusterMap>,
-    /// The spaces that no node had any more, and that a device has brought back.
+    /// The spaces that no node had any more, and that have come back.
     spaces: BTreeMap<LossId, SpaceId>,
     /// The keys of the restored nodes that have left the map, and whose backups an operator is having taken in.
     trusted: BTreeMap<LossId, DeviceId>,
@@ -72,7 +73,7 @@ impl Closure {
         self.nodes.values().copied().collect()
     }
 
-    /// The spaces that devices have brought back.
+    /// The spaces that devices or late backups have brought back.
     pub fn returned(&self) -> impl Iterator<Item = SpaceId> {
         self.spaces.values().copied()
     }
@@ -127,6 +128,8 @@ pub(crate) struct Losses {
     callers: BTreeMap<DeviceId, NodeIndex>,
     /// A [receipt](Closure::receipt) for each of their handovers that has ended.
     receipts: BTreeSet<u64>,
+    /// Only in what peers are told, and while this node has a loss: the edits that have created the spaces of its backup.
+    pub creations: Vec<(SpaceId, ChangeId)>,
 }
 
 impl Losses {
@@ -207,6 +210,15 @@ impl Losses {
     /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.
     pub fn note_birth(&mut self, node: NodeIndex, birth: Option<LossId>) {
         self.births.entry(node).or_insert(birth).take_if(|known| Some(*known) != birth);
+    }
+
+    /// Whether the cluster may lack whole spaces: it has been closed, or the other remembers `me` from before what all have
+    /// taken for its first start.
+    pub fn shows_a_past_loss(&self, other: &Self, me: NodeIndex) -> bool {
+        let births = self.births.get(&me).zip(other.births.get(&me));
+        !self.closure.is_empty()
+            || !self.opened.is_empty()
+            || births.is_some_and(|(own, its)| own.is_some() && own != its)
     }
 
     /// Whether the other knows of the same first starts.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{ClusterMap, DeviceId, Members, NodeIndex, SpaceId};
+use instep_model::{ChangeId, ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_wire::Now;
 
 use super::{LossId, Losses, OwnLoss};
@@ -27,6 +27,8 @@ pub(crate) struct Heard {
     may_hand_over: BTreeMap<NodeIndex, bool>,
     /// All nodes of a new cluster are born at once, so news of that is gathered until this time.
     tell_births_at: Option<Now>,
+    /// This node's own [`Losses::creations`], as they were before it had read any peer.
+    creations: Option<Vec<(SpaceId, ChangeId)>>,
 }
 
 impl Shared {
@@ -42,20 +44,6 @@ impl Shared {
     /// Whether the space is closed, which lets in nobody but the admin.
     pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
         device != self.ledger.layout.map.admin && self.is_closed(space)
-    }
-
-    /// Closes a space whose creation a device is bringing back, with members that no operator has checked. That the space
-    /// has been created again since changes nothing, unless that was done to repeat its revocations.
-    /// The peers hear of it from [`Saver::enforce_closure`], before they are sent anything of the space.
-    pub fn close_returning_space(&mut self, space: SpaceId) -> instep_store::Result<()> {
-        let members = Members::new(space, self.ledger.layout.map.admin);
-        if !self.log.has_edit(space, |edit| members.is_creation(edit) && edit.time_ms == Members::CHECKED_CREATION)? {
-            tracing::warn!(%space, "a device has brought back a space that was lost; it is closed until `cluster open`");
-            let id = LossId(self.boot().0).beside(&[&space.0[..], &self.log.end().to_le_bytes()].concat());
-            self.ledger.losses.close_space(id, space);
-            self.save_ledger();
-        }
-        Ok(())
     }
 }
 
@@ -86,12 +74,25 @@ impl Peers {
         self.tell_losses(shared);
     }
 
-    pub fn tell_losses(&self, shared: &mut Shared) {
-        let frame = Message::Losses(Box::new(shared.ledger.losses.clone())).frame();
+    fn review_creations(&mut self, shared: &Shared) {
+        let known = self.heard_losses.creations.take();
+        self.heard_losses.creations = shared.ledger.losses.own.map(|_| known.unwrap_or_else(|| shared.creations()));
+    }
+
+    pub fn losses_to_tell(&mut self, shared: &Shared) -> Message {
+        self.review_creations(shared);
+        let mut losses = shared.ledger.losses.clone();
+        losses.creations = self.heard_losses.creations.clone().unwrap_or_default();
+        Message::Losses(Box::new(losses))
+    }
+
+    pub fn tell_losses(&mut self, shared: &mut Shared) {
+        let frame = self.losses_to_tell(shared).frame();
         self.shippers.values().for_each(|shipper| shared.send_frame(shipper.conn, frame.clone()));
     }
 
     pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
+        shared.close_spaces_of_a_late_backup(theirs);
         // A node that is being added starts empty. Kept until it is in the map, that would come to count as a loss.
         let is_old = shared.ledger.layout.origin().node(peer).is_some();
         self.heard_losses.losses.extend(theirs.own.filter(|loss| loss.is_certain || is_old).map(|loss| (peer, loss)));
@@ -151,6 +152,7 @@ impl Saver {
         if peers.heard_losses.tell_births_at.take_if(|at| shared.now >= *at).is_some() || has_news {
             peers.tell_losses(shared);
         }
+        peers.review_creations(shared);
         peers.review_loss(shared);
         for conn in former.advance(shared, peers, &payloads.files) {
             self.shared.outputs.push_back(Output::Close { conn });

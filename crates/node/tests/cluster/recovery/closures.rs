@@ -249,6 +249,58 @@ fn a_space_that_a_device_brings_back_is_closed_and_listed() {
 }
 
 #[test]
+fn the_spaces_that_a_late_backup_brings_back_are_closed_and_no_others() {
+    for how in ["before the opening", "after it", "created again", "never closed"] {
+        let mut cluster = Cluster::new(3);
+        let kept = cluster.create_space("yard");
+        let early = cluster.back_up();
+        let lost = cluster.create_space("depot");
+        cluster.write(0, lost, 2, 10);
+        let late = cluster.back_up();
+        if how == "never closed" {
+            (0..3).for_each(|node| cluster.wipe(node));
+            (0..3).for_each(|node| cluster.start(node));
+        } else {
+            cluster.restore(&[0, 1, 2], &early);
+        }
+        cluster.until_ready();
+        cluster.run(seconds(2));
+        let open = AdminRequest::Open(cluster.status(0).closure.losses().collect());
+        if how != "before the opening" {
+            cluster.ask(0, &admin(), &open);
+        }
+        if how == "created again" {
+            let (root, edit) = (Root::members(lost, admin().id()), MemberEdit::Create { name: "depot".into() });
+            let parents = Heads::one(root.id().as_change());
+            let change = Change::sign(&admin(), root.id(), parents, 77, Kind::Opaque, edit.payload()).unwrap();
+            cluster.save(0, lost, &[Record { ty: root.ty, nonce: Some(root.nonce), change }]);
+        }
+        cluster.restore(&[1], &late);
+        cluster.until_ready();
+        cluster.ask(0, &admin(), &open);
+        assert_eq!(cluster.agree(lost), 2);
+        cluster.assert_closed(lost);
+        assert_eq!(cluster.read(0, kept).is_ok(), matches!(how, "after it" | "created again"), "{how}");
+        cluster.open();
+        cluster.write(0, lost, 1, 10);
+    }
+}
+
+#[test]
+fn a_cluster_opens_although_hundreds_of_spaces_have_come_back() {
+    let mut cluster = Cluster::new(3);
+    let early = cluster.back_up();
+    (0..450).for_each(|number| _ = cluster.create_space(&format!("site{number}")));
+    let late = cluster.back_up();
+    for (nodes, backups) in [(&[0, 1, 2][..], early), (&[1], late)] {
+        cluster.restore(nodes, &backups);
+        cluster.until_ready();
+        assert!(!cluster.status(0).closure.is_empty());
+        cluster.open();
+    }
+}
+
+#[test]
 fn a_lost_space_that_was_created_again_closes_when_a_device_brings_back_its_members_unless_those_were_checked() {
     for (time_ms, closes) in [(2, true), (Members::CHECKED_CREATION, false)] {
         let (mut cluster, space) = (Cluster::new(3), SpaceId::named(&admin().id(), "depot"));
