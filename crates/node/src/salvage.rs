@@ -118,6 +118,11 @@ impl Salvage {
         self.stranded_trees
     }
 
+    /// The logs that are set apart.
+    pub fn logs(&self) -> &[Arc<SetApart>] {
+        &self.logs
+    }
+
     /// The length of the logs that are set apart.
     pub fn log_bytes(&self) -> u64 {
         self.logs.iter().map(|log| log.end).sum()
@@ -240,7 +245,8 @@ impl Changes {
         let (place, me) = (shared.place(self.space), shared.me());
         let was_saved = span.range.end <= span.log.limits.saved;
         if !place.is_holder(me) || shared.ledger.is_dropped(self.space, 1) {
-            return Ok(false);
+            // The handover may need them.
+            return Ok(shared.ledger.losses.may_hold_last_copies());
         }
         // Only an owner's changes are acknowledged.
         if !place.is_owner(me) {

@@ -261,7 +261,9 @@ impl Saver {
         }
         if departs {
             let loss = LossId(ledger.boots.current().0).beside(b"left");
-            ledger.losses.leave((keeps_all && !finishes).then_some(loss));
+            // That it had finished may be a backup's word, and the nodes that it gave its spaces to be lost.
+            let is_restored = ledger.losses.own.is_some_and(|own| own.is_certain);
+            ledger.losses.leave((keeps_all && !finishes || is_restored).then_some(loss));
         }
         if departs && !finishes && !shared.log.spaces().is_empty() {
             tracing::warn!(

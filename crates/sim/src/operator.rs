@@ -212,7 +212,10 @@ impl World {
         let closures = self.nodes.iter().filter_map(|node| Some(self.try_node(*node)?.status()));
         let closures = Vec::from_iter(closures.filter(|status| !status.removed).map(|status| status.closure));
         let losses = Vec::from_iter(closures.iter().flat_map(|closure| closure.losses()));
-        if !losses.is_empty() {
+        // An instruction ends the attempt that is under way, and several restores may each be waiting to open.
+        let is_under_way =
+            matches!(&self.machines[OPERATOR.0].process, Some(Process::Operator(it)) if it.unopened == losses);
+        if !losses.is_empty() && !is_under_way {
             self.trace(OPERATOR, format_args!("OPEN"));
             self.instruct_operator(|operator| operator.unopened.clone_from(&losses));
         }

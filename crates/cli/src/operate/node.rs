@@ -109,7 +109,9 @@ fn options(run: &Run) -> Result<Options> {
         bad_input(format!("{} is the admin key; a node needs its own node-N.key", run.key.display()))
     );
     // A node that is being removed has already left the cluster file, and may still have to hand over.
-    let leaving = || instep_node::stored_address(&RealDisk::open(Some(&run.data).filter(|data| data.is_dir())?).ok()?);
+    let leaving = || {
+        instep_node::stored_address(&RealDisk::open(Some(&run.data).filter(|data| data.is_dir())?).ok()?, run.recover)
+    };
     let listed = map.node_with_id(&key.id()).map(|node| node.address.clone()).or_else(leaving).ok_or_else(|| {
         bad_input(format!(
             "{} is not the key of any node in {}; is the cluster file up to date?",

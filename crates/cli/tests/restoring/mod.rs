@@ -209,6 +209,25 @@ fn a_space_that_comes_back_after_the_operator_has_looked_is_not_opened_unseen() 
 }
 
 #[test]
+fn a_second_restore_is_not_opened_on_a_list_that_was_made_while_a_node_was_down() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    drop(nodes);
+    let [restored @ .., down] = [0, 1, 2].map(|node| restore(&shell, node));
+    shell.run("cluster status c --wait 30");
+    drop(down);
+    shell.run("cluster status c");
+    drop(restored);
+    let _nodes = [restore(&shell, 0), restore(&shell, 1), start(2)];
+    in_shell(&shell, "cp -a c elsewhere");
+    shell.run("cluster status elsewhere --wait 30");
+    shell.fails(1, "cluster open c", "more has been lost");
+}
+
+#[test]
 fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

@@ -73,6 +73,12 @@ impl Closure {
         self.nodes.values().copied().collect()
     }
 
+    /// Whether the losses that are not `known` may have come after those that are, and not merely have been told later.
+    pub fn may_have_recurred(&self, known: &BTreeSet<LossId>) -> bool {
+        let (old, new): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|(loss, _)| known.contains(loss));
+        new.iter().any(|(_, node)| !self.spaces.is_empty() || old.iter().any(|(_, other)| other == node))
+    }
+
     /// The spaces that devices or late backups have brought back.
     pub fn returned(&self) -> impl Iterator<Item = SpaceId> {
         self.spaces.values().copied()

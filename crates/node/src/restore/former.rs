@@ -16,6 +16,7 @@ use crate::{
     FormerNode, Output, Saver,
     message::{Message, View},
     peers::{Dial, Parts, Peers},
+    salvage::Salvaged,
     shared::Shared,
 };
 
@@ -67,15 +68,19 @@ fn map_to_call(shared: &Shared) -> Option<&ClusterMap> {
     let (ledger, file) = (&shared.ledger, &shared.config.map);
     let is_left_out = file.version > ledger.layout.target().version && file.node_with_id(&ledger.id).is_none();
     let map = if is_left_out { Some(file) } else { ledger.is_removed().then(|| ledger.layout.target()) };
-    map.filter(|_| ledger.losses.may_hold_last_copies() && ledger.last_own_map().is_some())
+    map.filter(|_| ledger.losses.may_hold_last_copies() && shared.has_any_log() && ledger.last_own_map().is_some())
 }
 
 impl Shared {
+    fn has_any_log(&self) -> bool {
+        self.log.end() > 0 || self.salvaged != Salvaged::All
+    }
+
     /// The loss under which a node that has left the map offers its backup, until the cluster has been opened with that.
     pub fn offered_loss(&self) -> Option<LossId> {
         let losses = &self.ledger.losses;
         let is_due = |loss: &LossId| !losses.is_opened(*loss) || !losses.closure().is_empty();
-        losses.own.filter(|_| self.ledger.is_removed()).map(|own| own.id).filter(is_due)
+        losses.own.filter(|_| self.ledger.is_removed() && self.has_any_log()).map(|own| own.id).filter(is_due)
     }
 }
 

@@ -4,13 +4,15 @@
 //! after it, or beside empty disks, and the former owner then has the only copy. So it reads its log, and offers a part
 //! at a time to an owner, again and again until that says that the part is saved. The owner keeps nothing between
 //! offers, and logs only what is new to it, so a repeat after any crash does no harm.
+//!
+//! The salvage takes back only the spaces that the node owns. So the others are offered straight from a log that was set apart.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use instep_disk::{Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Files;
-use instep_store::{Entry, Error, Offset, Result};
+use instep_store::{Entry, Error, Offset, Result, SetApart};
 use instep_wire::{ConnId, Now, Offered, PayloadKey};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,7 @@ use crate::{
     log::{BATCH_BYTES, record_of},
     message::{Batch, Message},
     peers::log_record,
+    salvage::Salvaged,
     second_look::Urgency,
     share::TURN_CHANGES,
     shared::Shared,
@@ -42,6 +45,8 @@ pub(crate) struct Parcel {
     pub batch: Batch,
     /// Those of their large payloads that the sender has.
     payloads: Vec<PayloadKey>,
+    /// Whether they are from a damaged log, so that some may lack their parents for good.
+    is_salvaged: bool,
 }
 
 struct Unsaved {
@@ -61,6 +66,8 @@ pub(crate) struct Handover {
     begun_at: Option<(Closure, (u64, u8))>,
     /// Each space, and where its records are.
     spaces: BTreeMap<SpaceId, Range<Offset>>,
+    /// The logs that were set apart, which follow those from the last to the first.
+    old_logs: Vec<Arc<SetApart>>,
     next: Offset,
     reading: Option<Ticket<Result<Read>>>,
     read_at: Now,
@@ -68,9 +75,13 @@ pub(crate) struct Handover {
 }
 
 impl Handover {
-    /// How many spaces have yet to be handed over.
+    /// How many spaces have yet to be handed over. A log that was set apart counts as one.
     pub fn spaces_left(&self, shared: &Shared) -> usize {
-        if self.is_current(shared) { self.spaces.len() } else { closed_leftovers(shared).len() }
+        let has_old_logs = shared.salvaged != Salvaged::All && !shared.ledger.losses.closure().is_empty();
+        match self.is_current(shared) {
+            true => self.spaces.len() + self.old_logs.len(),
+            false => closed_leftovers(shared).len() + usize::from(has_old_logs),
+        }
     }
 
     fn is_current(&self, Shared { ledger, .. }: &Shared) -> bool {
@@ -80,7 +91,13 @@ impl Handover {
     }
 
     /// Takes a turn's steps, on the `link` that there is to each owner.
-    pub fn advance(&mut self, shared: &mut Shared, link: impl Fn(NodeIndex) -> Option<ConnId>, files: &Files) {
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        link: impl Fn(NodeIndex) -> Option<ConnId>,
+        files: &Files,
+        old_logs: &[Arc<SetApart>],
+    ) {
         if !shared.ledger.losses.may_hold_last_copies() {
             shared.ledger.leftovers.clear();
         }
@@ -91,10 +108,13 @@ impl Handover {
             }
             let next = spaces.values().map(|records| records.start).min().unwrap_or(0);
             let begun_at = Some((shared.ledger.losses.closure().clone(), shared.ledger.layout.stage()));
-            *self = Self { begun_at, spaces, next, ..Self::default() };
+            let old_logs = if shared.ledger.losses.closure().is_empty() { Vec::new() } else { old_logs.to_vec() };
+            *self = Self { begun_at, spaces, old_logs, next, ..Self::default() };
         }
         if self.unsaved.is_empty() && !self.spaces.is_empty() {
             self.read_on(shared);
+        } else if self.unsaved.is_empty() {
+            self.read_old_log(shared);
         }
         self.offer(shared, &link, files);
     }
@@ -103,10 +123,17 @@ impl Handover {
         let end = self.spaces.values().map(|records| records.end).max().unwrap_or(0);
         let part = self.next..end.min(self.next + JOB_BYTES);
         match self.reading.as_ref().map(Ticket::take) {
-            None if part.is_empty() => self.spaces.clear(),
+            None if part.is_empty() => (self.spaces, self.next) = Default::default(),
             None if shared.now >= self.read_at && shared.log.synced() >= end => {
                 let (log, spaces) = (shared.log.store.durable_log(), self.spaces.clone());
-                let (job, ticket) = Job::new("read to hand over", move || pack(log.read(part.start), part, &spaces));
+                let (job, ticket) = Job::new("read to hand over", move || {
+                    pack(
+                        log.read(part.start),
+                        part,
+                        |space, at| spaces.get(space).is_some_and(|it| it.contains(&at)),
+                        false,
+                    )
+                });
                 self.reading = Some(ticket);
                 shared.outputs.push_back(Output::Job(job));
             }
@@ -117,10 +144,7 @@ impl Handover {
                     shared.suspect(part, Urgency::AtOnce);
                 }
                 match outcome {
-                    Ok((parcels, next)) => {
-                        let unsaved = |parcel| Unsaved { parcel, asked: None, due: shared.now, pause: PAUSES.start };
-                        (self.unsaved, self.next) = (parcels.into_iter().map(unsaved).collect(), next);
-                    }
+                    Ok(read) => self.take_read(read, shared.now),
                     Err(error) => {
                         tracing::error!(%error, "cannot read the log to hand spaces over");
                         self.read_at = shared.now + PAUSES.end;
@@ -128,6 +152,34 @@ impl Handover {
                 }
             }
         }
+    }
+
+    fn read_old_log(&mut self, shared: &mut Shared) {
+        let Some(log) = self.old_logs.last().cloned() else { return };
+        let part = self.next..log.end.min(self.next + JOB_BYTES);
+        match self.reading.as_ref().map(Ticket::take) {
+            None if part.is_empty() => (_, self.next, shared.busy) = (self.old_logs.pop(), 0, true),
+            None => {
+                let (job, ticket) =
+                    Job::new("read to hand over", move || pack(log.read(part.start), part, |_, _| true, true));
+                self.reading = Some(ticket);
+                shared.outputs.push_back(Output::Job(job));
+            }
+            Some(None) => {}
+            Some(Some(outcome)) => {
+                (self.reading, shared.busy) = (None, true);
+                // Damage is no error there. As for the salvage, nothing is to be had after one.
+                let (mut parcels, next) = outcome.unwrap_or((Vec::new(), log.end));
+                let is_left = |space| shared.is_closed(space) && !shared.peek_place(space).is_holder(shared.me());
+                parcels.retain(|parcel| is_left(parcel.batch.space));
+                self.take_read((parcels, next), shared.now);
+            }
+        }
+    }
+
+    fn take_read(&mut self, (parcels, next): Read, now: Now) {
+        let unsaved = |parcel| Unsaved { parcel, asked: None, due: now, pause: PAUSES.start };
+        (self.unsaved, self.next) = (parcels.into_iter().map(unsaved).collect(), next);
     }
 
     fn offer(&mut self, shared: &mut Shared, link: &impl Fn(NodeIndex) -> Option<ConnId>, files: &Files) {
@@ -181,19 +233,28 @@ fn closed_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
     unowned.chain(noted).filter(|(space, _)| shared.is_closed(*space)).collect()
 }
 
-/// Packs the records of `spaces` that start in `part`.
+/// Packs the wanted records that start in `part`. If the log `is_salvaged`, it passes over damage.
 fn pack(
     mut records: impl Iterator<Item = Result<instep_store::Record>>,
     part: Range<Offset>,
-    spaces: &BTreeMap<SpaceId, Range<Offset>>,
+    is_wanted: impl Fn(&SpaceId, Offset) -> bool,
+    is_salvaged: bool,
 ) -> Result<Read> {
     let (mut packed, mut next) = (BTreeMap::<_, Vec<(Offset, Vec<u8>, usize, Vec<PayloadKey>)>>::new(), part.start);
     while next < part.end {
-        let stored = records.next().ok_or(Error::Invalid("the log has no record where the handover left off"))??;
+        let stored = match records.next() {
+            Some(Ok(stored)) => stored,
+            _ if is_salvaged && next > part.start => break,
+            other => other.ok_or(Error::Invalid("the log has no record where the handover left off"))??,
+        };
         next = stored.end;
         match stored.entry {
-            Entry::Change(logged, body) if spaces.get(&logged.space).is_some_and(|it| it.contains(&stored.offset)) => {
-                let (record, parcels) = (record_of(&logged, body)?, packed.entry(logged.space).or_default());
+            Entry::Change(logged, body) if is_wanted(&logged.space, stored.offset) => {
+                let record = match record_of(&logged, body) {
+                    Err(_) if is_salvaged => continue,
+                    record => record?,
+                };
+                let parcels = packed.entry(logged.space).or_default();
                 let has_room = |(_, bytes, changes, _): &mut (_, Vec<u8>, usize, _)| {
                     bytes.len() < BATCH_BYTES && *changes < TURN_CHANGES
                 };
@@ -204,6 +265,7 @@ fn pack(
                 parcels.push((name, bytes, changes + 1, payloads));
             }
             Entry::Change(..) | Entry::Note(_) => {}
+            Entry::Damaged if is_salvaged => {}
             Entry::Damaged => return Err(Error::Damaged("a record fails its checksum")),
         }
     }
@@ -212,6 +274,7 @@ fn pack(
             name,
             batch: Batch::loose(space, bytes.into()),
             payloads,
+            is_salvaged,
         };
         parcels.into_iter().map(parcel)
     });
@@ -220,7 +283,7 @@ fn pack(
 
 impl Saver {
     /// Takes a former owner's parcel, and answers whether it is saved. Returns false if it is malformed.
-    pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads }: Parcel) -> bool {
+    pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads, is_salvaged }: Parcel) -> bool {
         let (shared, space) = (&mut self.shared, batch.space);
         let Ok(Offered { records, .. }) = Offered::decode(&batch.records, space, TURN_CHANGES) else { return false };
         // Devices must not see half a batch, and a parcel may end in the middle of one.
@@ -231,7 +294,8 @@ impl Saver {
             false
         } else if lacking.is_empty() {
             let absorbed = &mut self.peers.absorbed;
-            let is_logged = |record| log_record(shared, space, record, None, None, absorbed).unwrap_or(false);
+            let is_logged =
+                |record| log_record(shared, space, record, None, None, absorbed).is_ok_and(|fits| fits || is_salvaged);
             records.iter().all(is_logged) && !shared.log.has_unsaved(space)
         } else {
             lacking.into_iter().for_each(|key| self.payloads.hold(shared, conn, key));

@@ -144,9 +144,9 @@ impl Peers {
 impl Saver {
     /// Takes a turn's steps.
     pub(crate) fn watch_losses(&mut self) {
-        let Self { shared, peers, handover, former, payloads, .. } = self;
+        let Self { shared, peers, handover, former, payloads, salvage, .. } = self;
         let link = |owner| peers.shippers.get(&(owner, Lane::Kept)).map(|it| it.conn).or_else(|| former.link_to(owner));
-        handover.advance(shared, link, &payloads.files);
+        handover.advance(shared, link, &payloads.files, salvage.logs());
         let is_handing_over = handover.spaces_left(shared) > 0;
         let has_news = std::mem::replace(&mut shared.ledger.losses.is_handing_over, is_handing_over) != is_handing_over;
         if peers.heard_losses.tell_births_at.take_if(|at| shared.now >= *at).is_some() || has_news {

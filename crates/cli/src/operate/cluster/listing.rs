@@ -75,8 +75,8 @@ impl Listing {
             Some("nodes which have left the map have handed spaces over".into())
         } else {
             // That may have undone what the operator has repeated.
-            (has_new_loss && self.is_complete && !listed.is_empty())
-                .then(|| "more has been lost since the spaces were listed".into())
+            let is_later = has_new_loss && self.is_complete || closure.may_have_recurred(&self.losses);
+            (is_later && !listed.is_empty()).then(|| "more has been lost since the spaces were listed".into())
         };
         let unlisted = (!unlisted.is_empty()).then(|| format!("{unlisted} had not been listed as closed"));
         cause.into_iter().chain(unlisted).reduce(|first, second| format!("{first}, and {second}"))

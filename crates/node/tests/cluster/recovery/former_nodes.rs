@@ -1,7 +1,7 @@
 //! The backups of nodes that the newest map leaves out.
 
 use instep_disk::SimDisk;
-use instep_model::SpaceId;
+use instep_model::{ClusterMap, SpaceId};
 use instep_node::AdminRequest;
 
 use crate::network::{Cluster, admin, info, seconds};
@@ -129,6 +129,54 @@ fn a_backup_that_is_restored_after_the_opening_closes_nothing_until_it_is_truste
     assert!(PRESENT.iter().all(|node| cluster.status(*node).closure.is_empty()));
     cluster.trust_the_caller();
     cluster.assert_handed_over(&spaces);
+}
+
+#[test]
+fn all_that_is_readable_of_a_damaged_backup_is_handed_over() {
+    let (mut cluster, spaces, backups) = emptied_cluster();
+    let log_bytes =
+        instep_store::Store::open(backups[1].snapshot().shared(), instep_store::Config::node(0)).unwrap().log_end();
+    let (log, _) = backups[1].files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
+    backups[1].flip_byte(&log, log_bytes / 2);
+    cluster.restore(&[1], &backups);
+    cluster.trust_the_caller();
+    cluster.until_former_nodes(0);
+    assert!(cluster.status(1).set_apart_bytes > 0, "the damaged log is kept");
+    let objects = |space: &SpaceId| cluster.node(cluster.owners(*space)[0]).space(*space).map_or(0, |it| it.objects);
+    assert!(spaces.iter().filter(|space| objects(space) == 5).count() >= spaces.len() - 1);
+}
+
+#[test]
+fn a_backup_from_the_last_step_of_a_nodes_removal_is_offered() {
+    let mut cluster = Cluster::new(4);
+    cluster.fill(16, 5);
+    cluster.propose(0, &[0, 2, 3]);
+    let is_sealed = |it: &Cluster| it.status(1).transition.is_some_and(|step| step.sealed);
+    cluster.until("it is sealed", seconds(60), is_sealed);
+    // The step now lasts 30 s, in which the leaving node does its part.
+    cluster.isolate(3);
+    cluster.run(seconds(12));
+    assert!(is_sealed(&cluster));
+    let backups = [SimDisk::new(0), cluster.machines[1].disk.snapshot()];
+    cluster.blocked.clear();
+    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.stop(1);
+    cluster.restore(&[0, 2, 3], &[]);
+    cluster.until_ready();
+    cluster.restore(&[1], &backups);
+    cluster.until("it calls", seconds(10), |it| it.status(0).former_nodes.len() == 1);
+}
+
+#[test]
+fn a_former_node_on_an_empty_folder_offers_nothing() {
+    let (mut cluster, ..) = emptied_cluster();
+    cluster.open();
+    let nodes = cluster.map.nodes.iter().cloned().chain([info(1)]).collect();
+    cluster.machines[1].config.map = ClusterMap::new(&admin(), nodes).unwrap();
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.run(seconds(5));
+    assert!(cluster.status(1).removed && !cluster.status(1).offers_backup && cluster.status(3).former_nodes.is_empty());
 }
 
 #[test]
