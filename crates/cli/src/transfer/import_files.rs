@@ -40,6 +40,8 @@ use crate::{
 };
 
 const STOPPED: &str = "the import stopped part way; run it again to finish it";
+const STOPPED_ALL_NEW: &str =
+    "the import stopped part way; finish it without --always-new, which would store the first files again";
 /// Files up to this size travel in batches. Larger ones are streamed, one by one.
 const BATCHED_BYTES: u64 = 512 << 10;
 const THREADS: usize = 8;
@@ -85,9 +87,10 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
     let new = files.iter().filter(|file| file.earlier == Earlier::Nothing).count() as u64;
     let (changed, bytes) = (files.len() as u64 - new, files.iter().map(|file| file.size).sum());
 
-    signals::tidy(STOPPED);
+    let stopped = if all_new { STOPPED_ALL_NEW } else { STOPPED };
+    signals::tidy(stopped);
     let bar = byte_bar("importing", bytes);
-    store_all(space, folder, &files, &bar).context(STOPPED)?;
+    store_all(space, folder, &files, &bar).context(stopped)?;
 
     let report = json!({"imported": new + changed, "new": new, "changed": changed, "unchanged": unchanged, "left_out": left_out, "bytes": bytes});
     let mut text = format!("imported {}, {}", count(new + changed, "file"), HumanBytes(bytes));
