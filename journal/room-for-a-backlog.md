@@ -9,9 +9,9 @@ A saved change leaves the outbox only once its heads are stored, and its record 
 | Drop saved changes before the index has them | Objects would go back, or all reads would have to fail until a sync. |
 | Refuse writes while less is free than the backlog needs | Neither a quota nor another program would respect that, and writes would fail beside free room. |
 | Hold back room for all of the content, and never leave any out | It would remove the rule that twice undid edits. But a backlog would take three times its size, and one that fits today would not. |
-| **Hold back room for heads, edits and commits, in a file** | Chosen. It deletes nothing, and adds no way for a write to fail. |
+| **Hold back room for heads, edits and commits, in a file** | Chosen. It deletes nothing, and writes fail only when the disk is full but for that room. |
 
 The rule in `retire` stays: only a new object with a single change is left out, and that cannot be edited until it is back.
 The file is lent in small parts, so that downloads and new writes cannot take it all before the backlog has left.
 
-**Cost.** A backlog of over 1 MiB writes that much noise once: 320 bytes for each change, the size of each edit, and up to 32 MiB.
+**Cost.** A backlog of over 1 MiB writes that much noise once: 512 bytes for each change, the size of each edit, and up to 32 MiB.

@@ -21,8 +21,18 @@ A model testing that fix then filled the disk before the device came online, whi
 - All edits that a barrier covered became content in one commit, which takes three times their size. On a tight disk they now leave in slices, and wait for each flush.
 - The commit log took the whole loan before a flush was due, most of all under a quota. So there is one every 2 MiB meanwhile.
 
+A model testing that fix found three more ways to be stuck:
+
+- A revoked device was lent nothing, since nothing of it was saved, so it never took in the revocation. Refusals now count too.
+- With a link that came and went, new writes took each loan. They now fail while the reserve is short and the disk full.
+- 320 bytes for each change were too few for tiny writes, in about one run of three. With 512, seven runs of seven passed.
+
 **Cost.** On a tight disk some of the device's own objects are pending for a while, and are downloaded. A disk holds a smaller backlog: about a third of its size, and a quarter for edits or tiny writes.
 
-**Left.** In the simulator a quota of 16 MiB still stuck, since the two commit logs alone take half of it; 24 MiB did not. A backlog that 0.7.0 wrote gets its reserve only if there is room at the upgrade.
+**Left,** each with a test that is expected to fail:
 
-**Test.** `full_disk::a_backlog_…` in `crates/replica`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.
+- A backlog that 0.7.0 wrote gets its reserve only if there is room at the upgrade. Without it the heads do not fit, and no merge does until most of them are stored.
+- Refusing copies each record, which for long writes takes more than the reserve. All are refused, but the disk stays full.
+- In the simulator a quota of 16 MiB stuck, since the two commit logs alone take half of it. 24 MiB did not.
+
+**Test.** `full_disk::a_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

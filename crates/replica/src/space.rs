@@ -179,7 +179,7 @@ impl Space {
             });
         }
         core.room.note_claim(self.id, self.outbox.claim);
-        core.tend_backlog_reserve(self.outbox.changes.len() > self.outbox.unsaved.len() && core.links.is_up());
+        core.tend_backlog_reserve(self.is_draining(core));
         self.store_verdicts(core);
         self.forget_confirmed(core);
         self.reclaim_payloads(core);

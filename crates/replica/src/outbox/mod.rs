@@ -58,7 +58,7 @@ const LANE_BITS: u32 = 60;
 /// No byte of a commit takes more than 2 to this power of numbers. A long write's mark takes the most.
 const NUMBER_BITS_PER_BYTE: u32 = 16;
 /// What a change's verdict, its entry in the index and the removal of its record take on the disk, in all copies.
-const LEAVING_BYTES: u64 = 320;
+const LEAVING_BYTES: u64 = 512;
 
 impl Lane {
     fn of(seq: Seq) -> Self {

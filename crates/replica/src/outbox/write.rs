@@ -120,6 +120,9 @@ impl Space {
         if self.must_reload {
             return Err(Error::Storage(std::io::Error::other("the outbox cannot be read")));
         }
+        if core.is_backlog_overdrawn(self.outbox.claim) {
+            return Err(Error::StorageFull);
+        }
         self.outbox.check_room(more)
     }
 

@@ -1,9 +1,9 @@
 //! Narrowing is the way out of a full disk, whatever the app has done before.
 
 use instep_disk::SimDisk;
-use instep_model::Selection;
+use instep_model::{Role, Selection};
 use instep_replica::{Config, Replica, State};
-use instep_sim::{Options, World, secs};
+use instep_sim::{Options, Tablet, World, secs};
 
 use crate::{
     alone::{self, Alone},
@@ -132,10 +132,12 @@ enum Limit {
     Quota,
     /// Another program takes all that is free, once the backlog has a third of the disk.
     Neighbour,
+    /// As the disk, and 0.7.0 has written the backlog, so the room of its reserve is taken too.
+    Unreserved,
 }
 
 /// Writes batches of `count` changes of so many `bytes` offline, to new objects or to old ones, until the disk is full.
-fn fill_and_save(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: bool) {
+fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: bool) -> (World, Tablet) {
     let room_bytes = room_mib << 20;
     let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
     let space = world.create_space();
@@ -151,7 +153,7 @@ fn fill_and_save(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), ar
     let disk = world.disk(tablet).clone();
     match limit {
         Limit::Quota => world.set_quota(tablet, room_bytes),
-        Limit::Disk => world.set_free_bytes(tablet, Some(room_bytes)),
+        Limit::Disk | Limit::Unreserved => world.set_free_bytes(tablet, Some(room_bytes)),
         Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * room_bytes)),
     }
     world.crash(tablet, instep_sim::Crash::Kill);
@@ -169,9 +171,20 @@ fn fill_and_save(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), ar
             world.run_for(instep_sim::ms(20));
         }
     }
+    if limit == Limit::Unreserved {
+        world.crash(tablet, instep_sim::Crash::Kill);
+        disk.shared().remove("reserve-for-outbox").unwrap();
+        world.set_free_bytes(tablet, Some(0));
+        world.start(tablet);
+    }
+    (world, tablet)
+}
+
+fn fill_and_save(limit: Limit, room_mib: u64, batch: (usize, usize), are_edits: bool) {
+    let (mut world, tablet) = fill(limit, room_mib, batch, are_edits);
     world.heal();
     world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
-    assert!(disk.files().iter().all(|(path, len)| path != "reserve-for-outbox" || *len == 0));
+    assert!(world.disk(tablet).files().iter().all(|(path, len)| path != "reserve-for-outbox" || *len == 0));
 }
 
 #[test]
@@ -192,6 +205,26 @@ fn a_backlog_leaves_a_disk_that_another_program_has_filled() {
 }
 
 #[test]
+fn writes_between_short_spells_online_do_not_use_up_the_reserve() {
+    let (mut world, tablet) = fill(Limit::Disk, 50, (100, 300), false);
+    let batch = vec![(instep_replica::Target::Create(ty("order")), Some(100)); 300];
+    for _ in 0..8 {
+        let unsaved = world.status(tablet).unsaved;
+        world.heal();
+        world.wait_until("some are saved", secs(60), |world| world.status(tablet).unsaved < unsaved.max(1));
+        world.isolate(tablet);
+        for _ in 0..3 {
+            while world.write_batch(tablet, batch.clone()).is_ok() {
+                world.run_for(instep_sim::ms(20));
+            }
+            world.run_for(secs(10));
+        }
+    }
+    world.heal();
+    world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+}
+
+#[test]
 fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
     for reserve_bytes in [0, 1 << 20] {
         let (disk, config) = (SimDisk::new(0), Config { reserve_bytes, ..alone::config() });
@@ -209,4 +242,33 @@ fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
 #[should_panic(expected = "all is saved and present")]
 fn a_backlog_leaves_a_quota_that_the_commit_logs_take_half_of() {
     fill_and_save(Limit::Quota, 16, (4000, 20), false);
+}
+
+/// An open bug, as above.
+#[test]
+#[should_panic(expected = "all is saved and present")]
+fn a_backlog_that_has_no_reserve_leaves_a_full_disk() {
+    fill_and_save(Limit::Unreserved, 50, (4000, 20), false);
+}
+
+#[test]
+fn a_backlog_that_has_filled_the_disk_is_refused_if_its_author_may_no_longer_write() {
+    [None, Some(Role::Reader)].into_iter().for_each(|role| fill_and_be_refused(role, (100, 300)));
+}
+
+/// An open bug, as above: the refused list takes as much again as the outbox, and then no merge fits.
+#[test]
+#[should_panic(expected = "there is room again")]
+fn a_refused_backlog_of_long_writes_leaves_room() {
+    fill_and_be_refused(None, (4000, 20));
+}
+
+fn fill_and_be_refused(role: Option<Role>, batch: (usize, usize)) {
+    let (mut world, tablet) = fill(Limit::Disk, 50, batch, false);
+    let change = world.grant(&[tablet], role);
+    world.wait_saved(change);
+    let written = world.status(tablet).unsaved;
+    world.heal();
+    world.wait_until("all is refused", secs(180), |world| world.status(tablet).refused == written);
+    world.wait_until("there is room again", secs(60), |world| !world.status(tablet).storage_full);
 }

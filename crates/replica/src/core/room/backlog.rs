@@ -2,7 +2,7 @@
 //!
 //! A saved change leaves the outbox only once its heads are stored, and its record frees the disk only in a later merge. So
 //! a backlog that had filled the disk could never leave. As it grows, a file therefore grows beside it, and that room is
-//! lent a little at a time once the changes are saved.
+//! lent a little at a time once the changes are saved or refused.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,6 +21,8 @@ const COMMIT_LOG_BYTES: u64 = 8 << 20;
 const STEP_BYTES: u64 = 1 << 20;
 /// The store fits its flushes to the size of the disk, so its commits would take all of a loan, or of a quota.
 const FLUSH_BYTES: u64 = 2 << 20;
+/// How far the file may fall short while writes take the last of a disk.
+const OVERDRAFT_BYTES: u64 = 4 << 20;
 /// The pause after the disk has refused a step.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -101,7 +103,18 @@ impl DiskRoom {
 }
 
 impl Core {
-    /// Fits the file to the claims. If a space `is_draining`, saved changes of it wait for what its node sends.
+    /// Whether an outbox with this `claim` has to stop growing. The last of the room, or a loan, is then what it needs to
+    /// leave. Each spell online would otherwise turn some of the reserve into more backlog.
+    pub fn is_backlog_overdrawn(&self, claim: Claim) -> bool {
+        let DiskRoom { backlog, room, whole_bytes, .. } = &self.room;
+        let wanted = backlog.wanted_bytes(self.store.overlay_bytes() as u64);
+        *whole_bytes > 0
+            && claim.record_bytes >= LEAST_RECORD_BYTES
+            && wanted > backlog.file.bytes() + OVERDRAFT_BYTES
+            && (room.free_bytes < 2 * STEP_BYTES || backlog.is_on_loan(self.clock.now))
+    }
+
+    /// Fits the file to the claims. If a space `is_draining`, it may be lent room.
     pub fn tend_backlog_reserve(&mut self, is_draining: bool) {
         let backlog = &self.room.backlog;
         if (backlog.has_met_quota || backlog.is_on_loan(self.clock.now)) && self.store.committed() >= backlog.flush_at {

@@ -198,6 +198,13 @@ impl Space {
         Ok(true)
     }
 
+    /// Whether queued changes wait only for room to leave: they are saved or being refused, or a node has turned some down
+    /// for a reason that the feed has yet to bring.
+    pub fn is_draining(&self, core: &Core) -> bool {
+        let has_answers = self.outbox.changes.len() > self.outbox.unsaved.len() || !self.offers.resting.is_empty();
+        self.is_refusing() || core.links.is_up() && (has_answers || self.is_denied() && !self.outbox.changes.is_empty())
+    }
+
     /// Offers the resting changes at once, because what they waited for may have come.
     pub fn end_rest(&mut self) {
         self.offers.rest = Backoff::default();
