@@ -8,6 +8,8 @@
 
 **Fix.** It asks the node before it takes such heads: see [what new heads cover](../what-new-heads-cover.md). A queued change that the feed shows as a head is noted at once, since its child may replace it within the same commit. What heads cover is kept for as long as they stay, although the content goes, and is forgotten if the node says otherwise of later ones. And retiring a change tells of the object if that moves its heads.
 
+**What that first missed,** as a model testing it found: an object that the device had created itself, and that the index did not have yet.
+
 **Tests.** `reads::heads` in `crates/replica`.
 
 **Cost.** The space's stream waits a round trip for each frame that has such heads, and a device on a relay goes to its owner for the answer.

@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::HashMap;
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::Stub;
-use instep_wire::{End, ToNode, Told, limits::LOCATED_CHANGES};
+use instep_wire::{End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
 use super::{Source, steps::Step};
 use crate::{Result, core::Core, space::Space};
@@ -104,6 +104,11 @@ impl Space {
             next.is_some_and(|next| next.prefix() == tree.prefix())
         };
         let stub = if may_set_back || is_queued() { self.look_up(core, ty, *tree)? } else { None };
+        // The first heads of a tree that is only in the outbox can follow its changes too.
+        let stub = stub.or_else(|| match *tree {
+            TreeRef::Id(id) if self.outbox.trees.contains_key(&id) => Some(Stub { id, ..Stub::default() }),
+            _ => None,
+        });
         Ok(stub.and_then(|stub| {
             let heads = match told {
                 Told::Heads(heads) => heads.clone(),

@@ -59,6 +59,24 @@ fn a_skipped_object_never_shows_an_own_edit_beside_its_child() {
 }
 
 #[test]
+fn nor_does_one_that_the_device_has_created_and_the_index_still_lacks() {
+    for (has_others, deaf_ms) in [(true, 0), (true, 2000), (false, 2000)] {
+        let mut depot = Depot::new(0);
+        let (crew, office) = (depot.crew, depot.office);
+        depot.publish("order", has_others.into(), 10);
+        let world = &mut depot.world;
+        world.sync(crew);
+        world.nodes().to_vec().into_iter().for_each(|node| world.set_cut(node, crew, true));
+        let object = world.create(crew, "order").object;
+        world.run_for(secs(1));
+        world.sync(office);
+        let child = world.edit(office, object);
+        world.select(crew, &[]);
+        assert_eq!(depot.heads_on_return(object, deaf_ms), [Heads::one(child)]);
+    }
+}
+
+#[test]
 fn nor_does_one_that_a_comparison_leaves_pending() {
     let mut depot = Depot::new(0);
     let (crew, object) = (depot.crew, depot.publish("order", 1, 10)[0]);
