@@ -1,11 +1,11 @@
 //! Asking the co-owners whether all of a waiting batch's payloads fit, before any is to be held.
 //!
 //! Payloads that each fit would otherwise fill an owner's disk for a batch that can never be saved, and their room comes
-//! back only while all three owners are up. The answer promises nothing, and nothing is saved on it.
+//! back only while all three owners are up. A yes keeps the room for a while, but nothing is saved on it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::ChangeId;
+use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now};
 
 use super::{Intake, uploads::Name, verdicts::turn_away};
@@ -19,13 +19,15 @@ const SHORT_BYTES: u64 = 1 << 20;
 /// How long a no casts doubt on a co-owner's room. A device tries again much sooner.
 const DOUBT: Duration = Duration::from_secs(60);
 
-/// The links on which a no has lately come, and when.
+/// The co-owners that have lately said no, and when.
 #[derive(Default)]
-pub(super) struct Doubts(BTreeMap<ConnId, Now>);
+pub(super) struct Doubts(BTreeMap<NodeIndex, Now>);
 
 impl Doubts {
-    pub fn note(&mut self, link: ConnId, now: Now) {
-        self.0.insert(link, now);
+    pub fn note(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) {
+        let place = shared.peek_place(space);
+        let sender = peers.sinks(shared.me(), &place).find(|shipper| shipper.conn == link);
+        self.0.extend(sender.map(|shipper| (shipper.need.follower, shared.now)));
     }
 
     pub fn keep_time(&mut self, now: Now) {
@@ -42,11 +44,13 @@ pub(super) struct Room {
 }
 
 impl Intake {
-    /// Waiting for the answer would cost each upload a round trip. But without that, each try of a batch that does not fit
-    /// would bring a little more of it, until it had filled this node. So it waits if all co-owners are in doubt.
+    /// Each try of a batch that does not fit would bring a little more of it, until it had filled this node. So it waits
+    /// for a yes. A single payload is spared that round trip, unless all co-owners are in doubt.
     pub(super) fn begin_upload(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, name: Name) {
-        let Some(place) = self.uploads.get_mut(name).map(|batch| shared.place(batch.space)) else { return };
-        if peers.sinks(shared.me(), &place).any(|shipper| !self.doubts.0.contains_key(&shipper.conn)) {
+        let Some(batch) = self.uploads.get_mut(name) else { return };
+        let place = shared.place(batch.space);
+        let mut sinks = peers.sinks(shared.me(), &place);
+        if batch.has_one_payload() && sinks.any(|shipper| !self.doubts.0.contains_key(&shipper.need.follower)) {
             self.uploads.ask_for_more(payloads, name);
         }
         self.ask_for_room(shared, peers, name);
@@ -55,9 +59,9 @@ impl Intake {
     pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Peers, name @ (device, last): Name) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
         let is_short = batch.has_one_payload() && batch.awaited.first().is_some_and(|key| key.len <= SHORT_BYTES);
-        for link in peers.sinks(shared.me(), &shared.place(batch.space)).map(|shipper| shipper.conn) {
+        for (link, peer) in peers.sinks(shared.me(), &shared.place(batch.space)).map(|it| (it.conn, it.need.follower)) {
             let is_due = |room: &Room| room.is_enough != Some(true) && shared.now >= room.ask_at;
-            if batch.room.get(&link).map_or(!is_short || self.doubts.0.contains_key(&link), is_due) {
+            if batch.room.get(&link).map_or(!is_short || self.doubts.0.contains_key(&peer), is_due) {
                 let keys = Vec::from_iter(batch.unheld().cloned());
                 batch.room.entry(link).or_default().ask_at =
                     shared.now + ASK_AGAIN + ASK_AGAIN_PER_PAYLOAD * keys.len() as u32;
@@ -77,8 +81,10 @@ impl Intake {
         is_enough: bool,
     ) {
         let name = (ConnId(device), last);
-        self.doubts.0.extend((!is_enough).then_some((link, shared.now)));
         let Some(batch) = self.uploads.get_mut(name) else { return };
+        if !is_enough {
+            self.doubts.note(shared, peers, batch.space, link);
+        }
         let earlier = batch.room.entry(link).or_default().is_enough.replace(is_enough);
         let has_sent_holds = earlier.unwrap_or(batch.has_one_payload());
         let (place, awaited) = (shared.place(batch.space), batch.awaited.clone());
@@ -88,6 +94,7 @@ impl Intake {
             here.for_each(|key| shared.send(link, &Message::Hold(key)));
             self.uploads.ask_for_more(payloads, name);
         } else if peers.sinks(shared.me(), &place).all(|shipper| has_none(shipper.conn)) {
+            batch.unheld().for_each(|key| payloads.fetcher.end_claim(key));
             turn_away(shared, Vec::from_iter(self.uploads.remove(name)), Rebuff::NoRoom);
         } else {
             awaited.iter().for_each(|key| self.not_held(shared, peers, link, key));

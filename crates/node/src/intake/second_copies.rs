@@ -66,7 +66,7 @@ impl Intake {
     /// A co-owner has no room for the second copy. If none has, the device is told, and can go on with its other uploads.
     pub fn not_held(&mut self, shared: &mut Shared, peers: &Peers, link: ConnId, key: &PayloadKey) {
         let place = shared.place(key.space);
-        self.doubts.note(link, shared.now);
+        self.doubts.note(shared, peers, key.space, link);
         if self.uploads.note_no_room(key, link, peers.sinks(shared.me(), &place).map(|shipper| shipper.conn)) {
             turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
         }

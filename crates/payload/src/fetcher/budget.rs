@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_wire::Now;
+use instep_wire::{Now, PayloadKey};
 
-use super::{Attempt, Fetch};
+use super::{Attempt, Fetch, claims::Claims};
 use crate::{Files, download::Parts, files::partial_path};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -36,6 +36,7 @@ pub(super) struct Budget {
     /// The longest payload that is taken to fit under such a limit, and until when.
     hidden_limit: Option<(u64, Now)>,
     full_until: Now,
+    claims: Claims,
     refusal: Option<Refusal>,
     look_at: Now,
 }
@@ -54,6 +55,19 @@ impl Budget {
     pub fn spare_bytes(&self, files: &Files) -> u64 {
         let spare = files.disk.room().spare_bytes().saturating_sub(self.promised_bytes);
         self.hidden_limit.map_or(spare, |(bytes, _)| spare.min(bytes))
+    }
+
+    /// What these payloads may take, beside what other batches have claimed.
+    pub fn spare_bytes_for(&self, files: &Files, keys: &[PayloadKey]) -> u64 {
+        self.spare_bytes(files).saturating_sub(self.claims.bytes_beside(keys))
+    }
+
+    pub fn claim<'a>(&mut self, keys: impl Iterator<Item = &'a PayloadKey>) {
+        self.claims.add(keys, self.look_at);
+    }
+
+    pub fn end_claim(&mut self, key: &PayloadKey) {
+        self.claims.remove(key, self.look_at);
     }
 
     /// Notes that a write has found no room after so many `bytes` of one payload. Call it before any room is made.
@@ -100,6 +114,7 @@ impl Budget {
             self.note_refusal(bytes);
             return Err(bytes - spare);
         }
+        self.end_claim(&fetch.key);
         self.waiting.remove(&attempt);
         self.promised.insert(attempt, bytes);
         self.promised_bytes += bytes;
@@ -135,6 +150,7 @@ impl Budget {
             return None;
         }
         self.look_at = now + LOOK_EVERY;
+        self.claims.keep_time(now);
         self.hidden_limit.take_if(|(_, until)| *until <= now);
         let (room, mut spare) = (files.disk.room(), self.spare_bytes(files));
         self.refusal.take_if(|refusal| refusal.until <= now || !refusal.is_hidden && refusal.bytes <= spare);

@@ -1,6 +1,7 @@
 //! Fetches many payloads over many connections. It has no socket, clock or thread: fsyncs come out as jobs.
 
 mod budget;
+mod claims;
 mod jobs;
 mod links;
 mod remains;
@@ -314,20 +315,29 @@ impl Fetcher {
         self.fetches.values().filter(|fetch| !fetch.cancelled).map(Fetch::bytes_left).sum()
     }
 
-    /// Whether these payloads fit on the disk together. If not, the remains of abandoned fetches give way to a later try.
+    /// Whether these payloads fit on the disk together. If so, several have their room kept from later callers.
+    /// If not, the remains of abandoned fetches give way to a later try.
     pub fn has_room_for(&mut self, keys: &[PayloadKey]) -> bool {
-        let spare = self.budget.spare_bytes(&self.files);
+        let spare = self.budget.spare_bytes_for(&self.files, keys);
         let bytes = |is_counted: &dyn Fn(&PayloadKey) -> bool| {
             keys.iter().filter(|key| is_counted(key)).fold(0, |sum: u64, key| sum.saturating_add(key.len))
         };
         // One that is partly here is judged when its turn comes.
         let is_new = |key: &PayloadKey| self.files.lacks(key) && self.files.disk.open(&partial_path(key)).is_err();
-        let short_by = if bytes(&|_| true) <= spare { 0 } else { bytes(&is_new).saturating_sub(spare) };
+        let do_all_fit = bytes(&|_| true) <= spare;
+        let short_by = if do_all_fit { 0 } else { bytes(&is_new).saturating_sub(spare) };
         self.remains.want_room(short_by);
         if short_by > 0 {
             self.budget.note_refusal(spare.saturating_add(short_by));
+        } else if keys.len() > 1 {
+            self.budget.claim(keys.iter().filter(|key| do_all_fit || is_new(key)));
         }
         short_by == 0
+    }
+
+    /// Gives up the room that [`Fetcher::has_room_for`] has kept for a payload.
+    pub fn end_claim(&mut self, key: &PayloadKey) {
+        self.budget.end_claim(key);
     }
 
     /// Takes back what a payload has filled the disk with, and all remains of others. A quota shows only when a write fails,
@@ -544,6 +554,7 @@ impl Fetcher {
     fn finish(&mut self, attempt: Attempt) {
         if let Some(Fetch { key, .. }) = self.remove(attempt) {
             self.remains.forget(&key);
+            self.budget.end_claim(&key);
             self.budget.note_published(key.len);
             self.outputs.push_back(Output::Fetched(key));
         }

@@ -147,6 +147,48 @@ fn an_album_that_fits_on_one_owner_alone_leaves_the_others_their_room() {
 }
 
 #[test]
+fn of_albums_that_each_fit_and_begin_together_one_is_saved_and_the_others_take_no_room() {
+    for (seed, count, is_one_down) in [(1, 2, true), (2, 2, true), (3, 6, true), (4, 6, false)] {
+        let (mut world, space, owners) = cluster(Options::large(seed));
+        let tablets = Vec::from_iter((0..count).map(|_| world.join(space, &["photo"])));
+        world.settle();
+        let link = instep_sim::Link { delay: ms(10), jitter: ms(0), bits_per_second: 20_000_000 };
+        tablets.iter().for_each(|tablet| world.set_link(*tablet, link));
+        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(21 * MB as u64)));
+        if is_one_down {
+            world.crash(owners[2], Crash::Kill);
+            world.run_for(secs(4));
+        }
+        let albums = Vec::from_iter(tablets.iter().map(|tablet| album(&mut world, *tablet, 20, MB / 2)));
+        world.wait_until("one is saved", secs(15), |world| albums.iter().any(|album| world.is_saved(*album)));
+        world.run_for(secs(20));
+        let photo = world.try_create(tablets[0], "photo", Some(2 * MB)).unwrap().change;
+        world.wait_until("the photo is saved", secs(5), |world| world.is_saved(photo));
+    }
+}
+
+#[test]
+fn an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link_between_the_owners() {
+    let (mut world, space, [a, b, c]) = cluster(Options::large(1));
+    let tablet = world.join(space, &["photo"]);
+    world.settle();
+    world.crash(c, Crash::Kill);
+    world.set_link(b, instep_sim::Link { delay: ms(25), ..instep_sim::Link::LAN });
+    world.set_free_bytes(b, Some(7 * MB as u64));
+    album(&mut world, tablet, 20, MB / 2);
+    for _ in 0..4 {
+        world.run_for(secs(20));
+        for is_cut in [true, false] {
+            [(a, b), (b, a)].into_iter().for_each(|(from, to)| world.set_cut(from, to, is_cut));
+            world.run_for(secs(4));
+        }
+    }
+    world.run_for(secs(20));
+    assert_eq!(world.disk(a).files().iter().filter(|(path, _)| path.starts_with("payloads/")).count(), 0);
+    assert_eq!(world.status(tablet).problem, Some(Problem::ClusterFull(10 * MB as u64)));
+}
+
+#[test]
 fn the_remains_of_an_upload_give_way_to_another_and_expire() {
     for (restarts, is_room_wanted) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, space, owners) = cluster(Options::large(2));
