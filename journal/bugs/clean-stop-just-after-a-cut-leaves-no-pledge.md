@@ -6,8 +6,9 @@
 
 **Cause.** A stop waited for notes only from the peers that it had a link with. With none, it had nothing to wait for.
 
-**Fix.** While a third owner is away and no note is held, a stop gives a peer that has just lost its link 2 s to come back (`awaits_partner` in `node/src/peers/pledges.rs`).
+**Fix.** While a third owner is away and no note is held, a stop gives a peer without a link 2 s to come back (`awaits_partner` in `node/src/peers/pledges.rs`).
+At first those counted from the loss of the link. A model testing that showed the bug again, each time, just after a longer cut had healed.
 
-**Test.** `going_on::a_clean_stop_beside_a_dead_node_waits_for_a_partner…`.
+**Tests.** `going_on::a_clean_stop_beside_a_dead_node_…`.
 
 **Cost.** Such a stop takes up to 2 s longer if that peer has died too.

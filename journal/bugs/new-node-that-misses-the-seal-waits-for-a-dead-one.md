@@ -6,8 +6,14 @@
 
 **Cause.** A joining node can leave no note, since it is no owner yet. It had finished its step, and the seal asked only whether the old nodes were there.
 
-**Fix.** An absent new node counts against the seal like an old one, so the old map stays in force and saves. It does not count once a further change is proposed, or a new node that never comes could not be replaced beside a dead one (`node/src/transition.rs`).
+**Fix.** At most one node of the new map may be unfit at the seal, as of the old one. Otherwise the old map stays in force, and saves (`node/src/transition.rs`).
 
-**Tests.** `going_on::a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down`, and `a_new_node_that_dies_beside_a_dead_one_can_be_replaced` for the exception.
+**What failed.** The first fix counted the nodes of both maps together, and excused new ones once a further change was proposed, so that a dead node's replacement could be replaced in its turn.
+A model testing it found that any further command then sealed the map, and stopped the spaces. Counting each map by itself needs no exception.
 
-**Cost.** Beside a dead node, a change of map waits for each new node to be up.
+**Tests.** `going_on::a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down`, `spaces_go_on_saving_if_a_dead_new_node_is_removed…` and `a_new_node_that_dies_beside_a_dead_one_can_be_replaced`.
+
+**Cost.** Beside a dead node that stays in the map, a change waits for each new node to be up, even to remove that again.
+
+**Open.** A new node that loses its folder while it joins cannot tell that it has never vouched for anything, so it waits for the dead node, and the change with it. All spaces save meanwhile.
+`note_if_new` excuses only a node without a lost boot, and nothing shows yet that more is safe. The test is `a_new_node_that_loses_its_folder_joins_beside_a_dead_one`, which is expected to fail.

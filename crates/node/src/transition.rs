@@ -207,11 +207,9 @@ impl Saver {
             Phase::Copying { next } => {
                 // A node that starts around the seal does not count for the spaces that it leaves. With a second one
                 // away, those would stop, where before the seal they can go on.
-                // A new node that misses the seal would need that second one too, unless it is being given up.
-                let is_joining = |node: &&NodeInfo| map.node(node.index).is_none() && agreement.proposals.is_empty();
-                let owners = map.nodes.iter().chain(next.nodes.iter().filter(is_joining));
-                let unfit = owners.filter(|node| !self.peers.is_fit_to_seal(&self.shared, node.index));
-                let may_seal = may_go_on && unfit.count() <= 1;
+                // A new node that misses the seal would need that second one too, if that stays.
+                let is_unfit = |node: &&NodeInfo| !self.peers.is_fit_to_seal(&self.shared, node.index);
+                let may_seal = may_go_on && [&map, next].iter().all(|it| it.nodes.iter().filter(is_unfit).count() <= 1);
                 may_seal.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
             }
             Phase::Sealed { .. } if map.node(self.shared.me()).is_none() => None,

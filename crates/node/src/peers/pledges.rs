@@ -142,16 +142,16 @@ impl Peers {
         self.has_news = true;
     }
 
-    /// Whether a third owner is away, and a peer that could pledge beside this node has only just lost its link.
+    /// Whether a third owner is away, and a peer that could pledge beside this node may be about to have a link again.
+    /// A stop allows for one more dial, since a cut may just have healed.
     fn awaits_partner(&self, shared: &Shared) -> bool {
         let (peers, absence) = (|| shared.ledger.peers(), |peer| self.absence(peer, shared.now));
-        let mut relinking = peers().filter(|peer| self.exchange.current(*peer).is_none() && absence(*peer) < LINKS_UP);
-        relinking.any(|partner| {
-            let mut missed = peers().filter(|third| *third != partner && absence(*third) >= RELINK);
-            missed.any(|third| {
-                self.is_open(shared, Pair::new(partner, third))
-                    && !shared.ledger.pledges.notes.contains(&(partner, third))
-            })
+        let has_just_begun = self.stopping.is_some_and(|Stopping(since, _)| shared.now < since + LINKS_UP);
+        let may_come = |peer| self.exchange.current(peer).is_none() && (has_just_begun || absence(peer) < LINKS_UP);
+        let has_note = |pair: Pair| shared.ledger.pledges.kept(pair).notes.0.contains(&true);
+        peers().filter(|peer| may_come(*peer)).any(|partner| {
+            let missed = peers().filter(|third| *third != partner && absence(*third) >= RELINK);
+            missed.map(|third| Pair::new(partner, third)).any(|pair| self.is_open(shared, pair) && !has_note(pair))
         })
     }
 

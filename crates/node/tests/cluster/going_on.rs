@@ -54,6 +54,23 @@ fn a_clean_stop_beside_a_dead_node_waits_for_a_partner_whose_links_are_being_mad
 }
 
 #[test]
+fn a_clean_stop_beside_a_dead_node_tries_once_more_to_reach_a_partner_that_was_cut_off() {
+    for cut_ms in [2500, 5000, 7300, 10_100] {
+        let (mut cluster, space) = with_space();
+        cluster.stop(2);
+        cluster.run(seconds(2));
+        cluster.freeze(1);
+        cluster.run(seconds(cut_ms) / 1000);
+        cluster.thaw(1);
+        cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+        cluster.until("it may stop", seconds(4), |it| it.node(0).may_stop());
+        cluster.stop(0);
+        cluster.start(0);
+        assert_saves(&mut cluster, 0, space);
+    }
+}
+
+#[test]
 fn a_clean_stop_among_sound_peers_takes_a_round_trip_and_pledges_nothing() {
     let (mut cluster, space) = with_space();
     cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
@@ -191,10 +208,10 @@ fn a_map_is_not_sealed_while_a_second_node_is_down() {
     assert_all_save(&mut cluster, &spaces);
 }
 
-#[test]
-fn a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down() {
+/// Node 3 has copied all, and the step waits for the dead one.
+fn joined_beside_the_dead() -> (Cluster, Vec<SpaceId>) {
     let (mut cluster, spaces) = beside_the_dead();
-    // The step waits for the dead node for 30 s from here.
+    // The step waits for 30 s from here.
     (0..2).for_each(|node| cluster.stop(node));
     (0..2).for_each(|node| cluster.start(node));
     cluster.until_ready();
@@ -202,8 +219,36 @@ fn a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down() {
     cluster.start(3);
     cluster.run(seconds(10));
     assert!(cluster.status(0).transition.is_some_and(|it| !it.sealed && it.waiting_for == [2]));
+    (cluster, spaces)
+}
+
+#[test]
+fn a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down() {
+    for further in [None, Some([0, 1, 3])] {
+        let (mut cluster, spaces) = joined_beside_the_dead();
+        cluster.stop(3);
+        further.inspect(|nodes| cluster.propose(0, nodes));
+        cluster.run(seconds(45));
+        cluster.start(3);
+        cluster.run(seconds(35));
+        assert_all_save(&mut cluster, &spaces);
+    }
+}
+
+#[test]
+fn spaces_go_on_saving_if_a_dead_new_node_is_removed_beside_a_dead_old_one() {
+    let (mut cluster, spaces) = joined_beside_the_dead();
     cluster.stop(3);
+    cluster.propose(0, &[0, 1, 2]);
     cluster.run(seconds(45));
+    spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
+}
+
+#[test]
+#[should_panic(expected = "the map has changed")]
+fn a_new_node_that_loses_its_folder_joins_beside_a_dead_one() {
+    let (mut cluster, spaces) = joined_beside_the_dead();
+    cluster.wipe(3);
     cluster.start(3);
     cluster.run(seconds(35));
     assert_all_save(&mut cluster, &spaces);

@@ -189,6 +189,22 @@ fn an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link_between_the_o
 }
 
 #[test]
+#[should_panic(expected = "the photo is saved")]
+fn half_an_album_gives_way_beside_a_dead_owner() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let [leaver, other] = [(); 2].map(|()| world.join(space, &["photo"]));
+    world.settle();
+    world.crash(owners[2], Crash::Kill);
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+    world.set_link(leaver, instep_sim::Link { delay: ms(10), jitter: ms(0), bits_per_second: 8_000_000 });
+    album(&mut world, leaver, 11, MB);
+    world.wait_until("most is uploaded", secs(30), |world| world.traffic(leaver).bytes_up > 9 * MB);
+    world.wipe(leaver);
+    let photo = world.try_create(other, "photo", Some(10 * MB)).unwrap().change;
+    world.wait_until("the photo is saved", secs(120), |world| world.is_saved(photo));
+}
+
+#[test]
 fn the_remains_of_an_upload_give_way_to_another_and_expire() {
     for (restarts, is_room_wanted) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, space, owners) = cluster(Options::large(2));
