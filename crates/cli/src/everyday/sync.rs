@@ -228,7 +228,7 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
         let why = status.problem.as_deref().map_or("the device does not catch up".into(), plain);
         return Err(failure(Code::TimedOut, format!("nothing was imported, as the space may have these files: {why}")));
     } else if !is_current && is_whole(&status) {
-        note("the cluster is out of reach, so the device goes by what it had");
+        note(format_args!("the device goes by what it had, as it is {}", why_offline(&status)));
     }
     Ok(status)
 }
