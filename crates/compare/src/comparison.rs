@@ -10,7 +10,7 @@ use instep_wire::Malformed;
 
 use crate::{
     Awaited, Error, Index, Repairs, Sequel,
-    ask::{Ask, Buckets},
+    ask::{Ask, Buckets, MOST_HASHES},
     fan_out::{Density, LEAF_ENTRIES, split_probe},
     pass::{Pass, depth_for},
     ranges::{Span, scan_spans},
@@ -26,6 +26,8 @@ const ENTRY_BYTES: usize = 50;
 const LISTING_ENTRIES: u64 = 2048;
 /// On the thinnest link, the pieces still have up to this many.
 const LEAST_PIECE_ENTRIES: usize = 64;
+/// An entry with more heads than this is longer than a whole piece.
+const MANY_HEADS: usize = 128;
 
 /// Names an ask within its comparison.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -161,6 +163,10 @@ impl Comparison {
             return (0..2).try_for_each(|half| self.begin_bucket(index, depth + 1, number << 1 | half));
         }
         if self.pass.lists_all() || entries <= LEAF_ENTRIES || self.has_little(index, depth, number)? {
+            if let Some(ask) = self.ask_for_the_rest(index, depth, number)? {
+                self.queued.push_back(ask);
+                return Ok(());
+            }
             let split = depth_for(entries as u64, LISTING_ENTRIES);
             let pieces = (0..1 << split).map(|piece| Span::bucket(depth + split, number << split | piece));
             self.queued.extend(pieces.map(|span| Ask::List(vec![span])));
@@ -173,6 +179,22 @@ impl Comparison {
             });
         }
         Ok(())
+    }
+
+    /// What to ask in place of a small bucket's listing, if that would bring long heads again. After each cut they would
+    /// otherwise come ahead of those that are missing.
+    fn ask_for_the_rest(&self, index: &impl Index, depth: u32, number: u64) -> Result<Option<Ask>, Error> {
+        if self.pass.number > 0 || self.pass.entries_at(depth) > (8 * LEAST_PIECE_ENTRIES) as f64 {
+            return Ok(None);
+        }
+        let (hashing, mut hashes, mut has_long) = (self.pass.hashing, Vec::new(), false);
+        scan_spans(index, &[Span::bucket(depth, number)], |_, tree, heads| {
+            hashes.push(hashing.short(hashing.entry(tree, heads)));
+            has_long |= heads.len() > MANY_HEADS;
+            if hashes.len() < MOST_HASHES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        let buckets = Buckets { depth, numbers: vec![number] };
+        Ok(has_long.then_some(Ask::Missing { hashing, buckets, hashes: vec![hashes] }))
     }
 
     fn lacks_a_piece(&self, index: &impl Index, depth: u32, mut numbers: std::ops::Range<u64>) -> Result<bool, Error> {

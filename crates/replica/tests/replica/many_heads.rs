@@ -90,3 +90,26 @@ fn heads_that_are_longer_than_a_connection_lasts_come_down_although_they_change(
     assert!(heads_outlast_cuts(1), "heads that change start again after each cut");
     assert!(heads_outlast_cuts(10));
 }
+
+#[test]
+fn long_heads_that_have_come_are_not_listed_again_after_each_cut() {
+    let mut edge = Edge::new((64, 300));
+    let Depot { world, office, crew, .. } = &mut edge.depot;
+    let (office, crew) = (*office, *crew);
+    let objects = [(); 6].map(|()| {
+        let first = world.create(office, "photo");
+        let fork = || (Target::Append { object: first.object, parents: Some(Heads::one(first.change)) }, None);
+        world.write_batch(office, std::iter::repeat_with(fork).take(2500).collect()).unwrap();
+        first.object
+    });
+    world.sync(office);
+    let world = edge.start();
+    world.call(crew, |replica, now| replica.forget_cursors(now)).unwrap();
+    // Without cuts they take a minute.
+    let cuts = (1..=100).find(|_| {
+        world.run_for(secs(5));
+        world.drop_connections(crew, None);
+        objects.iter().all(|object| world.replica(crew).entry(crew.space, *object).is_ok())
+    });
+    assert!(cuts.is_some_and(|cuts| cuts <= 30), "{cuts:?} cuts");
+}
