@@ -8,7 +8,10 @@
 
 **Would a probe that fails on all nodes do harm?** It already does so when two are down. Nothing may route or restart by it, since a node becomes ready only by reaching its peers. It tells a rolling restart whether to go on, and there a false yes is the harm. So the code changed, and not the promise.
 
-**Fix.** A node is ready only if all that it had logged 3 s ago is saved, and otherwise says that it waits for a co-owner to write (`keeps_up` in `node/src/peers/recency.rs`). Until something is offered, no node knows that a disk takes no writes.
+**Fix.** A node is ready only if all that it had logged 3 s ago is saved, and otherwise says that it waits for a co-owner to write (`keeps_up` in `node/src/peers/recency.rs`).
+
+**Open.** A node learns of that only from a change of its own log, so an idle one passes until a write has waited 3 s. A `Pong` would have to tell of the disk. That was found too late to try, by a model testing the fix.
+The test is `health::an_idle_node_is_not_ready…`, which is expected to fail.
 
 **Test.** `health::a_node_is_not_ready_while_no_co_owner_can_write…`.
 

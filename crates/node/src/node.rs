@@ -71,8 +71,8 @@ impl Node {
     }
 
     /// [`Saver::prepare_to_stop`].
-    pub fn prepare_to_stop(&mut self) {
-        self.saver.prepare_to_stop();
+    pub fn prepare_to_stop(&mut self) -> std::time::Duration {
+        self.saver.prepare_to_stop()
     }
 
     /// [`Saver::may_stop`].

@@ -413,10 +413,10 @@ impl Saver {
     }
 
     /// Gets ready for a clean stop: where a third owner is missing, the node pledges now, so that it can start again
-    /// without that one. Go on driving it for a moment, until [`Saver::may_stop`].
-    pub fn prepare_to_stop(&mut self) {
-        self.peers.prepare_to_stop(self.shared.now);
+    /// without that one. Go on driving it until [`Saver::may_stop`], but for no longer than this returns.
+    pub fn prepare_to_stop(&mut self) -> std::time::Duration {
         self.stirred = true;
+        self.peers.prepare_to_stop(self.shared.now)
     }
 
     /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.

@@ -20,9 +20,6 @@ use crate::links::{Links, SharedLink};
 use crate::serving;
 use crate::threads::{SLICE, Threads};
 
-/// How long a stop waits for an exchange of pledges.
-const STOP_WITHIN: Duration = Duration::from_secs(5);
-
 pub(crate) enum Input {
     Connected {
         conn: ConnId,
@@ -185,8 +182,7 @@ impl Saving {
             Input::Panicked => return Err(Error::Panicked),
             Input::DiskUsed(bytes) => saver.set_disk_bytes(bytes),
             Input::Stop => {
-                saver.prepare_to_stop();
-                self.stop_at.get_or_insert(now + STOP_WITHIN);
+                self.stop_at.get_or_insert(now + saver.prepare_to_stop());
             }
         }
         Ok(())

@@ -21,6 +21,9 @@ pub(crate) const LINKS_UP: Duration = Duration::from_secs(2);
 /// links for a moment, and a pledge that outlives the node leaves its partner unable to work with that sound peer.
 const RELINK: Duration = Duration::from_millis(500);
 
+/// What a stop allows for the exchange of pledges and notes.
+const EXCHANGE: Duration = Duration::from_secs(2);
+
 /// What the ledger keeps. No peer hears of a change to it before that is durable.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pledges {
@@ -136,10 +139,12 @@ impl Peers {
     }
 
     /// Has the node find out which peers are there, and pledge at once wherever a third owner is missing.
-    pub fn prepare_to_stop(&mut self, now: Now) {
+    /// Gives the longest that this takes: both partners must first have closed their links with a silent one.
+    pub fn prepare_to_stop(&mut self, now: Now) -> Duration {
         self.stopping.get_or_insert(Stopping(now, self.pinged + 1));
         self.followers.values_mut().for_each(|follower| follower.wants_ping = true);
         self.has_news = true;
+        self.rhythm.silence() + EXCHANGE
     }
 
     /// Whether a third owner is away, and a peer that could pledge beside this node may be about to have a link again.

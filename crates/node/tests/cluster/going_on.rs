@@ -71,6 +71,17 @@ fn a_clean_stop_beside_a_dead_node_tries_once_more_to_reach_a_partner_that_was_c
 }
 
 #[test]
+fn a_clean_stop_in_a_large_cluster_has_time_to_find_out_that_a_peer_has_died_silently() {
+    let mut cluster = Cluster::new(56);
+    let space = cluster.create_space("depot");
+    let [stopping, _, dead] = cluster.owners(space);
+    cluster.isolate(dead);
+    let limit = cluster.machines[stopping].node.as_mut().unwrap().prepare_to_stop();
+    cluster.until("it may stop", limit, |it| it.node(stopping).may_stop());
+    assert_eq!(cluster.status(stopping).can_restart_without, [dead as instep_model::NodeIndex]);
+}
+
+#[test]
 fn a_clean_stop_among_sound_peers_takes_a_round_trip_and_pledges_nothing() {
     let (mut cluster, space) = with_space();
     cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();

@@ -95,3 +95,18 @@ fn a_node_is_not_ready_while_no_co_owner_can_write_what_it_has_logged() {
     disks[0].set_capacity(None);
     cluster.until("it is ready", seconds(20), |it| it.status(0).ready);
 }
+
+#[test]
+#[should_panic(expected = "it cannot save")]
+fn an_idle_node_is_not_ready_beside_a_full_co_owner_and_a_dead_one() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let disk = cluster.machines[1].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    cluster.write(0, space, 200, 15_000);
+    cluster.run(seconds(5));
+    cluster.stop(2);
+    cluster.run(seconds(20));
+    assert!(cluster.status(1).storage_full);
+    assert!(!cluster.status(0).ready, "it cannot save");
+}

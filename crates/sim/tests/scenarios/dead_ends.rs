@@ -205,6 +205,20 @@ fn half_an_album_gives_way_beside_a_dead_owner() {
 }
 
 #[test]
+fn a_long_batch_whose_payloads_do_not_fit_goes_to_each_owner_once() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let tablet = world.join(space, &["photo"]);
+    world.sync(tablet);
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(6 * MB as u64)));
+    let lengths = [3000; 300].into_iter().chain([4 * MB; 2]);
+    let writes = lengths.map(|bytes| (instep_replica::Target::Create("photo".parse().unwrap()), Some(bytes)));
+    world.write_batch(tablet, writes.collect()).unwrap();
+    let minutes = [(); 2].map(|()| traffic_of_a_minute(&mut world, tablet));
+    assert!(minutes[0] < 4 * MB && minutes[1] < MB / 10, "{minutes:?}");
+    assert!(world.settle() < secs(20));
+}
+
+#[test]
 fn the_remains_of_an_upload_give_way_to_another_and_expire() {
     for (restarts, is_room_wanted) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, space, owners) = cluster(Options::large(2));

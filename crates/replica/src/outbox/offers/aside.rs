@@ -29,8 +29,12 @@ pub(super) struct Aside {
 }
 
 impl Aside {
+    pub fn has(&self, last: Seq) -> bool {
+        self.waiting.contains_key(&last)
+    }
+
     pub fn holds(&self, last: Seq) -> bool {
-        self.probe != Some(last) && self.waiting.contains_key(&last)
+        self.probe != Some(last) && self.has(last)
     }
 
     /// The sum of its payloads, if the smallest was turned away for want of room.
