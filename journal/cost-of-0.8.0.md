@@ -26,3 +26,15 @@ Times are in milliseconds. The crowd's are the median, the p99 and the slowest.
 - In the second table, the host held back the machine's processors for 55 s in 0.7.0's first run, and for 25 s in the other's second. Those are each build's worse runs by the tablets with real stores.
 - In that second run, the selected types took 5.4 s at the median, where all other runs have 1.9 to 2.3 s. **The cause was not found**, and may be more than the host.
 - Processor time over all of a run rose by 7% and 3% for seeds 2 and 3.
+
+## After the fixes to the feed, to heads and to room
+
+| seed | 0.7.0: crowd | median, p99 and longest save | 765af73: crowd | median, p99 and longest save |
+|---|---|---|---|---|
+| 1 | 5281, 6017, 6204 | 13, 258, 4511 | 5476, 6744, 7173 | 17, 258, 550 |
+| 2 | 5017, 5434, 6601 | 13, 98, 4431 | 5080, 5584, 6030 | 16, 118, 356 |
+| 3 | 5034, 5516, 6231 | 12, 90, 4586 | 5139, 5778, 6053 | 17, 169, 373 |
+
+- No run broke a promise. The crowd's p99 is 0.15 to 0.7 s later in each pair, and a median save 3 to 5 ms longer.
+- In the worst run the host held back the machine's processors for 26 s, against 7 s in its pair.
+- The selected types took 1.9 to 2.0 s at the median in all six.

@@ -16,3 +16,8 @@ To look for such faults, repeat whole test programs and not single tests, severa
 
 A split run of `instep-fleet` failed once beside other runs: a node found its address in use. Each run looked for ports that were free, and its nodes bound them
 up to 25 s later. `cluster up` and the demo had the same gap. All now use `LocalPorts`, which keeps a chosen port bound until the run ends.
+
+## A test waited for a warning that a quick device does not give
+
+`meanwhile::a_sync_that_is_slow_to_exit…` hung one run of CI. It took a warning about an unknown type as the sign that the sync had ended. That one is given only if the index was incomplete when the command first looked,
+and on a loaded machine the device had been quicker than the command. The stack of the hung test showed it. It now uses a name that is much like an unselected type, of which every sync warns.

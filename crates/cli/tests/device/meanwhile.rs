@@ -41,8 +41,10 @@ fn a_sync_that_is_slow_to_exit_takes_nothing_of_a_later_batch() {
     let office = cluster.device("office", "--all");
     let publish = || office.pipe("import --records - --type order --wait", "{}\n".repeat(20)).text();
     publish();
+    // A name that is much like an unselected type gets a warning from every sync.
+    office.pipe("put - --type photo --wait", "{}").text();
     let id = cluster.run("device init tablet --cluster cluster/cluster.toml").text();
-    cluster.run("select order odrer --space depot -d tablet").text();
+    cluster.run("select order photos --space depot -d tablet").text();
     cluster.admin(&format!("grant depot {id} --role reader"));
 
     // Its output is full, so it stops between its warning, which follows the sync, and its result.
@@ -53,10 +55,10 @@ fn a_sync_that_is_slow_to_exit_takes_nothing_of_a_later_batch() {
     let sync = cluster.command("sync -d tablet").stdout(OwnedFd::from(full)).stderr(Stdio::piped()).spawn();
     let mut sync = Process(sync.unwrap());
     let mut notes = BufReader::new(sync.0.stderr.take().unwrap()).lines();
-    assert!(notes.any(|note| note.unwrap().contains("odrer")));
+    assert!(notes.any(|note| note.unwrap().contains("photos")));
     publish();
     thread::sleep(Duration::from_millis(300));
-    assert_eq!(cluster.run("ls -d tablet").text().lines().count(), 20);
+    assert_eq!(cluster.run("ls --type order -d tablet").text().lines().count(), 20);
     out.read_to_end(&mut Vec::new()).unwrap();
     assert!(sync.0.wait().unwrap().success());
 }
