@@ -48,12 +48,15 @@ class DeadEnds(Refills, Writes):
         yield
         process.disk.give_room()
 
-    def _write_until_full(self, node: Node) -> None:
-        def write_and_ask() -> str:
-            self.cast.prober.client.batch([self.cast.prober.patch()[1] | {"type": RECEIPT} for _ in range(5)])
-            return node.get("/metrics") or ""
+    def _write_until_full(self, node: Node, *or_all_of: Node) -> None:
+        def is_full(it: Node) -> bool:
+            return "\ninstep_storage_full 1" in (it.get("/metrics") or "")
 
-        self._expect(node, "\ninstep_storage_full 1", write_and_ask)
+        def write_and_ask() -> bool:
+            self.cast.prober.client.batch([self.cast.prober.patch()[1] | {"type": RECEIPT} for _ in range(5)])
+            return is_full(node) or (bool(or_all_of) and all(map(is_full, or_all_of)))
+
+        wait_for(f"{node.name} to say that its disk is full", write_and_ask)
 
     def fill_disk(self) -> None:
         """The node may be restarted while it is full. Once it has room and says that it is ready, another is wiped."""
@@ -75,9 +78,12 @@ class DeadEnds(Refills, Writes):
         """Saving stops, and goes on by itself when two have room."""
         first, second, last = self._owners(self.cast.prober)
         with self._cramped(last, 0):
-            with self._cramped(first, 0), self._cramped(second, 0):
+            with self._cramped(first, 0):
+                with self._cramped(second, 0):
+                    # A node may free a few pages. If the others then fill before it, it has no more to write.
+                    self._write_until_full(first, second, last)
+                    self._linger(6)
                 self._write_until_full(first)
-                self._linger(6)
             self._probe_small_and_large()
 
     def fill_pledged_disk(self) -> None:
