@@ -10,9 +10,9 @@
 
 **Fix.** A node is ready only if all that it had logged 3 s ago is saved, and otherwise says that it waits for a co-owner to write (`keeps_up` in `node/src/peers/recency.rs`).
 
-**Open.** A node learns of that only from a change of its own log, so an idle one passes until a write has waited 3 s. A `Pong` would have to tell of the disk. That was found too late to try, by a model testing the fix.
-The test is `health::an_idle_node_is_not_ready…`, which is expected to fail.
+**Found in the fix,** by a model testing it. A node learned of that only from a change of its own log, so an idle one passed until a write had waited 3 s.
+Now a `Pong` says whether its sender's disk refuses writes, and a node is ready only beside a co-owner whose disk does not.
 
-**Test.** `health::a_node_is_not_ready_while_no_co_owner_can_write…`.
+**Tests.** `health::a_node_is_not_ready_while_no_co_owner_can_write…` and `health::an_idle_node_is_not_ready…`.
 
 **Cost.** A node whose saves take over 3 s under load is not ready either.

@@ -152,7 +152,9 @@ pub(crate) struct Pong {
     /// The shipper's last [`Words`] at that time.
     pub after: Stamp,
     /// On [`Lane::Copy`]: how far the stream covers the other owners' logs.
-    pub covers: Vec<Position>,
+    pub covers: Box<[Position]>,
+    /// The shipper's disk refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
+    pub cannot_write: bool,
 }
 
 impl Pong {

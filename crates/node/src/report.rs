@@ -54,12 +54,17 @@ impl Report<'_> {
                 behind_bytes: follower.behind_bytes(),
                 unacknowledged_bytes: shipper.map_or(0, |shipper| shipper.unacknowledged_bytes(shared)),
                 has_twin: self.saver.peers.has_twin(follower.peer, shared.now),
+                storage_full: follower.pong.as_ref().is_some_and(|pong| pong.cannot_write),
             }
         };
         let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));
         let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
         let (peers, owned) = (&self.saver.peers, || places.iter().filter(|place| place.is_owner(ledger.index)));
-        let serves_all = owned().all(|place| peers.has_quorum(shared, place) && peers.keeps_up(shared, place));
+        let serves_all = owned().all(|place| {
+            peers.has_quorum(shared, place)
+                && peers.keeps_up(shared, place)
+                && peers.has_writing_co_owner(shared, place)
+        });
         let lacks: Vec<_> =
             owned().filter_map(|place| self.lack(place)).filter(|lack| *lack != Lack::LostPayloads).collect();
         let spaces_behind = lacks.iter().filter(|lack| **lack < Lack::Payloads).count();

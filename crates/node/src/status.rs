@@ -137,6 +137,8 @@ pub struct PeerStatus {
     pub unacknowledged_bytes: u64,
     /// Whether a second process with its key has been turned away in the last ten minutes.
     pub has_twin: bool,
+    /// Whether it last said that its disk is full or failing.
+    pub storage_full: bool,
 }
 
 /// Totals since a node started.

@@ -372,11 +372,12 @@ impl Peers {
         let covers = match lane.1 {
             Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
 
-            Lane::Kept | Lane::Moving => Vec::new(),
+            Lane::Kept | Lane::Moving => Box::default(),
         };
         let (abstains, lacks) = (self.votes.pongs_barred(lane.0).to_vec(), self.votes.lacked_beside(lane.0).to_vec());
         let standing = Standing { abstains, lacks, ..self.standing.clone() };
-        let pong = Pong { number, standing, after: self.exchange.stamp(lane.0), covers };
+        let cannot_write = self.disk_failing_since().is_some();
+        let pong = Pong { number, standing, after: self.exchange.stamp(lane.0), covers, cannot_write };
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 
@@ -440,7 +441,7 @@ impl Peers {
             seal.partial_reads.push((lane, theirs.seal.firmness));
         }
         if lane.1 == Lane::Copy {
-            shared.ledger.copied.insert(peer, pong.covers);
+            shared.ledger.copied.insert(peer, pong.covers.into());
         }
         shared.ledger.floors.remove(&lane);
         if self.read.insert(lane) && shared.ledger.layout.voting_lanes().all(|lane| self.read.contains(&(peer, lane))) {

@@ -9,7 +9,7 @@ use instep_store::Offset;
 use instep_wire::Now;
 
 use super::{Follower, Peers, Round};
-use crate::{layout::Placement, shared::Shared};
+use crate::{layout::Placement, message::Pong, shared::Shared};
 
 /// A current copy has all that was saved this long ago.
 const CURRENT_WITHIN: Duration = Duration::from_secs(3);
@@ -69,7 +69,14 @@ impl Peers {
             && self.recency.oldest(shared.now).is_some_and(|(_, end)| shared.log.visible_to(place.space) >= end)
     }
 
-    /// Whether it also would with only its slower co-owner left, and shows what it has taken in.
+    /// Whether a co-owner that the node may save with has lately said that its disk takes writes.
+    pub fn has_writing_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
+        let recent = self.first_recent_round(shared.now);
+        let can_write = |pong: &Pong| pong.number >= recent && !pong.cannot_write;
+        self.voters(shared.me(), place).filter_map(|voter| voter.pong.as_ref()).any(can_write)
+    }
+
+    /// Whether it would also keep up with only its slower co-owner left, and shows what it has taken in.
     pub fn is_current(&self, shared: &Shared, place: &Placement) -> bool {
         let mut heard = self.sources(shared.me(), place).filter(|it| it.is_lively(shared.now));
         self.keeps_up(shared, place)

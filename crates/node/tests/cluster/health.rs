@@ -97,7 +97,6 @@ fn a_node_is_not_ready_while_no_co_owner_can_write_what_it_has_logged() {
 }
 
 #[test]
-#[should_panic(expected = "it cannot save")]
 fn an_idle_node_is_not_ready_beside_a_full_co_owner_and_a_dead_one() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
@@ -109,4 +108,7 @@ fn an_idle_node_is_not_ready_beside_a_full_co_owner_and_a_dead_one() {
     cluster.run(seconds(20));
     assert!(cluster.status(1).storage_full);
     assert!(!cluster.status(0).ready, "it cannot save");
+    assert!(cluster.status(0).peers.iter().any(|peer| peer.index == 1 && peer.storage_full));
+    disk.set_capacity(None);
+    cluster.until("it is ready", seconds(20), |it| it.status(0).ready);
 }

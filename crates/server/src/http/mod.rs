@@ -125,10 +125,13 @@ pub fn condition(status: &Status) -> String {
         (!peers.is_empty()).then(|| format!("waiting for {}, {why}", named(&peers)))
     });
     let is_level = status.peers.iter().all(|peer| !peer.connected || peer.behind_bytes == 0);
+    let full = Vec::from_iter(status.peers.iter().filter(|it| it.connected && it.storage_full).map(|it| it.index));
+    let away = if lost.is_empty() { String::new() } else { format!("cannot reach {}; ", named(&lost)) };
     if !status.waits.is_empty() {
         format!("{state}: {}", waits.collect::<Vec<_>>().join("; "))
+    } else if !full.is_empty() && is_level {
+        format!("{away}waiting for {}, whose disk refuses writes", named(&full))
     } else if status.unsaved > 0 && is_level && lost.len() < status.peers.len() {
-        let away = if lost.is_empty() { String::new() } else { format!("cannot reach {}; ", named(&lost)) };
         format!("{away}waiting for a co-owner to write this node's last changes")
     } else if !lost.is_empty() {
         format!("cannot reach {}", named(&lost))
