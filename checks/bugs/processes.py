@@ -55,6 +55,11 @@ class Process:
     def is_running(self) -> bool:
         return self._child is not None and self._child.poll() is None
 
+    def exit_code(self) -> int:
+        """Waits until it has ended."""
+        assert self._child
+        return self._child.wait(120)
+
     def send(self, number: signal.Signals) -> None:
         if self._child:
             self._child.send_signal(number)

@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import random
 import re
+import signal
 import socket
 import time
 from functools import partial
@@ -14,9 +15,9 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 from catalogue import Seen, case
-from processes import HOST
+from processes import HOST, Process
 from rig import Rig
-from waits import aside, need, until
+from waits import need, until
 
 NOBODY = 65534
 
@@ -58,7 +59,7 @@ def another_user_of_the_machine_is_sent_the_token(rig: Rig) -> Seen:
 
 @case(60)
 def records_are_doubled_when_their_host_is_killed(rig: Rig) -> Seen:
-    """An import that fails is finished with the `--skip` that it prints. The control kills no host."""
+    """An import that fails is finished with the `--skip` that it prints. In the control the import gets Ctrl-C."""
     count, file = 20_000, rig.folder / "orders.jsonl"
     file.write_text("".join(f'{{"n": {n}}}\n' for n in range(count)))
     nodes = rig.start()
@@ -68,17 +69,20 @@ def records_are_doubled_when_their_host_is_killed(rig: Rig) -> Seen:
     wrong = cut_short = 0
     for device in devices:
         of_orders = ("--type", "order", "--device", device.data)
-        importing = aside(rig.attempt, "import", "--records", file, *of_orders)
+        importing = Process(rig.program, rig.folder / f"import-to-{device.name}")
+        importing.spawn("import", "--records", file, *of_orders)
         until(partial(device.held, "order"), "the import begins", pause=0.005)
         time.sleep(random.random() * 0.2)
-        cut_short += not importing.done()
-        if not rig.is_control:
+        cut_short += importing.is_running()
+        if rig.is_control:
+            importing.send(signal.SIGINT)
+        else:
             device.kill()
-        if (ended := importing.result()).code != 0:
-            skip = re.search(r"--skip (\d+)", ended.error)
+        if importing.exit_code() != 0:
+            skip = re.search(r"--skip (\d+)", importing.log_file.read_text())
             rig.instep("import", "--records", file, "--skip", skip[1] if skip else 0, *of_orders)
         held = collections.Counter(rig.instep("export", "--records", "-", *of_orders).splitlines())
         wrong += len(held) != count or held.total() != count
         device.kill()
-    need(cut_short, "a host is killed during an import")
+    need(cut_short, "an import is interrupted")
     return wrong > 0, f"records are doubled or missing after {wrong} of {cut_short} interrupted imports"

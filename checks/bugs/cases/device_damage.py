@@ -21,6 +21,14 @@ def _flip_last(device: Device, text: bytes) -> None:
         file.write_bytes(data)
 
 
+def _saved_note_stays_queued(rig: Rig, tablet: Device, text: str) -> bool:
+    """It does if the command ends before the feed has brought it back."""
+    rig.instep("sync", "--device", tablet.data)
+    rig.instep("put", "-", "--type", "note", "--wait", "--device", tablet.data, given=json.dumps({"text": text}))
+    # No command lists a saved change that is still queued, but the commit that takes it out has its text again.
+    return sum(it.read_bytes().count(text.encode()) for it in tablet.data.glob("store/index-*/commits/*")) == 1
+
+
 @case(10)
 def retry_saves_a_part_of_a_damaged_batch(rig: Rig) -> Seen:
     """The control does not retry."""
@@ -53,9 +61,7 @@ def damage_to_an_old_commit_drops_new_writes_as_saved(rig: Rig) -> Seen:
     tablet.sync()
     tablet.stop()
     on_tablet = ("--device", tablet.data)
-    rig.instep("sync", *on_tablet)
-    # The note is saved, and stays in the outbox because the command ends before the feed has brought it back.
-    rig.instep("put", "-", "--type", "note", "--wait", *on_tablet, given="{}")
+    need(any(_saved_note_stays_queued(rig, tablet, f"NEW-{n}.") for n in range(20)), "a saved note is in the outbox")
     for node in nodes:
         node.kill()
     photo, sign_off = rig.folder / "axle.jpg", rig.folder / "done.json"

@@ -12,19 +12,14 @@ from waits import NEVER, need, side_by_side, until, waited
 @case(20)
 def space_create_after_a_restore_lets_a_revoked_device_in(rig: Rig) -> Seen:
     """The space, the grant and the revocation are all newer than the backups. The control does not create it again."""
-    nodes = rig.start()
+    rig.start()
     rig.back_up()
     late = rig.new_space("late")
     stolen = rig.device("stolen", spaces=[late])
     stolen.save("order", {"n": 1})
     stolen.stop()
     rig.revoke(late, stolen)
-    for node in nodes:
-        node.kill()
-    for node in nodes:
-        node.restore()
-        node.start("--recover")
-    rig.ready()
+    rig.restore(rig.nodes)
     rig.instep("cluster", "open", rig.cluster)
     if not rig.is_control:
         rig.attempt("space", "create", "late", *rig.admin)

@@ -262,13 +262,8 @@ def devices_never_take_the_map_of_a_restored_cluster(rig: Rig) -> Seen:
         tablet.stop()
     addresses = [add_node(rig).address for _ in range(3)]
     time.sleep(2)
-    for node in rig.nodes:
-        node.wipe()
     rig.map.write_text(old_file)
-    for node in first:
-        node.restore()
-        node.start("--recover")
-    rig.ready()
+    rig.restore(first)
     rig.instep("cluster", "open", rig.cluster)
     for address in addresses:
         add_node(rig, address)
@@ -292,16 +287,11 @@ def devices_ignore_the_copied_file_of_a_restored_cluster(rig: Rig) -> Seen:
         rig.new_node().start()
         _until_the_change_ends(rig, node)
     time.sleep(2)
-    for node in rig.nodes:
-        node.wipe()
     rig.map.write_text(old_file)
     # The operator vouches for the keys of the replaced nodes.
     for mark in rig.cluster.glob("node-*.removed"):
         mark.unlink()
-    for node in first:
-        node.restore()
-        node.start("--recover")
-    rig.ready()
+    rig.restore(first)
     rig.instep("cluster", "open", rig.cluster)
     tablet.stop()
     shutil.copy(rig.map, tablet.data / "cluster.toml")
@@ -324,12 +314,7 @@ def revoking_an_admin_again_after_a_restore_wedges_devices(rig: Rig) -> Seen:
     crew.edit(order, {"v": 1})
     crew.sync()
     until(lambda: hire.syncs(20), "the new tablet syncs")
-    for node in nodes:
-        node.kill()
-    for node in nodes:
-        node.restore()
-        node.start("--recover")
-    rig.ready()
+    rig.restore(nodes)
     rig.revoke(rig.space, foreman)
     rig.grant(rig.space, hire)
     rig.instep("cluster", "open", rig.cluster)
