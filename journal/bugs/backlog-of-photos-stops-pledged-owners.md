@@ -8,6 +8,6 @@
 
 **Fix.** The flag is gone. The node keeps the offset of every record that lacks its payload, by space, and compares the last with the frontier. While it does lack an unsaved change's payload, that one goes ahead of the backlog.
 
-**Test.** `payloads::a_backlog_of_saved_payloads_does_not_stop_pledged_owners`.
+**Test.** `payloads::lacking::a_backlog_of_saved_payloads_does_not_stop_pledged_owners`.
 
 **Cost.** About 50 bytes of memory for each missing payload.

@@ -8,4 +8,4 @@
 
 **Fix.** A payload that is found damaged, or gone from a running node, is logged and counted in `repaired_trees_total`. That metric is in the shipped alert already, so installed rules need no change.
 
-**Test.** `payloads::a_damaged_payload_is_counted_for_the_operator`.
+**Test.** `payloads::files::a_damaged_payload_is_counted_for_the_operator`.

@@ -9,4 +9,4 @@
 **Fix.** A node without room is excused a payload that both co-owners say they hold. In a change of map those are the new co-owners, and spaces that the node is leaving do not count.
 If only one has it, the node still waits, since it may have been the second copy. `/readyz` then says that it lacks room.
 
-**Tests.** `payloads::owners_without_room_start_again…`, `an_owner_without_room_waits…`, `a_pledge_ends_although…` and `a_full_node_is_replaced…`; the model's `NoRoomExcuses`.
+**Tests.** `payloads::lacking::owners_without_room_start_again…`, `an_owner_without_room_waits…`, `a_pledge_ends_although…` and `a_full_node_is_replaced…`; the model's `NoRoomExcuses`.

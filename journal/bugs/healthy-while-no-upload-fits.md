@@ -6,6 +6,6 @@
 
 **Fix.** A node also lacks room if it has none to spare at all, or has turned a payload away in the last minute and still could not take it. Under a quota, which does not show, only a payload as large that gets through ends that sooner.
 
-**Test.** `payloads::owners_that_turn_an_upload_away_say…` in the simulator's scenarios.
+**Test.** `payloads::uploads::owners_that_turn_an_upload_away_say…` in the simulator's scenarios.
 
 **Cost.** One upload that is too large for the disks makes the cluster unhealthy, for as long as its device offers it and a minute more.

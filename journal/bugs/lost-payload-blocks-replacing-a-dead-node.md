@@ -11,6 +11,6 @@
 **Fix.** A node that has found a payload lost, and has not had it since, is a *witness*. Saving takes two owners, so two witnesses among the three show that the loss stands.
 For a restart there is only one. But a node proves each loss again before it writes a note, and from then on the pledger saves nothing without it. So the note's holder can testify for both.
 
-**Tests.** `payloads::a_lost_payload_holds_up_neither…`; the model's `OneWitnessIsEnough` and `OldWitnessesAreEnough`. The model of payloads has no pledges, so the note's part rests on the argument above and the scenario.
+**Tests.** `payloads::lost::a_lost_payload_holds_up_neither…`; the model's `OneWitnessIsEnough` and `OldWitnessesAreEnough`. The model of payloads has no pledges, so the note's part rests on the argument above and the scenario.
 
 **Cost.** 70 bytes of memory for each lost payload. A note waits a beat and a round trip longer while any is lost.

@@ -20,6 +20,6 @@ Neither model has both pledges and searches, so only this argument and the simul
 
 **Cost.** 40 bytes of the ledger for each such space. The two still wait if they restart within a second of the finding.
 
-**Test.** `payloads::a_lost_payload_holds_up_no_restart_of_both…` and `an_old_disk_that_recalls_a_loss…` in the simulator's scenarios.
+**Test.** `payloads::lost::a_lost_payload_holds_up_no_restart_of_both…` and `an_old_disk_that_recalls_a_loss…` in the simulator's scenarios.
 
 **A gap, found by a review.** A node kept the ledger's entry although it had heard that a holder has the payload again. After that holder's death, a rollback of the other and its own restart, it would have been ready without it. It now drops the entry on hearing so. No test forces that order.

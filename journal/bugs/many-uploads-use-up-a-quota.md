@@ -17,6 +17,6 @@
 
 **Fix.** No payload gets its name unless `payload-reserve` is there, with 12 MiB of noise (`payload/src/reserve.rs`). A failed write of the log or the index removes it. Failing to make it again is a full disk like any other to the fetcher, so that needed no new state.
 
-**Test.** `payloads::many_payloads_that_each_fit_leave_room…` in the simulator's scenarios.
+**Test.** `payloads::uploads::many_payloads_that_each_fit_leave_room…` in the simulator's scenarios.
 
 **Cost.** 12 MiB on each node that has had a large payload, and their write before the first. The small write that meets the quota waits about half a second. A disk with under 48 MiB to spare gets no reserve.

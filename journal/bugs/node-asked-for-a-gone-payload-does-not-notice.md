@@ -9,6 +9,6 @@
 **Fix.** A patrol goes round the roll of payloads and only looks whether each file is there, a thousand a second (`node/src/payloads/patrol.rs`). The first that has gone has all the others looked for at once, and the copy is not current from then on.
 The patrol also looks up the payloads that a device or a peer has asked for in vain, in the histories of their trees. Any member can ask for ones that do not exist, so that reads 256 changes a second at most.
 
-**Test.** `payloads::a_running_node_whose_payload_files_go…` and `a_node_that_is_asked_for_a_payload…` in the simulator's scenarios.
+**Test.** `payloads::files::a_running_node_whose_payload_files_go…` and `a_node_that_is_asked_for_a_payload…` in the simulator's scenarios.
 
 **Cost.** Up to a thousand files are opened each second, in a job. One file among a million can be gone for a quarter of an hour.

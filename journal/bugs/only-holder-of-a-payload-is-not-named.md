@@ -9,4 +9,4 @@ Earlier, B had said that it could restart without C, and could not.
 
 **Fix.** A starting node also names each absent co-owner of a payload that it has found no way to get, and refuses a map without that one. A node that lacks room for a payload does not say that it can restart without its holders.
 
-**Test.** `payloads::the_only_holder_of_a_payload_is_named…` in the simulator's scenarios.
+**Test.** `payloads::lost::the_only_holder_of_a_payload_is_named…` in the simulator's scenarios.

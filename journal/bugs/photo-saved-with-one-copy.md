@@ -8,6 +8,6 @@
 
 **Fix.** A batch with large payloads is called saved only while two present owners hold them, for a repeat too. The device waits for that verdict, and keeps the bytes. See [the design](../payloads-and-saving.md), which also has the cost.
 
-**Tests.** `payloads::a_change_that_outlives_its_second_copy…` and `a_second_copy_does_not_count…`; the model's `RecordIsEnough`, `WordOutlivesLink` and `WordOutlivesOwners`.
+**Tests.** `payloads::verdicts::a_change_that_outlives_its_second_copy…` and `a_second_copy_does_not_count…`; the model's `RecordIsEnough`, `WordOutlivesLink` and `WordOutlivesOwners`.
 
 **Why the simulator missed it.** It counted copies on any node, removed or not, and its faults were too short for a change of map to end beside an absent owner. It now counts owners at each verdict, and deals this sequence.

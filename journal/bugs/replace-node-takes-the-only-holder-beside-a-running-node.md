@@ -10,4 +10,4 @@ If the loss comes to light only during the change, a whole node now says for who
 
 **Cost.** Beside a dead node, the command also refuses while a co-owner is still fetching payloads, or looking for its files after a start.
 
-**Test.** `payloads::the_only_holder_of_a_payload_is_named_if_a_running_owner…` in the simulator's scenarios, and `maps/replace_node_takes_the_only_holder_beside_a_running_node` in `checks/bugs`.
+**Test.** `payloads::lost::the_only_holder_of_a_payload_is_named_if_a_running_owner…` in the simulator's scenarios, and `maps/replace_node_takes_the_only_holder_beside_a_running_node` in `checks/bugs`.

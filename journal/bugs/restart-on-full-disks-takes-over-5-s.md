@@ -6,4 +6,4 @@
 
 **Fix.** A new link has every search repeated at once, and only a finding that excuses the node earns the long pause.
 
-**Test.** `payloads::an_owner_without_room_is_ready_as_soon_as…` in the simulator's scenarios.
+**Test.** `payloads::lacking::an_owner_without_room_is_ready_as_soon_as…` in the simulator's scenarios.

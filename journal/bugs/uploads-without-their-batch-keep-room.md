@@ -12,6 +12,6 @@
 What is left is renamed to an unfinished upload, so it goes only if its room would help, and until then a returning device need not send it again.
 The index decides what is named, and not the roll of payloads: a mistake in the roll should cost a missed check, never a file.
 
-**Tests.** `payloads::uploads_whose_batch_never_came_give_way…` and `the_second_copies_of_a_batch_that_is_still_arriving…`.
+**Tests.** `payloads::uploads::uploads_whose_batch_never_came_give_way…` and `the_second_copies_of_a_batch_that_is_still_arriving…`.
 
 **Cost.** A node without room lists its payloads and looks each up, after a pause that doubles to ten minutes. Nothing is freed while an owner is away or the map changes, nor of an object with over 1,024 changes.

@@ -17,6 +17,6 @@
 **Fix.** `node/src/payloads/third_copies.rs`. The node asks both co-owners which of its payloads they keep, and gives up enough of those that both name. Deleting on another's word has two dangers.
 Two nodes could each rely on the other, so a node names nothing while it is asking. And a co-owner could lose the payload and then be excused on this node's word, so a payload that a peer asks about stays.
 
-**Tests.** `payloads::a_wiped_owner_gives_up_third_copies…` in the simulator's scenarios, and `third_copies` in `crates/node/tests/cluster`. The model does not have this step.
+**Tests.** `payloads::lacking::a_wiped_owner_gives_up_third_copies…` in the simulator's scenarios, and `third_copies` in `crates/node/tests/cluster`. The model does not have this step.
 
 **Cost.** What is given up was fetched in vain. A node does this only while it is starting, and not during a change of map.
