@@ -6,6 +6,6 @@
 
 **Cause.** Only the first step was looked for in the outbox. The second was queued under two numbers, of which one never left.
 
-**Fix.** Once a step is found, those after it are looked for too.
+**Fix.** At first, once a step was found, those after it were looked for too. Now [no two writes share a change](batch-is-saved-without-an-edit-that-another-shares.md).
 
-**Test.** `leases::the_same_two_step_edit…`.
+**Test.** `leases::two_batches_with_the_same_edits…`.

@@ -68,8 +68,6 @@ struct Batch {
     ids: foldhash::HashMap<ChangeId, TreeId>,
     leases: Vec<Lease>,
     binder: Binder,
-    /// Whether an edit has turned out to be here already, so that one which follows it may be too.
-    has_repeats: bool,
 }
 
 impl Space {
@@ -135,7 +133,6 @@ impl Space {
 
     fn add_edit(&mut self, core: &mut Core, batch: &mut Batch, edit: Edit, time_ms: u64) -> Result<()> {
         let Edit { target, mut content } = edit;
-        let chosen_parents = matches!(target, Target::Append { parents: Some(_), .. });
         let Signed { record, .. } = match (content.signed.take(), target) {
             (Some(signed), target) => {
                 self.check_writable(core, &signed.record.ty)?;
@@ -147,10 +144,19 @@ impl Space {
                 core.stager.sign_first(self.id, ty, &mut content, time_ms)?
             }
             (None, Target::Append { object, parents }) => {
+                let are_chosen = parents.is_some();
                 let likely = content.guess.as_ref().and_then(|guess| guess.ty.as_ref());
                 let parents = self.parents_for(core, batch, (object, likely), parents)?;
                 let parents = self.join(core, batch, object, parents, time_ms)?;
-                self.sign_on(core, (&batch.trees[&object].0, object), parents, &mut content, time_ms)?
+                let tree = (&batch.trees[&object].0, object);
+                let mut signed = self.sign_on(core, tree, parents.clone(), &mut content, time_ms)?;
+                // The same edit on the same parents within a millisecond would be one change. That can be in only one
+                // batch, and the other would be saved without it. A change that follows the heads cannot be here yet.
+                while are_chosen && self.has_change(core, &signed.record)? {
+                    let later = signed.record.change.time_ms.wrapping_add(1);
+                    signed = self.sign_on(core, tree, parents.clone(), &mut content, later)?;
+                }
+                signed
             }
             (None, Target::After(index)) => {
                 let &Written { object, change, .. } = Written::earlier(&batch.written, index)?;
@@ -159,7 +165,7 @@ impl Space {
             }
         };
         batch.written.push(Written::of(&record.change));
-        batch.has_repeats |= !self.add_record(core, batch, &record, chosen_parents || batch.has_repeats)?;
+        self.add_record(core, batch, &record)?;
         content.file_under(self.id, &record.ty, record.change.tree())?;
         if content.lease.as_ref().map(Lease::key) != record.large_payload(self.id).as_ref() {
             return Err(Error::Invalid("the edit's payload was filed under another object".into()));
@@ -185,16 +191,19 @@ impl Space {
         core.stager.sign_next(self.id, (ty, tree), parents, content, time_ms)
     }
 
-    /// Stores a change, unless it is here already, which it `may_be` only if its parents are not the heads.
-    fn add_record(&mut self, core: &mut Core, batch: &mut Batch, record: &Record, may_be: bool) -> Result<bool> {
+    fn has_change(&self, core: &Core, Record { ty, change, .. }: &Record) -> Result<bool> {
+        Ok(self.lacking(core, ty, change.tree(), &[change.id()])?.is_empty())
+    }
+
+    /// Stores a change, unless this write has made it already.
+    fn add_record(&mut self, core: &mut Core, batch: &mut Batch, record: &Record) -> Result<()> {
         let (id, tree) = (record.change.id(), record.change.tree());
-        let (ty, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
+        let (_, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
         if overlay.deleted {
             return Err(Error::Deleted(tree));
         }
-        // The same edit on the same parents within a millisecond is the same change.
-        if batch.ids.insert(id, tree).is_some() || (may_be && self.lacking(core, ty, tree, &[id])?.is_empty()) {
-            return Ok(false);
+        if batch.ids.insert(id, tree).is_some() {
+            return Ok(());
         }
         let (seq, encoded) = (self.outbox.take_seq(Lane::Local), encode_record(record));
         put_record(&mut core.store, self.id, seq, &encoded)?;
@@ -202,7 +211,7 @@ impl Space {
         overlay.add(&queued);
         batch.binder.add(seq, &queued);
         batch.queued.push((seq, queued));
-        Ok(true)
+        Ok(())
     }
 
     /// Gives parents that one change can name, and that follow all of `heads`. Where those are too many, it adds joins:
@@ -221,7 +230,9 @@ impl Space {
                 let ty = &batch.trees[&tree].0;
                 let Signed { record, .. } =
                     core.stager.sign_next(self.id, (ty, tree), parents, &Content::join(), time_ms)?;
-                self.add_record(core, batch, &record, true)?;
+                if !self.has_change(core, &record)? {
+                    self.add_record(core, batch, &record)?;
+                }
                 joins.push(record.change.id());
             }
             heads = joins.into_iter().collect();

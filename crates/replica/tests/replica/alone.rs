@@ -212,14 +212,16 @@ fn edits_that_were_signed_ahead_must_keep_their_places() {
 }
 
 #[test]
-fn the_same_edit_twice_in_a_millisecond_is_one_change() {
+fn the_same_edit_twice_in_a_millisecond_makes_two_changes() {
     let mut alone = Alone::new(3);
     let first = alone.write_patch(note(), json!({})).unwrap();
     let once = alone.write_patch(after(first.object, &[first.change]), json!(1)).unwrap();
     let child = alone.write_patch(after(first.object, &[]), json!(2)).unwrap();
-    assert_eq!(alone.write_patch(after(first.object, &[first.change]), json!(1)).unwrap(), once);
-    assert_eq!(alone.replica.entry(SPACE, first.object).unwrap().heads, Heads::one(child.change));
-    assert_eq!(alone.replica.status(SPACE, alone.now).unwrap().unsaved, 3);
+    let again = alone.write_patch(after(first.object, &[first.change]), json!(1)).unwrap();
+    assert_ne!(again.change, once.change);
+    let heads = Heads::from_iter([child.change, again.change]);
+    assert_eq!(alone.replica.entry(SPACE, first.object).unwrap().heads, heads);
+    assert_eq!(alone.replica.status(SPACE, alone.now).unwrap().unsaved, 4);
 }
 
 #[test]

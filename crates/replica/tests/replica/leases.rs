@@ -1,6 +1,6 @@
 //! A write owns its large payloads from their filing to its outcome, whatever other calls overlap it. None of those fsyncs.
 
-use std::io::Read;
+use std::{collections::BTreeSet, io::Read};
 
 use instep_disk::Job;
 use instep_model::{Selection, TreeId};
@@ -136,14 +136,15 @@ fn no_call_waits_for_an_fsync() {
 }
 
 #[test]
-fn the_same_two_step_edit_twice_in_a_millisecond_is_queued_once() {
+fn two_batches_with_the_same_edits_in_a_millisecond_share_no_change() {
     let mut alone = Alone::new(5);
     let first = alone.write_patch(note(), json!({})).unwrap();
     let [once, again] = [(); 2].map(|()| {
         let steps = [after(first.object, &[first.change]), Target::After(0)];
         alone.write(steps.map(|target| alone.patch(target, json!(1))).into()).unwrap()
     });
-    assert_eq!((once, alone.replica.status(SPACE, alone.now).unwrap().unsaved), (again, 3));
+    let changes = BTreeSet::from_iter(once.iter().chain(&again).map(|written| written.change));
+    assert_eq!((changes.len(), alone.replica.status(SPACE, alone.now).unwrap().unsaved), (4, 5));
 }
 
 #[test]
