@@ -66,6 +66,10 @@ impl Budget {
         self.claims.add(keys, self.look_at);
     }
 
+    pub fn note_arriving(&mut self, key: &PayloadKey) {
+        self.claims.note_arriving(key, self.look_at);
+    }
+
     pub fn end_claim(&mut self, key: &PayloadKey) {
         self.claims.remove(key, self.look_at);
     }
@@ -114,7 +118,7 @@ impl Budget {
             self.note_refusal(bytes);
             return Err(bytes - spare);
         }
-        self.end_claim(&fetch.key);
+        self.note_arriving(&fetch.key);
         self.waiting.remove(&attempt);
         self.promised.insert(attempt, bytes);
         self.promised_bytes += bytes;

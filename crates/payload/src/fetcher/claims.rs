@@ -11,10 +11,16 @@ const KEPT: Duration = Duration::from_secs(15);
 /// A batch that finds so many payloads claimed goes without.
 const MOST: usize = 1 << 16;
 
+#[derive(Debug)]
+struct Claim {
+    batch: u64,
+    /// 0 once the payload has begun, since its fetch then has the room.
+    bytes: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Claims {
-    /// Each with the number of its batch.
-    payloads: BTreeMap<PayloadKey, u64>,
+    payloads: BTreeMap<PayloadKey, Claim>,
     bytes: u64,
     /// When each batch's claim lapses.
     batches: BTreeMap<u64, Now>,
@@ -24,8 +30,8 @@ pub(super) struct Claims {
 impl Claims {
     /// What is kept for others than these.
     pub fn bytes_beside(&self, keys: &[PayloadKey]) -> u64 {
-        let own = keys.iter().filter(|key| self.payloads.contains_key(key));
-        own.fold(self.bytes, |bytes, key| bytes.saturating_sub(key.len))
+        let own = keys.iter().filter_map(|key| self.payloads.get(key));
+        own.fold(self.bytes, |bytes, claim| bytes.saturating_sub(claim.bytes))
     }
 
     pub fn add<'a>(&mut self, keys: impl Iterator<Item = &'a PayloadKey>, now: Now) {
@@ -33,24 +39,33 @@ impl Claims {
             self.serial += 1;
             self.batches.insert(self.serial, now + KEPT);
             for key in keys {
-                let is_new = self.payloads.insert(key.clone(), self.serial).is_none();
-                self.bytes = self.bytes.saturating_add(if is_new { key.len } else { 0 });
+                let claim = self.payloads.entry(key.clone()).or_insert_with(|| {
+                    self.bytes = self.bytes.saturating_add(key.len);
+                    Claim { batch: self.serial, bytes: key.len }
+                });
+                claim.batch = self.serial;
             }
         }
     }
 
-    /// Takes out a payload that has begun, is here or is not coming. The rest of its batch is kept for a while longer.
-    pub fn remove(&mut self, key: &PayloadKey, now: Now) {
-        if let Some(batch) = self.payloads.remove(key) {
-            self.bytes = self.bytes.saturating_sub(key.len);
-            self.batches.insert(batch, now + KEPT);
+    /// Notes that a payload has begun or moved on. The rest of its batch is kept for a while longer.
+    pub fn note_arriving(&mut self, key: &PayloadKey, now: Now) {
+        if let Some(claim) = self.payloads.get_mut(key) {
+            self.bytes = self.bytes.saturating_sub(std::mem::take(&mut claim.bytes));
+            self.batches.insert(claim.batch, now + KEPT);
         }
+    }
+
+    /// The same for one that is here or is not coming.
+    pub fn remove(&mut self, key: &PayloadKey, now: Now) {
+        self.note_arriving(key, now);
+        self.payloads.remove(key);
     }
 
     pub fn keep_time(&mut self, now: Now) {
         if self.batches.extract_if(.., |_, until| *until <= now).count() > 0 {
-            self.payloads.retain(|_, batch| self.batches.contains_key(batch));
-            self.bytes = self.payloads.keys().fold(0, |bytes, key| key.len.saturating_add(bytes));
+            self.payloads.retain(|_, claim| self.batches.contains_key(&claim.batch));
+            self.bytes = self.payloads.values().fold(0, |bytes, claim| claim.bytes.saturating_add(bytes));
         }
     }
 }

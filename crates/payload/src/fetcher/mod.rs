@@ -230,6 +230,7 @@ impl Fetcher {
     fn note_progress(&mut self, attempt: Attempt, now: Now) {
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return };
         fetch.setbacks = 0;
+        self.budget.note_arriving(&fetch.key);
         if now >= *fetch.tell_at.get_or_insert(now + SLOW_FETCH) {
             fetch.tell_at = Some(now + PROGRESS_EVERY);
             self.progressed.insert(attempt);

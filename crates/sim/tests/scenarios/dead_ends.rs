@@ -168,6 +168,24 @@ fn of_albums_that_each_fit_and_begin_together_one_is_saved_and_the_others_take_n
 }
 
 #[test]
+fn of_slow_albums_that_each_fit_one_keeps_its_room_and_is_saved() {
+    for seed in 1..=3 {
+        let (mut world, space, owners) = cluster(Options::large(seed));
+        let tablets = [(); 6].map(|()| world.join(space, &["note"]));
+        world.settle();
+        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(18 * MB as u64)));
+        let albums = tablets.map(|tablet| {
+            world.set_link(tablet, instep_sim::Link { delay: ms(25), jitter: ms(0), bits_per_second: 400_000 });
+            let photo = (instep_replica::Target::Create("note".parse().unwrap()), Some(MB));
+            world.write_batch(tablet, vec![photo; 8]).unwrap()[7].change
+        });
+        world.wait_until("one is saved", secs(200), |world| albums.iter().any(|album| world.is_saved(*album)));
+        let sent: usize = tablets.iter().map(|tablet| world.traffic(*tablet).bytes_up).sum();
+        assert!(sent < 10 * MB, "{sent} bytes went up");
+    }
+}
+
+#[test]
 fn an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link_between_the_owners() {
     let (mut world, space, [a, b, c]) = cluster(Options::large(1));
     let tablet = world.join(space, &["photo"]);
@@ -206,11 +224,25 @@ fn half_an_album_gives_way_beside_a_dead_owner() {
 
 #[test]
 fn a_long_batch_whose_payloads_do_not_fit_goes_to_each_owner_once() {
+    assert_each_owner_is_sent_once(300);
+}
+
+#[test]
+fn so_does_one_that_fits_in_a_frame() {
+    assert_each_owner_is_sent_once(10);
+}
+
+fn assert_each_owner_is_sent_once(forms: usize) {
     let (mut world, space, owners) = cluster(Options::large(1));
     let tablet = world.join(space, &["photo"]);
     world.sync(tablet);
+    if forms < 100 {
+        // Frames grow once the link is known to be fast.
+        world.try_create(tablet, "photo", Some(3 * MB)).unwrap();
+        world.settle();
+    }
     owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(6 * MB as u64)));
-    let lengths = [3000; 300].into_iter().chain([4 * MB; 2]);
+    let lengths = std::iter::repeat_n(3000, forms).chain([4 * MB; 2]);
     let writes = lengths.map(|bytes| (instep_replica::Target::Create("photo".parse().unwrap()), Some(bytes)));
     world.write_batch(tablet, writes.collect()).unwrap();
     let minutes = [(); 2].map(|()| traffic_of_a_minute(&mut world, tablet));

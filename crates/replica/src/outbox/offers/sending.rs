@@ -9,6 +9,9 @@ use instep_wire::{ConnId, Now, Offered, PayloadKey, ShortName, Standing, ToNode,
 use super::{LOOKS, Offers, Seq, Stage, choosing::Round, parts::goes_in_parts, read_encoded};
 use crate::{Result, core::Core, outbox::Lane, route::Backoff, space::Space};
 
+/// A batch that is set aside is tried every few seconds, maybe for days. With more bytes of records than this it goes in
+/// parts, which a node keeps, so that a later try takes only its name.
+const REPEATED_BYTES: usize = 1024;
 /// With this many batches waiting for verdicts, later ones are gathered into fewer offers. A node checks one signature in
 /// five times the time that it takes among thirty, and has more to do for each offer besides.
 const BUSY_BATCHES: usize = 32;
@@ -166,7 +169,8 @@ impl Space {
             && let Some(last) = self.offers.next_batch(&self.outbox, round, &mut core.clock)
         {
             let size = self.outbox.size(last);
-            if goes_in_parts(size, frame_bytes) || self.offers.begun.contains_key(&last) {
+            let is_worth_keeping = self.offers.aside.has(last) && size.bytes > REPEATED_BYTES;
+            if goes_in_parts(size, frame_bytes) || is_worth_keeping || self.offers.begun.contains_key(&last) {
                 long = Some(last);
                 break;
             }

@@ -1,0 +1,16 @@
+# Slow albums that each fitted undid each other, and none was saved
+
+**Found by** a model that checked its record of clients' requests against the promises.
+
+**How it showed.** There was no fault. The nodes had room for an album and a half, and six tablets on 400 kbit/s each had one of 8 MB. Three began 20 s apart, filled the disks between them and were all turned away. Their files were freed together, and the next three began.
+At twice the speed, one went alone and was saved.
+
+**Cause.** The [room that a node keeps](album-that-fits-one-owner-takes-the-others-room.md) for a batch lapsed 15 s after its last payload *began*, however steadily that payload was arriving. So any payload that took longer let the next batch in.
+
+**Fix.** Each part that arrives renews the batch's claim (`payload/src/fetcher/claims.rs`). Co-owners follow a slow upload as it comes, so theirs are renewed too.
+
+Never letting a claim lapse while its batch waits would need a message for a batch that is given up, and a frozen device would then keep the room.
+
+**Test.** `dead_ends::of_slow_albums_that_each_fit…`.
+
+**Cost.** On a nearly full disk, a slow batch keeps its room for as long as it takes, as one slow payload already did.
