@@ -226,10 +226,12 @@ class Scenario:
                 node.stop()
                 node.start()
             self.retired.create("order", 1500)
-        self.cluster.wait_until_whole()
-        self.cluster.operate("status")
         latecomer.revoke(client.space)
         client.device.revoke(client.space)
+        # The folder's last list is of the two owners' loss. So `open` has to refuse once, and for no other reason.
+        unseen = self.rig.command("cluster", "open", self.cluster.folder)
+        if unseen.returncode == 0 or b"had not been listed" not in unseen.stderr:
+            raise Stalled(f"`cluster open` has not refused for spaces that were never listed: {unseen}")
         self.rig.attempt("open", "cluster", "open", self.cluster.folder)
         client.wait_until_nothing_is_unsaved()
         client.device.stop()

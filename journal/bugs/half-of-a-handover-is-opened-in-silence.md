@@ -15,7 +15,7 @@ A former node that turns up later is listed, and trusting it closes the cluster 
 | hand over into open spaces | devices would see half a batch, and members that nobody has checked |
 | close again only what the restore had closed | every node would keep, and send on each link, the maps of all past closures |
 
-**Cost.** A backup that is taken in after an opening closes every space for as long as that takes. That includes a cluster which was opened long before, for another loss.
+**Cost.** A backup that is taken in after an opening [closes the spaces that it adds to](../late-backups.md). At first it closed all.
 A former node that has nothing new makes `open` refuse once all the same.
 
 **Test.** `recovery::former_nodes` in `crates/node/tests/cluster`, `removed_nodes_that_have_gone_away…` in `crates/cli/tests/restoring`, and `losses/half_of_a_handover_is_opened_in_silence` in `checks/bugs`.

@@ -18,8 +18,19 @@ A node erases the entry, durably, before it goes without a payload of that space
 
 Neither model has both pledges and searches, so only this argument and the simulator check it.
 
-**Cost.** 40 bytes of the ledger for each such space. The two still wait if they restart within a second of the finding.
+**Cost.** 40 bytes of the ledger for each such space, and one write of the ledger in a turn that has such a finding.
 
 **Test.** `payloads::lost::a_lost_payload_holds_up_no_restart_of_both…` and `an_old_disk_that_recalls_a_loss…` in the simulator's scenarios.
 
-**A gap, found by a review.** A node kept the ledger's entry although it had heard that a holder has the payload again. After that holder's death, a rollback of the other and its own restart, it would have been ready without it. It now drops the entry on hearing so. No test forces that order.
+**A gap, found by a review.** A node kept the ledger's entry although it had heard that a holder has the payload again. After that holder's death, a rollback of the other and its own restart, it would have been ready without it. It now drops the entry on hearing so. The test is `a_node_that_has_heard_of_a_payloads_return…` in `crates/node/tests/cluster/recovery/lost_payloads.rs`.
+Its first two forms passed without the fix, since the pledges ended before the node heard.
+
+**A window, found by a review.** The entry reached the disk up to a second after the finding, and each stage of the map outdated it. Both still waited if they restarted then.
+It is now durable before the node goes on, and holds for a whole map, as a witness does. The tests are `both_can_restart_the_moment…` in the same file.
+
+**Open.** The entry names the whole set. From when one of several lost payloads begins to come back until a second after it has arrived, it proves nothing of the others. The test is `both_can_restart_while_one_of_several…`, which is expected to fail.
+
+| considered | why not |
+|---|---|
+| store an offset before which all that is missing is lost | two owners that had both lost a file would give up a payload that the third has |
+| store which of the set are coming back | that has to be durable before each arrives, so a restore would write the ledger for each of perhaps millions |

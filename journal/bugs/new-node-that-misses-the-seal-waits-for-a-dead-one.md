@@ -14,6 +14,3 @@ A model testing it found that any further command then sealed the map, and stopp
 **Tests.** `going_on::a_map_is_not_sealed_beside_a_dead_node_while_the_new_one_is_down`, `spaces_go_on_saving_if_a_dead_new_node_is_removed…` and `a_new_node_that_dies_beside_a_dead_one_can_be_replaced`.
 
 **Cost.** Beside a dead node that stays in the map, a change waits for each new node to be up, even to remove that again.
-
-**Open.** A new node that loses its folder while it joins cannot tell that it has never vouched for anything, so it waits for the dead node, and the change with it. All spaces save meanwhile.
-`note_if_new` excuses only a node without a lost boot, and nothing shows yet that more is safe. The test is `a_new_node_that_loses_its_folder_joins_beside_a_dead_one`, which is expected to fail.

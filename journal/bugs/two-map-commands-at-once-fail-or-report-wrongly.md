@@ -10,4 +10,4 @@
 **Fix.** Commands of one folder take turns from the look to the proposal, under a lock on the admin key's file. The lock is not held while they wait, since a later command may be what lets an earlier one go on.
 A command whose proposal is refused because another map has just been chosen follows that map. None puts an older map in the cluster file over a later proposal. `replace-node` fails if the map has no node at its address.
 
-**Test.** `restoring::map_commands_that_are_started_together_take_turns` in `crates/cli`.
+**Test.** `restoring::map_commands_that_are_started_together_take_turns` and `a_map_command_follows_a_map_that_is_chosen…` in `crates/cli`.

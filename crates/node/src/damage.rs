@@ -17,7 +17,10 @@ use crate::{
 
 /// Gives up the log. The store is of no further use.
 pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> Result<()> {
-    store.set_apart(&Limits { saved: ledger.saved, dropped: ledger.dropped.clone() })
+    let mut dropped = ledger.dropped.clone();
+    // What was given up with no handover may be the last copy.
+    dropped.extend(ledger.leftovers.iter().map(|(space, records)| (*space, records.start)));
+    store.set_apart(&Limits { saved: ledger.saved, dropped })
 }
 
 impl Shared {

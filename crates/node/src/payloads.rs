@@ -74,6 +74,8 @@ pub(crate) struct Payloads {
     lacks: Lacks,
     appeals: Appeals,
     witness: Witness,
+    /// [`Lacks::losses`], when the ledger was last told of them.
+    noted_losses: u64,
     /// Each of the `lacks` is in one of the next four.
     missing: BTreeMap<PayloadKey, Missing>,
     untried: VecDeque<(SpaceId, Offset)>,
@@ -147,6 +149,7 @@ impl Payloads {
             lacks: Lacks::default(),
             appeals: Appeals::default(),
             witness: Witness::default(),
+            noted_losses: 0,
             missing: BTreeMap::new(),
             untried: VecDeque::new(),
             stuck: VecDeque::new(),
@@ -389,6 +392,7 @@ impl Payloads {
         }
         self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()).into_iter().for_each(|it| it.end(shared));
         self.roll.write(shared);
+        self.note_losses(shared, false);
         for _ in 0..TAKEN_UP {
             let Some(record) = self.untried.pop_front_if(|_| self.missing.len() < MISSING) else { break };
             self.take_up(shared, peers, record);
@@ -428,7 +432,7 @@ impl Payloads {
         let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
         idle.iter().for_each(|key| self.search(shared, peers, key));
         self.appeals.advance(shared, peers, &self.lacks, devices);
-        self.note_losses(shared);
+        self.note_losses(shared, true);
         let known = self.roll.unknown_from().into_iter().fold(shared.ledger.saved, Offset::min);
         shared.ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
         if self.newly_lost > 0 && shared.now >= self.warn_at {

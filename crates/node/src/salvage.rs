@@ -185,6 +185,14 @@ impl Salvage {
     }
 }
 
+impl Shared {
+    /// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
+    /// has been given up since must stay so. All else is left to the handover.
+    pub fn salvages(&self, space: SpaceId) -> bool {
+        self.peek_place(space).is_owner(self.me()) && !self.ledger.is_dropped(space, 1)
+    }
+}
+
 impl Pass {
     /// Returns whether the pass is over.
     fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, left: &mut Leftovers) -> bool {
@@ -244,13 +252,20 @@ impl Changes {
     ) -> Result<bool> {
         let (place, me) = (shared.place(self.space), shared.me());
         let was_saved = span.range.end <= span.log.limits.saved;
-        if !place.is_holder(me) || shared.ledger.is_dropped(self.space, 1) {
-            // The handover may need them.
-            return Ok(shared.ledger.losses.may_hold_last_copies());
+        if !shared.salvages(self.space) {
+            // The node may yet come to own the space, or the handover need them.
+            let may_own = place.is_holder(me) && !shared.ledger.is_dropped(self.space, 1);
+            return Ok(may_own || shared.ledger.losses.may_hold_last_copies());
         }
-        // Only an owner's changes are acknowledged.
-        if !place.is_owner(me) {
-            return Ok(true);
+        for Record { change, .. } in self.records.iter().filter(|record| record.ty.is_members()) {
+            // Only once the co-owners have been read does it show whether the cluster has lost the space.
+            if shared.is_new_creation(self.space, change)? {
+                if !peers.is_whole(me, &place) {
+                    return Ok(true);
+                } else if shared.ledger.losses.has_ever_closed() {
+                    shared.close_returning_space(self.space)?;
+                }
+            }
         }
         if log_all(shared, peers, self.space, &self.records, self.cut != Ties::default())? {
             return Ok(false);

@@ -75,7 +75,10 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         ledger.pledges.notes.clear();
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
-    offsets.into_iter().chain(ledger.dropped.values_mut()).for_each(|offset| *offset = store.log_end().min(*offset));
+    let leftovers = ledger.leftovers.values_mut().flat_map(|records| [&mut records.start, &mut records.end]);
+    for offset in offsets.into_iter().chain(ledger.dropped.values_mut()).chain(leftovers) {
+        *offset = store.log_end().min(*offset);
+    }
     ledger.begin_boot(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);

@@ -74,14 +74,16 @@ impl Saver {
 
     /// Takes whatever step has become possible.
     pub(crate) fn advance_transition(&mut self) {
+        let has_joined = self.peers.has_joined(&self.shared);
         let ledger = &mut self.shared.ledger;
         if !ledger.confirmed || ledger.layout.extra_lane().is_none() && ledger.agreement.proposals.is_empty() {
             return;
         }
         // A node that has lost its disk may have voted before. Its peers know, so it first hears from all of them.
         let (me, voters) = (ledger.index, ledger.layout.target());
-        let may_vote =
-            voters.node(me).is_some() && self.peers.standing.awaited.iter().all(|peer| voters.node(*peer).is_none());
+        let may_vote = has_joined
+            && voters.node(me).is_some()
+            && self.peers.standing.awaited.iter().all(|peer| voters.node(*peer).is_none());
         let mut news = may_vote && ledger.agreement.vote(me, voters);
         // The vote may have ended a step, so that the next is due.
         self.shared.busy |= news;
@@ -101,12 +103,12 @@ impl Saver {
     }
 
     /// An empty node has to assume that it has lost its disk, and would wait for ever for a peer that was dead before it
-    /// joined. But it cannot have vouched for anything until two old nodes had sealed, so once it has found all but one of
-    /// them still copying, it knows that it is new. Returns whether that is news.
+    /// joined. But it has no part in any save, vote or pledge until two old nodes have sealed for good. So once it has found
+    /// all but one of them still copying, it has lost nothing, whatever disks it has had. Returns whether that is news.
     fn note_if_new(&mut self) -> bool {
         let ledger = &mut self.shared.ledger;
         let is_joining = !ledger.layout.is_sealed() && ledger.layout.origin().node(ledger.index).is_none();
-        let news = is_joining && ledger.lost_boots.is_empty() && !ledger.owed.is_empty();
+        let news = is_joining && !ledger.owed.is_empty();
         if news {
             ledger.owed.clear();
             ledger.review_loss();
@@ -260,7 +262,7 @@ impl Saver {
         if departs {
             let loss = LossId(ledger.boots.current().0).beside(b"left");
             // That it had finished may be a backup's word, and the nodes that it gave its spaces to be lost.
-            let is_restored = ledger.losses.own.is_some_and(|own| own.is_certain);
+            let is_restored = ledger.losses.own.is_some_and(|own| own.is_certain) || ledger.losses.missed.is_some();
             ledger.losses.leave((keeps_all && !finishes || is_restored).then_some(loss));
         }
         if departs && !finishes && !shared.log.spaces().is_empty() {

@@ -1,6 +1,7 @@
 //! Restoring a cluster, and the commands that change its map.
 
 use std::fs;
+use std::io::Write;
 use std::process::{Command, Stdio};
 
 use instep_model::{Change, Heads, Kind, MemberEdit, NodeInfo, Root, SecretKey, SpaceId};
@@ -8,6 +9,7 @@ use instep_net::{generate_key, read_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 use instep_server::testing::{block_on, reserve_port, wait_for};
 use instep_wire::{Record, ToDevice, ToNode};
+use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 
 use crate::{ACCESS, Running, Shell, three_nodes};
@@ -134,6 +136,29 @@ fn removed_nodes_that_were_restored_start_again_and_hand_over() {
     shell.fails(1, "cluster open c", "which have left the map");
     wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+}
+
+#[test]
+fn a_folder_from_after_a_nodes_removal_starts_with_the_newest_cluster_file_and_is_offered() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = Vec::from([0, 1, 2].map(&start));
+    shell.run(&format!("space create old {ACCESS}"));
+    let (_port, address) = reserve_port();
+    shell.run(&format!("cluster add-node c {address} --no-wait"));
+    nodes.push(start(3));
+    shell.run(&format!("cluster add-node c {address}"));
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let client = instep_net::Client::new(admin, map.clone());
+    shell.run("cluster remove-node c 0");
+    wait_for("it to leave", || ask(&client, &map.nodes[0], &AdminRequest::Status).filter(|status| status.removed));
+    nodes.clear();
+
+    shell.fails(2, "node run --cluster c/cluster.toml --key c/node-0.key --data d0", "is not the key of any node");
+    in_shell(&shell, "rm -r d1 d2 d3");
+    nodes.extend((0..4).map(|node| restore(&shell, node)));
+    wait_for("it to call", || (former_nodes(&shell) == json!([0])).then_some(()));
 }
 
 #[test]
@@ -277,6 +302,30 @@ fn map_commands_that_are_started_together_take_turns() {
     // As if it had come second to a removal.
     shell.run("cluster remove-node c 0");
     shell.fails(1, &format!("cluster replace-node c 0 --address {}", ports[3].1), "no node is at");
+}
+
+#[test]
+fn a_map_command_follows_a_map_that_is_chosen_between_its_look_and_its_proposal() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c --nodes 4", "ready");
+    let (file, (_port, address)) = (shell.path("elsewhere/cluster.toml"), reserve_port());
+    let text = fs::read(shell.path("c/cluster.toml")).unwrap();
+    // The command reads its cluster file at the start, and again after its look. A pipe holds it up there.
+    in_shell(&shell, "mkdir elsewhere; cp c/admin.key elsewhere; mkfifo elsewhere/cluster.toml pipe");
+    let child = shell.command(&format!("cluster add-node elsewhere {address} --no-wait")).spawn().unwrap();
+    let mut command = Running { child, nodes: Vec::new() };
+    let open = || rustix::fs::open(&file, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok();
+    let at_the_start = wait_for("the command to start", open);
+    in_shell(&shell, "mv pipe elsewhere/cluster.toml");
+    fs::File::from(at_the_start).write_all(&text).unwrap();
+    let after_the_look = wait_for("the command to look", open);
+    in_shell(&shell, "rm elsewhere/cluster.toml; cp c/cluster.toml elsewhere");
+    shell.run("cluster remove-node c 3");
+    fs::File::from(after_the_look).write_all(&text).unwrap();
+    assert!(command.child.wait().unwrap().success());
+    let map = read_cluster(&file).unwrap();
+    assert_eq!((map.version, map.nodes.len()), (3, 4));
+    assert_eq!(map.nodes[3].address, address.to_string());
 }
 
 #[test]

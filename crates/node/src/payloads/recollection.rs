@@ -22,7 +22,8 @@ impl Shared {
         place.is_owner(peer) && place.co_owners(self.me()).any(is_noted) && !self.ledger.layout.is_sealed()
     }
 
-    /// Call it before going on without a payload for lack of room. A note given then does not show that payload lost.
+    /// Call it once some holder is known to have one of them. The node may go on without that for lack of room, and a note
+    /// given then does not show it lost.
     pub(super) fn forget_lost_payloads(&mut self, space: SpaceId) {
         if self.ledger.lost_payloads.remove(&space).is_some() {
             self.save_ledger();
@@ -31,19 +32,30 @@ impl Shared {
 }
 
 impl Payloads {
-    /// Names all that the node lacks of a space, at this stage of the map.
+    /// Names all that the node lacks of a space. A finding holds for one map, as a witness's does.
     fn name_of_lacks(&self, shared: &Shared, space: SpaceId) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), shared.ledger.layout.stage())))
+        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), shared.ledger.layout.map.version)))
     }
 
-    /// Has the ledger name the lacks of each space in which all of them are lost.
-    pub(super) fn note_losses(&self, shared: &mut Shared) {
-        if self.roll.unknown_from().is_some() {
+    /// Has the ledger name the lacks of each space in which all of them are lost. That is looked at on the `beat`, and
+    /// after a finding, which is made durable before the node goes on with it.
+    pub(super) fn note_losses(&mut self, shared: &mut Shared, beat: bool) {
+        let has_found = self.noted_losses != self.lacks.losses;
+        if self.roll.unknown_from().is_some() || !(beat || has_found) {
             return;
         }
+        self.noted_losses = self.lacks.losses;
+        let mut has_news = false;
         shared.ledger.lost_payloads.retain(|space, _| self.lacks.findings(*space).next().is_some());
         for space in self.lacks.spaces().filter(|space| self.lacks.findings(*space).eq([Finding::Lost])) {
-            shared.ledger.lost_payloads.insert(space, self.name_of_lacks(shared, space));
+            let name = self.name_of_lacks(shared, space);
+            has_news |= shared.ledger.lost_payloads.insert(space, name) != Some(name);
+        }
+        if has_found
+            && has_news
+            && let Err(error) = shared.try_save_ledger()
+        {
+            tracing::warn!(%error, "cannot yet record that payloads are lost");
         }
     }
 

@@ -112,8 +112,6 @@ impl Payloads {
             self.witness.note_lost(key, layout);
         } else if missing.search.is_held_by_any(others) {
             self.witness.forget(key);
-        }
-        if matches!(finding, Finding::Elsewhere(_)) || missing.search.is_held_by_any(others) {
             shared.forget_lost_payloads(key.space);
         }
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));

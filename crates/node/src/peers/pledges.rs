@@ -12,7 +12,12 @@ use instep_wire::Now;
 use serde::{Deserialize, Serialize};
 
 use super::{Follower, LULL, Peers, Round, review::Beside};
-use crate::{layout::Lane, payloads::Lacking, shared::Shared, standing::Pair};
+use crate::{
+    layout::Lane,
+    payloads::Lacking,
+    shared::Shared,
+    standing::{Firmness, Pair, QUORUM},
+};
 
 /// How long it takes for a link to come up, if it can.
 pub(crate) const LINKS_UP: Duration = Duration::from_secs(2);
@@ -106,7 +111,18 @@ impl Peers {
         all.filter(|&(partner, third, _)| partner != third && self.is_open(shared, Pair::new(partner, third))).collect()
     }
 
+    /// Whether the node is an old one, or two of those have sealed for good. Before that a new node promises nothing, so it
+    /// can start again on an empty folder without hearing from all.
+    pub fn has_joined(&self, shared: &Shared) -> bool {
+        let old = shared.ledger.layout.origin();
+        let sealed = old.nodes.iter().filter(|node| *self.exchange.firmness(node.index) != Firmness::Nowhere);
+        old.node(shared.me()).is_some() || sealed.count() >= QUORUM
+    }
+
     pub(super) fn make_pledges(&mut self, shared: &Shared, lacking: &Lacking) {
+        if !self.has_joined(shared) {
+            return;
+        }
         let stands = |(pair, pact): (&Pair, &super::votes::Pact)| {
             Side::BOTH.into_iter().find(|side| pact.stands_by_pledge_to(*side)).map(|side| pair.on(side.other()))
         };

@@ -34,12 +34,10 @@ pub struct Closure {
     nodes: BTreeMap<LossId, NodeIndex>,
     /// The maps of that time. A later one may give a space owners that have lost nothing, but also never had it.
     maps: Vec<ClusterMap>,
-    /// The spaces that no node had any more, and that have come back.
+    /// The spaces that no node had any more and that have come back, and those to which a late backup adds.
     spaces: BTreeMap<LossId, SpaceId>,
     /// The keys of the restored nodes that have left the map, and whose backups an operator is having taken in.
     trusted: BTreeMap<LossId, DeviceId>,
-    /// One of those has come after the cluster was opened. Nobody remembers which spaces that was for, so all are closed.
-    is_total: bool,
 }
 
 impl Closure {
@@ -61,6 +59,11 @@ impl Closure {
     /// Whether closed spaces are taken from this former node.
     pub(crate) fn trusts(&self, id: &DeviceId) -> bool {
         self.trusted.values().any(|trusted| trusted == id)
+    }
+
+    /// Whether the two differ at most in the spaces that they close by name.
+    pub(crate) fn has_nodes_of(&self, other: &Self) -> bool {
+        self.nodes == other.nodes && self.trusted == other.trusted
     }
 
     /// Names a former node's handover for this very closure. A larger one may need more, or need it again.
@@ -92,8 +95,7 @@ impl Closure {
     /// [`Closure::closes`], for a caller that may know the space's `owners` under a map already.
     pub(crate) fn closes_given(&self, space: &SpaceId, owners: impl Fn(&ClusterMap) -> Owners) -> bool {
         let has_lost = |owner: &NodeIndex| self.nodes.values().any(|node| node == owner);
-        self.is_total
-            || self.spaces.values().any(|closed| closed == space)
+        self.spaces.values().any(|closed| closed == space)
             || self.maps.iter().any(|map| owners(map).into_iter().filter(has_lost).count() >= QUORUM)
     }
 
@@ -102,7 +104,6 @@ impl Closure {
         self.nodes.extend(&other.nodes);
         self.spaces.extend(&other.spaces);
         self.trusted.extend(&other.trusted);
-        self.is_total |= other.is_total;
         for map in &other.maps {
             if !self.maps.contains(map) {
                 self.maps.push(map.clone());
@@ -128,7 +129,10 @@ pub(crate) struct Losses {
     opened: VecDeque<LossId>,
     /// The loss with which each node began on an empty disk, or `None` if it is known to have run before that.
     births: BTreeMap<NodeIndex, Option<LossId>>,
-    /// Whether this node has yet to hand over closed spaces.
+    /// Set while this disk is a *late* backup, to a loss that the cluster was opened with in its absence. Nobody
+    /// remembers which spaces that was for, so the node offers all that it no longer owns.
+    pub missed: Option<LossId>,
+    /// Whether this node has yet to hand over spaces.
     pub is_handing_over: bool,
     /// The former nodes that have called while the closure stood. Each is waited for, however long it stays away.
     callers: BTreeMap<DeviceId, NodeIndex>,
@@ -145,7 +149,12 @@ impl Losses {
 
     /// Whether a space that this node no longer owns may be missing on the nodes that do.
     pub fn may_hold_last_copies(&self) -> bool {
-        self.own.is_some() || !self.closure.is_empty()
+        self.own.is_some() || self.asks_for_handover()
+    }
+
+    /// Whether the node is to offer any such spaces now.
+    pub fn asks_for_handover(&self) -> bool {
+        !self.closure.is_empty() || self.missed.is_some()
     }
 
     /// Whether this node is handing over spaces, or may yet find that it has to.
@@ -167,32 +176,34 @@ impl Losses {
 
     /// Whether the cluster may lack what a former node has. That tells of its `loss` once it knows that it has left.
     pub fn wants_backup(&self, loss: Option<LossId>) -> bool {
-        !self.closure.is_empty() || self.has_opened_without(loss)
-    }
-
-    fn has_opened_without(&self, loss: Option<LossId>) -> bool {
-        !self.opened.is_empty() && loss.is_some_and(|loss| !self.is_opened(loss))
+        !self.closure.is_empty() || !self.opened.is_empty() && loss.is_some_and(|loss| !self.is_opened(loss))
     }
 
     pub fn is_opened(&self, loss: LossId) -> bool {
         self.opened.contains(&loss)
     }
 
-    /// Notes a former node's call, and the `receipt` that it shows once it has handed over.
-    pub fn note_call(&mut self, (id, index): (DeviceId, NodeIndex), loss: Option<LossId>, receipt: Option<u64>) {
+    /// Notes a former node's call, with the closure that it knows of, and whether it `is_done` with that.
+    pub fn note_call(
+        &mut self,
+        (id, index): (DeviceId, NodeIndex),
+        loss: Option<LossId>,
+        (its, is_done): (&Closure, bool),
+    ) {
         self.callers.extend((!self.closure.is_empty()).then_some((id, index)));
         if self.closure.trusts(&id) && loss.is_some() {
             // With a new loss it may be on another backup.
             self.trust((id, index), loss);
-            self.receipts.extend(receipt.filter(|receipt| *receipt == self.closure.receipt(&id)));
+            // It may know of losses that a further restore has made all others forget. Only an opening ends those.
+            self.close(its);
+            self.receipts.extend(Some(its.receipt(&id)).filter(|it| is_done && *it == self.closure.receipt(&id)));
         }
     }
 
-    /// Has a former node's backup taken in. Devices must not see half of that, so it closes an open cluster again.
+    /// Has a former node's backup taken in. That takes a further opening, since it may close spaces.
     pub fn trust(&mut self, (id, index): (DeviceId, NodeIndex), loss: Option<LossId>) {
         let is_known = loss.map_or(self.closure.trusts(&id), |loss| self.closure.trusted.contains_key(&loss));
         if self.wants_backup(loss) && !is_known {
-            self.closure.is_total |= self.has_opened_without(loss);
             self.closure.trusted.insert(loss.unwrap_or(LossId(self.closure.receipt(&id))), id);
             self.callers.insert(id, index);
         }
@@ -218,13 +229,39 @@ impl Losses {
         self.births.entry(node).or_insert(birth).take_if(|known| Some(*known) != birth);
     }
 
-    /// Whether the cluster may lack whole spaces: it has been closed, or the other remembers `me` from before what all have
-    /// taken for its first start.
-    pub fn shows_a_past_loss(&self, other: &Self, me: NodeIndex) -> bool {
-        let births = self.births.get(&me).zip(other.births.get(&me));
-        !self.closure.is_empty()
-            || !self.opened.is_empty()
-            || births.is_some_and(|(own, its)| own.is_some() && own != its)
+    /// Whether the cluster may lack whole spaces.
+    pub fn has_ever_closed(&self) -> bool {
+        !self.closure.is_empty() || !self.opened.is_empty()
+    }
+
+    /// Names a loss of all disks that nobody has noticed, if a restored node remembers others from before what `me` has taken
+    /// for their first start. One other node is too few, since `me` may have been away when that was wiped.
+    fn unnoticed_loss(&self, me: NodeIndex, (node, restored): (NodeIndex, &Self)) -> Option<LossId> {
+        let births = self.births.iter().filter_map(|(other, birth)| Some((*other, (*birth)?)));
+        let is_belied = |(other, birth): &(NodeIndex, LossId)| {
+            *other != node && restored.births.get(other).is_some_and(|remembered| *remembered != Some(*birth))
+        };
+        let belied = BTreeMap::from_iter(births.filter(is_belied));
+        let is_shown =
+            self.own.is_none() && restored.own.is_some() && (belied.contains_key(&me) || belied.len() >= QUORUM);
+        belied.values().next().filter(|_| is_shown).map(|birth| birth.beside(b"unnoticed"))
+    }
+
+    /// Compares the past with a `peer`'s, before a [`Losses::merge`] evens that out. A loss that nobody had noticed counts as
+    /// opened. If this disk `has_log`, it may turn out to be a late backup.
+    pub fn compare_pasts(&mut self, me: NodeIndex, has_log: bool, (peer, theirs): (NodeIndex, &Self)) {
+        let unnoticed = self.unnoticed_loss(me, (peer, theirs)).or(theirs.unnoticed_loss(peer, (me, self)));
+        if self.own.is_some() && has_log {
+            self.missed = self.unseen_opening(theirs, None).or(unnoticed).or(self.missed);
+        }
+        self.open(unnoticed.into_iter());
+    }
+
+    /// A loss that the other knows to be opened, and that is neither opened here nor in a closure that is `dealt_with`.
+    fn unseen_opening(&self, other: &Self, dealt_with: Option<&Closure>) -> Option<LossId> {
+        let seen =
+            BTreeSet::from_iter(self.opened.iter().copied().chain(dealt_with.into_iter().flat_map(Closure::losses)));
+        other.opened.iter().copied().rfind(|loss| !seen.contains(loss))
     }
 
     /// Whether the other knows of the same first starts.
@@ -274,6 +311,21 @@ impl Losses {
         if self.close(&theirs.closure) {
             self.callers.extend(&theirs.callers);
             self.receipts.extend(&theirs.receipts);
+        }
+    }
+
+    /// [`Losses::merge`], for a node that has left the map. It is late until an opening has named its loss, so after any
+    /// opening for which it has not handed over, it needs a loss that has not been named yet.
+    pub fn merge_as_former(&mut self, theirs: &Self, id: &DeviceId, has_more: bool) {
+        let is_done = !has_more && self.closure.trusts(id);
+        let missed = self.unseen_opening(theirs, Some(&self.closure).filter(|_| is_done));
+        self.merge(theirs);
+        match self.own.filter(|own| self.is_opened(own.id)) {
+            Some(own) => {
+                self.missed = missed;
+                missed.into_iter().for_each(|missed| self.lose(own.id.beside(&missed.0.to_le_bytes()), true));
+            }
+            None => self.missed = missed.or(self.missed),
         }
     }
 

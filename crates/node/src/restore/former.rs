@@ -11,7 +11,7 @@ use instep_payload::Files;
 use instep_wire::{ConnId, Now, PayloadMessage};
 use serde::{Deserialize, Serialize};
 
-use super::{LossId, Losses};
+use super::{Closure, LossId, Losses};
 use crate::{
     FormerNode, Output, Saver,
     message::{Message, View},
@@ -27,12 +27,13 @@ const SILENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
-    /// From the former node: a map that had it, its [loss](Shared::offered_loss), and a
-    /// [receipt](super::Closure::receipt) once it has handed over all that it knows to be closed.
+    /// From the former node: a map that had it, its [loss](Shared::offered_loss), what it knows to be closed, and whether
+    /// it has handed over all that this asks for.
     Ask {
         map: ClusterMap,
         loss: Option<LossId>,
-        receipt: Option<u64>,
+        closure: Closure,
+        is_done: bool,
     },
     Answer {
         view: Box<View>,
@@ -72,7 +73,7 @@ fn map_to_call(shared: &Shared) -> Option<&ClusterMap> {
 }
 
 impl Shared {
-    fn has_any_log(&self) -> bool {
+    pub(super) fn has_any_log(&self) -> bool {
         self.log.end() > 0 || self.salvaged != Salvaged::All
     }
 
@@ -143,8 +144,8 @@ impl Former {
         let nodes = map_to_call(shared).map(|map| map.nodes.clone()).unwrap_or_default();
         if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
             let loss = shared.offered_loss();
-            let receipt = (!losses.is_handing_over).then(|| losses.closure().receipt(&shared.ledger.id));
-            let frame = Message::Former(Box::new(Note::Ask { map, loss, receipt })).frame();
+            let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
+            let frame = Message::Former(Box::new(Note::Ask { map, loss, closure, is_done })).frame();
             self.calls.keys().for_each(|conn| shared.send_frame(*conn, frame.clone()));
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
@@ -166,13 +167,13 @@ impl Saver {
     /// Answers a former node. Returns false if the key is none.
     pub(crate) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
         let (shared, callers) = (&mut self.shared, &mut self.former.callers);
-        let Note::Ask { map, loss, receipt } = note else { return false };
+        let Note::Ask { map, loss, closure, is_done } = note else { return false };
         let (layout, known) = (&shared.ledger.layout, callers.get(&id));
         let is_former = layout.index_of(&id).is_none() && (known.is_some() || map.is_signed_by(&layout.map.admin));
         let Some(node) = map.node_with_id(&id).filter(|_| is_former) else { return false };
         let index = known.map_or(node.index, |it| it.index);
         let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, loss });
-        self.peers.change_losses(shared, |losses| losses.note_call((id, index), loss, receipt));
+        self.peers.change_losses(shared, |losses| losses.note_call((id, index), loss, (&closure, is_done)));
         let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone() };
         shared.send(conn, &Message::Former(Box::new(answer)));
         if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
@@ -204,7 +205,8 @@ impl Saver {
                 call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
                 self.compare_views(sender, &view);
                 if self.shared.ledger.is_removed() {
-                    self.learn_what_is_closed(&losses);
+                    let (has_more, id) = (self.handover.spaces_left(&self.shared) > 0, self.shared.ledger.id);
+                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former(&losses, &id, has_more));
                 }
             }
             Message::HandedOver { name, is_saved } => self.handover.hear(&mut self.shared, conn, name, is_saved),
@@ -213,19 +215,5 @@ impl Saver {
             _ => return false,
         }
         true
-    }
-
-    /// An operator can open the cluster in the middle of this node's handover. The rest then needs a loss that has not
-    /// been opened, under which it is offered again.
-    fn learn_what_is_closed(&mut self, theirs: &Losses) {
-        let (has_more, id) = (self.handover.spaces_left(&self.shared) > 0, self.shared.ledger.id);
-        self.peers.change_losses(&mut self.shared, |losses| {
-            let is_done = !has_more && losses.closure().trusts(&id);
-            let unopened = losses.own.filter(|own| !losses.is_opened(own.id));
-            losses.merge(theirs);
-            if let Some(own) = unopened.filter(|own| !is_done && losses.is_opened(own.id)) {
-                losses.lose(own.id.beside(b"rest"), true);
-            }
-        });
     }
 }

@@ -1,4 +1,4 @@
-//! Bringing a closed space from a node that no longer owns it to one that does.
+//! Bringing a space that may have lost data from a node that no longer owns it to one that does.
 //!
 //! A change of map hands spaces over as it goes. But a backup from before the change can be restored beside one from
 //! after it, or beside empty disks, and the former owner then has the only copy. So it reads its log, and offers a part
@@ -6,8 +6,16 @@
 //! offers, and logs only what is new to it, so a repeat after any crash does no harm.
 //!
 //! The salvage takes back only the spaces that the node owns. So the others are offered straight from a log that was set apart.
+//!
+//! A node offers the closed spaces, or all if its backup is [late](super::Losses::missed). An owner closes any space to which a
+//! parcel adds something.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use instep_disk::{Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
@@ -16,12 +24,12 @@ use instep_store::{Entry, Error, Offset, Result, SetApart};
 use instep_wire::{ConnId, Now, Offered, PayloadKey};
 use serde::{Deserialize, Serialize};
 
-use super::Closure;
+use super::{Closure, LossId};
 use crate::{
     Output, Saver,
     clearance::Clearance,
     damage::is_damage,
-    log::{BATCH_BYTES, record_of},
+    log::{BATCH_BYTES, Placed, record_of},
     message::{Batch, Message},
     peers::log_record,
     salvage::Salvaged,
@@ -60,10 +68,16 @@ struct Unsaved {
 /// The parcels in a part of the log, and where that ends.
 type Read = (Vec<Parcel>, Offset);
 
+/// What the work is for. If that changes, other spaces may be due or have other owners, and it begins again.
+struct Purpose {
+    closure: Closure,
+    missed: Option<LossId>,
+    stage: (u64, u8),
+}
+
 #[derive(Default)]
 pub(crate) struct Handover {
-    /// What the work is for. If either changes, other spaces may be closed or have other owners, and it begins again.
-    begun_at: Option<(Closure, (u64, u8))>,
+    begun_for: Option<Purpose>,
     /// Each space, and where its records are.
     spaces: BTreeMap<SpaceId, Range<Offset>>,
     /// The logs that were set apart, which follow those from the last to the first.
@@ -77,17 +91,20 @@ pub(crate) struct Handover {
 impl Handover {
     /// How many spaces have yet to be handed over. A log that was set apart counts as one.
     pub fn spaces_left(&self, shared: &Shared) -> usize {
-        let has_old_logs = shared.salvaged != Salvaged::All && !shared.ledger.losses.closure().is_empty();
+        let has_old_logs = shared.salvaged != Salvaged::All && shared.ledger.losses.asks_for_handover();
         match self.is_current(shared) {
             true => self.spaces.len() + self.old_logs.len(),
-            false => closed_leftovers(shared).len() + usize::from(has_old_logs),
+            false => due_leftovers(shared).len() + usize::from(has_old_logs),
         }
     }
 
     fn is_current(&self, Shared { ledger, .. }: &Shared) -> bool {
-        let is_same =
-            |(closure, stage): &(Closure, _)| closure == ledger.losses.closure() && *stage == ledger.layout.stage();
-        self.begun_at.as_ref().is_some_and(is_same)
+        let now = ledger.losses.closure();
+        self.begun_for.as_ref().is_some_and(|Purpose { closure, missed, stage }| {
+            // A late backup's own parcels close spaces, which must not have it read again and again.
+            (*missed, *stage) == (ledger.losses.missed, ledger.layout.stage())
+                && (closure == now || missed.is_some() && closure.has_nodes_of(now))
+        })
     }
 
     /// Takes a turn's steps, on the `link` that there is to each owner.
@@ -102,14 +119,15 @@ impl Handover {
             shared.ledger.leftovers.clear();
         }
         if !self.is_current(shared) {
-            let spaces = closed_leftovers(shared);
+            let spaces = due_leftovers(shared);
             if !spaces.is_empty() {
-                tracing::info!(spaces = spaces.len(), "handing closed spaces over to their present owners");
+                tracing::info!(spaces = spaces.len(), "handing spaces over to their present owners");
             }
             let next = spaces.values().map(|records| records.start).min().unwrap_or(0);
-            let begun_at = Some((shared.ledger.losses.closure().clone(), shared.ledger.layout.stage()));
-            let old_logs = if shared.ledger.losses.closure().is_empty() { Vec::new() } else { old_logs.to_vec() };
-            *self = Self { begun_at, spaces, old_logs, next, ..Self::default() };
+            let (losses, stage) = (&shared.ledger.losses, shared.ledger.layout.stage());
+            let begun_for = Some(Purpose { closure: losses.closure().clone(), missed: losses.missed, stage });
+            let old_logs = if losses.asks_for_handover() { old_logs.to_vec() } else { Vec::new() };
+            *self = Self { begun_for, spaces, old_logs, next, ..Self::default() };
         }
         if self.unsaved.is_empty() && !self.spaces.is_empty() {
             self.read_on(shared);
@@ -117,6 +135,13 @@ impl Handover {
             self.read_old_log(shared);
         }
         self.offer(shared, &link, files);
+        // Until the node has passed on the spaces that it owns, a change of map may make those due too.
+        let has_passed_on = shared.ledger.losses.own.is_none()
+            && shared.salvaged != Salvaged::NotYet
+            && shared.ledger.layout.extra_lane().is_none();
+        if has_passed_on && self.spaces_left(shared) == 0 {
+            shared.ledger.losses.missed = None;
+        }
     }
 
     fn read_on(&mut self, shared: &mut Shared) {
@@ -170,8 +195,7 @@ impl Handover {
                 (self.reading, shared.busy) = (None, true);
                 // Damage is no error there. As for the salvage, nothing is to be had after one.
                 let (mut parcels, next) = outcome.unwrap_or((Vec::new(), log.end));
-                let is_left = |space| shared.is_closed(space) && !shared.peek_place(space).is_holder(shared.me());
-                parcels.retain(|parcel| is_left(parcel.batch.space));
+                parcels.retain(|Parcel { batch, .. }| is_due(shared, batch.space) && !shared.salvages(batch.space));
                 self.take_read((parcels, next), shared.now);
             }
         }
@@ -183,7 +207,10 @@ impl Handover {
     }
 
     fn offer(&mut self, shared: &mut Shared, link: &impl Fn(NodeIndex) -> Option<ConnId>, files: &Files) {
-        for unsaved in &mut self.unsaved {
+        let mut spaces = BTreeSet::new();
+        // Ahead of its turn, all of a salvaged parcel would pass for changes that have lost their parents.
+        let is_next = |it: &&mut Unsaved| spaces.insert(it.parcel.batch.space) || !it.parcel.is_salvaged;
+        for unsaved in self.unsaved.iter_mut().filter(is_next) {
             let links = || shared.peek_place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
             unsaved.asked.take_if(|asked| links().all(|conn| conn != *asked));
             if unsaved.asked.is_some() || shared.now < unsaved.due {
@@ -220,17 +247,20 @@ impl Handover {
     }
 }
 
-/// The closed spaces of which the log has records that no stream ships.
-fn closed_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
+/// Whether the node has to hand over what it has left of a space.
+fn is_due(shared: &Shared, space: SpaceId) -> bool {
+    shared.is_closed(space) || shared.ledger.losses.missed.is_some()
+}
+
+/// Those spaces, if the log has records of them that no stream ships.
+fn due_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
     let ledger = &shared.ledger;
-    if ledger.losses.closure().is_empty() {
+    if !ledger.losses.asks_for_handover() {
         return BTreeMap::new();
     }
     let unowned = shared.log.spaces().into_iter().filter(|space| !shared.peek_place(*space).is_holder(ledger.index));
     let unowned = unowned.map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0)..shared.log.end()));
-    let noted =
-        ledger.leftovers.iter().map(|(space, records)| (*space, records.start..records.end.min(shared.log.end())));
-    unowned.chain(noted).filter(|(space, _)| shared.is_closed(*space)).collect()
+    unowned.chain(ledger.leftovers.clone()).filter(|(space, _)| is_due(shared, *space)).collect()
 }
 
 /// Packs the wanted records that start in `part`. If the log `is_salvaged`, it passes over damage.
@@ -286,8 +316,14 @@ impl Saver {
     pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads, is_salvaged }: Parcel) -> bool {
         let (shared, space) = (&mut self.shared, batch.space);
         let Ok(Offered { records, .. }) = Offered::decode(&batch.records, space, TURN_CHANGES) else { return false };
-        // Devices must not see half a batch, and a parcel may end in the middle of one.
-        let may_log = shared.is_closed(space) && Clearance::of(&self.peers, shared, space).is_some();
+        let is_closed = shared.is_closed(space);
+        let is_clear = Clearance::of(&self.peers, shared, space).is_some();
+        // Devices must see neither unchecked members nor half a batch, and a parcel may end in the middle of one.
+        let is_idle = |record| matches!(shared.log.place(space, record, None), Ok(Placed::Held | Placed::Orphan));
+        let may_log = is_clear && (is_closed && self.enforced.closes(&space) || records.iter().all(is_idle));
+        if is_clear && !may_log && !is_closed {
+            shared.close_by_name(space);
+        }
         let has_room = !self.intake.paused && !shared.has_too_much_unsaved() && !shared.log.store.is_backlogged();
         let lacking: Vec<_> = payloads.into_iter().filter(|key| !self.payloads.files.has(key)).take(FETCHES).collect();
         let is_saved = if !may_log || !has_room {
@@ -296,7 +332,7 @@ impl Saver {
             let absorbed = &mut self.peers.absorbed;
             let is_logged =
                 |record| log_record(shared, space, record, None, None, absorbed).is_ok_and(|fits| fits || is_salvaged);
-            records.iter().all(is_logged) && !shared.log.has_unsaved(space)
+            records.iter().all(is_logged) && !records.iter().any(|record| shared.log.is_unsaved(space, &record.change))
         } else {
             lacking.into_iter().for_each(|key| self.payloads.hold(shared, conn, key));
             false

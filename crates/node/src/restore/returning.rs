@@ -1,9 +1,10 @@
 //! Closing a space that the cluster had lost altogether, when a device or a late backup brings it back. It comes with members
-//! that no operator has checked.
+//! that no operator has checked. Its creation comes in an offer, from a restored owner's log, from a log that was set apart,
+//! or in a parcel, and each of those ways leads here first.
 
 use std::collections::BTreeSet;
 
-use instep_model::{ChangeId, Members, SpaceId};
+use instep_model::{Change, ChangeId, Members, SpaceId};
 use instep_store::Result;
 
 use super::{LossId, Losses};
@@ -20,14 +21,22 @@ impl Shared {
         Ok(())
     }
 
+    /// Whether the change creates a space that is open, and the log lacks it.
+    pub fn is_new_creation(&self, space: SpaceId, change: &Change) -> Result<bool> {
+        Ok(Members::new(space, self.ledger.layout.map.admin).is_creation(change)
+            && !self.is_closed(space)
+            && !self.log.has_edit(space, |edit| edit.id() == change.id())?)
+    }
+
     fn was_checked(&self, space: SpaceId) -> Result<bool> {
         let members = Members::new(space, self.ledger.layout.map.admin);
         self.log.has_edit(space, |edit| members.is_creation(edit) && edit.time_ms == Members::CHECKED_CREATION)
     }
 
-    fn close_by_name(&mut self, space: SpaceId) {
-        tracing::warn!(%space, "a space that was lost has come back; it is closed until `cluster open`");
-        let id = LossId(self.boot().0).beside(&[&space.0[..], &self.log.end().to_le_bytes()].concat());
+    /// Log nothing of the space before the ledger has this.
+    pub(super) fn close_by_name(&mut self, space: SpaceId) {
+        tracing::warn!(%space, "what was lost of a space has come back; it is closed until `cluster open`");
+        let id = LossId(self.boot().0).beside(&instep_wire::encode(&(space, self.log.end(), self.now)));
         self.ledger.losses.close_space(id, space);
     }
 
@@ -48,7 +57,7 @@ impl Shared {
     /// and the two losses close them. In a cluster that has never lost any, it is only behind.
     pub(super) fn close_spaces_of_a_late_backup(&mut self, theirs: &Losses) {
         let losses = &self.ledger.losses;
-        if losses.own.is_some() || !losses.shows_a_past_loss(theirs, self.me()) {
+        if losses.own.is_some() || !losses.has_ever_closed() {
             return;
         }
         let closed = BTreeSet::from_iter(losses.closure().returned());

@@ -92,6 +92,8 @@ impl Peers {
     }
 
     pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
+        let (me, has_log) = (shared.me(), shared.has_any_log());
+        self.change_losses(shared, |losses| losses.compare_pasts(me, has_log, (peer, theirs)));
         shared.close_spaces_of_a_late_backup(theirs);
         // A node that is being added starts empty. Kept until it is in the map, that would come to count as a loss.
         let is_old = shared.ledger.layout.origin().node(peer).is_some();
@@ -161,13 +163,14 @@ impl Saver {
         self.enforce_closure();
     }
 
-    /// Ends the sessions and the offers that were under way in the spaces that have been closed since the last call.
+    /// Makes it durable that spaces have been closed since the last call, and ends their sessions and offers.
     pub(crate) fn enforce_closure(&mut self) {
         let closure = self.shared.ledger.losses.closure();
         if *closure == self.enforced {
             return;
         }
         self.enforced.clone_from(closure);
+        self.shared.save_ledger();
         self.peers.tell_losses(&mut self.shared);
         self.intake.withdraw(&mut self.shared, Shared::is_closed);
         self.barriers.forget(|space| self.shared.is_closed(*space));

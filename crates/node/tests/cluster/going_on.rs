@@ -256,12 +256,20 @@ fn spaces_go_on_saving_if_a_dead_new_node_is_removed_beside_a_dead_old_one() {
 }
 
 #[test]
-#[should_panic(expected = "the map has changed")]
 fn a_new_node_that_loses_its_folder_joins_beside_a_dead_one() {
     let (mut cluster, spaces) = joined_beside_the_dead();
     cluster.wipe(3);
     cluster.start(3);
     cluster.run(seconds(35));
+    assert_all_save(&mut cluster, &spaces);
+}
+
+#[test]
+fn a_new_node_that_has_lost_its_folder_helps_to_remove_the_dead_one() {
+    let (mut cluster, spaces) = joined_beside_the_dead();
+    cluster.wipe(3);
+    cluster.start(3);
+    cluster.propose(0, &[0, 1, 3]);
     assert_all_save(&mut cluster, &spaces);
 }
 

@@ -2,6 +2,7 @@
 
 mod closures;
 mod former_nodes;
+mod lost_payloads;
 
 use std::time::Duration;
 

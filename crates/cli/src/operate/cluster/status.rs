@@ -205,7 +205,7 @@ impl Report {
             writeln!(
                 out,
                 "\nNodes {:?} have left the map, and their backups may have what a restore has lost. Unless they were\n\
-                 replaced, `instep cluster open` takes that in, and keeps the spaces closed until it is run again.",
+                 replaced, `instep cluster open` takes that in, and closes the spaces that it adds to until it is run again.",
                 self.former_nodes
             )?;
         }

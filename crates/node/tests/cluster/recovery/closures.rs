@@ -43,6 +43,13 @@ impl Cluster {
     }
 }
 
+/// Flips a byte so many eighths of the way into the log.
+pub(super) fn damage_log(backup: &SimDisk, eighths: u64) {
+    let store = instep_store::Store::open(backup.snapshot().shared(), instep_store::Config::node(0)).unwrap();
+    let (log, _) = backup.files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
+    backup.flip_byte(&log, store.log_end() * eighths / 8);
+}
+
 #[test]
 fn two_owners_that_lose_data_beside_a_stale_third_close_the_space_with_or_without_the_flag() {
     for how in ["restored", "rolled back", "wiped"] {
@@ -286,6 +293,107 @@ fn the_spaces_that_a_late_backup_brings_back_are_closed_and_no_others() {
     }
 }
 
+/// Loses every disk, with or without a closure, and leaves the cluster open with no more than `early` has.
+fn restore_and_open(cluster: &mut Cluster, early: Option<&[SimDisk]>) {
+    if let Some(backups) = early {
+        cluster.restore(&[0, 1, 2], backups);
+    } else {
+        (0..3).for_each(|node| cluster.wipe(node));
+        (0..3).for_each(|node| cluster.start(node));
+    }
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    cluster.open();
+}
+
+#[test]
+fn a_space_that_the_salvage_of_a_late_backup_brings_back_is_closed() {
+    for was_closed in [true, false] {
+        let mut cluster = Cluster::new(3);
+        let kept = cluster.create_space("yard");
+        cluster.write(0, kept, 100, 1000);
+        let early = cluster.back_up();
+        let lost = cluster.create_space("depot");
+        cluster.write(0, lost, 2, 10);
+        let late = cluster.back_up();
+        restore_and_open(&mut cluster, was_closed.then_some(&early));
+        damage_log(&late[1], 4);
+        instep_node::verify(late[1].shared()).unwrap();
+        cluster.restore(&[1], &late);
+        cluster.until_ready();
+        cluster.run(seconds(2));
+        assert_eq!(cluster.agree(lost), 2);
+        cluster.assert_closed(lost);
+        assert_eq!(cluster.read(0, kept).is_ok(), was_closed);
+    }
+}
+
+#[test]
+fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved() {
+    for how in ["sound", "never closed", "damaged", "set apart", "restarted", "during a change"] {
+        let mut cluster = Cluster::new(3);
+        let other = cluster.create_space("other");
+        cluster.write(1, other, 100, 1000);
+        let spaces = cluster.fill(16, 2);
+        let early = cluster.back_up();
+        let (written, idle) = spaces.split_at(12);
+        written.iter().for_each(|space| _ = cluster.write(0, *space, 3, 10));
+        let late = cluster.back_up();
+        restore_and_open(&mut cluster, (how != "never closed").then_some(&early));
+        cluster.grow_to(5);
+        let is_damaged = matches!(how, "damaged" | "set apart");
+        if is_damaged {
+            damage_log(&late[1], 1);
+        }
+        if how == "set apart" {
+            instep_node::verify(late[1].shared()).unwrap();
+        } else if how == "during a change" {
+            cluster.propose(0, &[0, 1, 2, 3, 4, 5]);
+            cluster.run(seconds(1));
+        }
+        cluster.machines[1].held_label = (how == "restarted").then_some("read to hand over");
+        cluster.restore(&[1], &late);
+        cluster.run(seconds(5));
+        if how == "restarted" {
+            assert!(!cluster.status(1).has_loss && !cluster.status(1).ready);
+            cluster.stop(1);
+            cluster.machines[1].held_label = None;
+            cluster.start(1);
+        } else if how == "during a change" {
+            cluster.start(5);
+        }
+        cluster.until_changed();
+        let has_moved = |it: &Cluster, space: &SpaceId| !it.owners(*space).contains(&1);
+        assert!([written, idle].iter().all(|some| some.iter().any(|space| has_moved(&cluster, space))));
+        written.iter().for_each(|space| assert_eq!(cluster.agree(*space), 5, "{how}"));
+        idle.iter().for_each(|space| assert_eq!(cluster.agree(*space), 2, "{how}"));
+        let closure = cluster.status(0).closure;
+        assert!(idle.iter().all(|space| closure.closes(space) == (how == "never closed")), "{how}");
+        cluster.open();
+        cluster.until("no old log is kept", seconds(5), |it| it.status(1).set_apart_bytes == 0);
+        if !is_damaged {
+            cluster.grow_to(7);
+            cluster.assert_placed(written, 5);
+        }
+    }
+}
+
+#[test]
+fn a_backup_that_has_seen_the_opening_or_adds_nothing_closes_nothing() {
+    let mut cluster = Cluster::new(3);
+    cluster.fill(16, 2);
+    let before = cluster.back_up();
+    restore_and_open(&mut cluster, Some(&before));
+    let after = cluster.back_up();
+    cluster.grow_to(5);
+    for (backups, is_late) in [(after, false), (before, true)] {
+        cluster.machines[1].held_label = (!is_late).then_some("read to hand over");
+        cluster.restore(&[1], &backups);
+        cluster.until_ready();
+        assert!((0..5).all(|node| cluster.status(node).closure.is_empty()));
+    }
+}
+
 #[test]
 fn a_cluster_opens_although_hundreds_of_spaces_have_come_back() {
     let mut cluster = Cluster::new(3);
@@ -358,9 +466,12 @@ fn backups_from_before_and_after_changes_of_map_bring_back_every_space_with_its_
     cluster.assert_placed(&spaces, 5);
 }
 
-#[test]
-fn a_restored_node_keeps_a_space_that_a_change_under_way_gives_back_to_it() {
+/// Also gives backups in which only node 1 has some of the spaces that it has lost, and is about to get back.
+/// The first quarter of its log has none of them.
+fn shrinking_cluster() -> (Cluster, Vec<SpaceId>, Vec<SimDisk>) {
     let mut cluster = Cluster::new(3);
+    let other = cluster.create_space("other");
+    cluster.write(1, other, 100, 1000);
     let spaces = cluster.fill(40, 5);
     let mut backups = cluster.back_up();
     cluster.grow_to(6);
@@ -370,9 +481,30 @@ fn a_restored_node_keeps_a_space_that_a_change_under_way_gives_back_to_it() {
     backups[0] = cluster.machines[0].disk.snapshot();
     backups[2] = SimDisk::new(0);
     cluster.blocked.clear();
+    (cluster, spaces, backups)
+}
+
+#[test]
+fn a_restored_node_keeps_a_space_that_a_change_under_way_gives_back_to_it() {
+    let (mut cluster, spaces, backups) = shrinking_cluster();
     cluster.restore(&Vec::from_iter(0..6), &backups);
     cluster.until_changed();
     spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
+}
+
+#[test]
+fn a_damaged_backup_keeps_a_space_that_a_change_under_way_gives_back_to_its_node() {
+    // Without `verify`, the node finds the damage only after it has taken up the change.
+    for is_verified in [true, false] {
+        let (mut cluster, spaces, backups) = shrinking_cluster();
+        damage_log(&backups[1], 1);
+        if is_verified {
+            instep_node::verify(backups[1].shared()).unwrap();
+        }
+        cluster.restore(&Vec::from_iter(0..6), &backups);
+        cluster.until_changed();
+        spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
+    }
 }
 
 #[test]

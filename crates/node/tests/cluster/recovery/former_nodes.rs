@@ -4,7 +4,11 @@ use instep_disk::SimDisk;
 use instep_model::{ClusterMap, SpaceId};
 use instep_node::AdminRequest;
 
-use crate::network::{Cluster, admin, info, seconds};
+use super::closures::damage_log;
+use crate::{
+    client::writer,
+    network::{Cluster, admin, info, seconds},
+};
 
 /// The map's nodes in these tests. The first three have been removed.
 const PRESENT: [usize; 4] = [3, 4, 5, 6];
@@ -132,18 +136,91 @@ fn a_backup_that_is_restored_after_the_opening_closes_nothing_until_it_is_truste
 }
 
 #[test]
+fn a_backup_that_has_been_handed_over_is_offered_again_after_a_further_loss() {
+    for how in ["stays on", "is off", "is off, and the cluster remembers it", "is off before the opening"] {
+        let (mut cluster, spaces, mut backups) = emptied_cluster();
+        cluster.restore(&[1], &backups);
+        cluster.trust_the_caller();
+        if how == "is off before the opening" {
+            cluster.until_former_nodes(0);
+        } else {
+            cluster.assert_handed_over(&spaces);
+        }
+        backups.extend(cluster.back_up().drain(3..4).filter(|_| how.contains("remembers")));
+        (1..2).filter(|_| how != "stays on").for_each(|node| cluster.stop(node));
+        cluster.restore(&PRESENT, &backups);
+        cluster.until_ready();
+        if how != "stays on" {
+            cluster.open();
+            cluster.start(1);
+        }
+        cluster.trust_the_caller();
+        cluster.until_former_nodes(0);
+        cluster.open();
+        cluster.until("it may be switched off", seconds(2), |it| !it.status(1).offers_backup);
+        cluster.assert_placed(&spaces, 5);
+    }
+}
+
+#[test]
+fn a_late_backup_closes_only_the_spaces_that_it_adds_to() {
+    let (mut cluster, spaces, mut backups) = moved_cluster();
+    let newer = cluster.create_space("newer");
+    (0..3).for_each(|node| cluster.stop(node));
+    backups.extend(cluster.back_up().drain(3..4));
+    cluster.restore(&PRESENT, &backups);
+    cluster.until_ready();
+    cluster.open();
+    let (kept, lost): (Vec<_>, Vec<_>) = spaces.iter().partition(|space| cluster.owners(**space).contains(&3));
+    assert!(!kept.is_empty() && !lost.is_empty());
+    cluster.restore(&[1], &backups);
+    cluster.trust_the_caller();
+    cluster.until_former_nodes(0);
+    lost.iter().for_each(|space| cluster.assert_closed(*space));
+    assert!(kept.iter().chain([&newer]).all(|space| !cluster.status(3).closure.closes(space)));
+    kept.iter().for_each(|space| assert_eq!(cluster.read(3, *space), Ok(5)));
+    cluster.open();
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
 fn all_that_is_readable_of_a_damaged_backup_is_handed_over() {
     let (mut cluster, spaces, backups) = emptied_cluster();
-    let log_bytes =
-        instep_store::Store::open(backups[1].snapshot().shared(), instep_store::Config::node(0)).unwrap().log_end();
-    let (log, _) = backups[1].files().into_iter().find(|(path, _)| path.starts_with("store/log/")).unwrap();
-    backups[1].flip_byte(&log, log_bytes / 2);
+    damage_log(&backups[1], 4);
     cluster.restore(&[1], &backups);
     cluster.trust_the_caller();
     cluster.until_former_nodes(0);
     assert!(cluster.status(1).set_apart_bytes > 0, "the damaged log is kept");
     let objects = |space: &SpaceId| cluster.node(cluster.owners(*space)[0]).space(*space).map_or(0, |it| it.objects);
     assert!(spaces.iter().filter(|space| objects(space) == 5).count() >= spaces.len() - 1);
+}
+
+#[test]
+fn a_damaged_backup_hands_over_a_history_that_takes_several_parcels() {
+    let mut cluster = Cluster::new(4);
+    let is_of_node_1 = |name: &String| cluster.owners(SpaceId::named(&admin().id(), name)).contains(&1);
+    let names = Vec::from_iter((0..).map(|number| format!("s{number}")).filter(is_of_node_1).take(2));
+    let [harmed, space] = [0, 1].map(|at| cluster.create_space(&names[at]));
+    cluster.write(1, harmed, 300, 1000);
+    // The first parcel has to wait for its payload.
+    let mut history = vec![cluster.client.create(&writer(), space, 100_000)];
+    (0..60).for_each(|_| history.push(cluster.client.edit(history.last().unwrap(), 10_000)));
+    history.iter().for_each(|change| cluster.save(1, space, std::slice::from_ref(change)));
+    let digest = cluster.node(1).space(space).unwrap().digest;
+    let backups = cluster.back_up();
+    damage_log(&backups[1], 1);
+    cluster.propose(0, &[0, 2, 3]);
+    cluster.until_changed();
+    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.stop(1);
+    cluster.restore(&[0, 2, 3], &[]);
+    cluster.until_ready();
+    cluster.restore(&[1], &backups);
+    cluster.run(seconds(3));
+    cluster.ask(3, &admin(), &AdminRequest::Trust(info(1).id));
+    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.is_empty());
+    assert_eq!(cluster.agree(space), 1);
+    assert_eq!(cluster.node(0).space(space).unwrap().digest, digest);
 }
 
 #[test]

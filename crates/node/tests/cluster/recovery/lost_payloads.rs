@@ -1,0 +1,118 @@
+//! Two pledged owners that restart while no owner has some large payloads.
+
+use instep_disk::{Disk, SimDisk};
+use instep_node::AdminRequest;
+
+use crate::network::{Cluster, STEP, admin, seconds};
+
+/// A file's path and bytes.
+type Payload = (String, Vec<u8>);
+
+/// Every node has lost the files of these payloads, and has just found that out. Nodes pledge without delay.
+fn with_lost_payloads(count: usize) -> (Cluster, Vec<Payload>) {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, count, 100_000);
+    let backups = cluster.back_up();
+    let payloads = payloads(&backups[0]);
+    backups.iter().for_each(|disk| payloads.iter().for_each(|(path, _)| disk.remove(path).unwrap()));
+    cluster.machines.iter_mut().for_each(|machine| machine.config.pledge_after = STEP);
+    cluster.restore(&[0, 1, 2], &backups);
+    cluster.until_lost(&[0, 1, 2], count);
+    (cluster, payloads)
+}
+
+/// The same a while later, when node 2 has died.
+fn beside_the_dead(count: usize) -> (Cluster, Vec<Payload>) {
+    let (mut cluster, payloads) = with_lost_payloads(count);
+    cluster.run(seconds(2));
+    cluster.open();
+    cluster.stop_for_long(2);
+    cluster.run(seconds(2));
+    (cluster, payloads)
+}
+
+fn payloads(disk: &SimDisk) -> Vec<Payload> {
+    let paths = disk.files().into_iter().map(|(path, _)| path).filter(|path| path.starts_with("payloads/"));
+    paths.map(|path| (path.clone(), disk.read(&path).unwrap().unwrap())).collect()
+}
+
+impl Cluster {
+    #[track_caller]
+    fn until_lost(&mut self, nodes: &[usize], count: usize) {
+        let is_so = |it: &Cluster| nodes.iter().all(|node| it.status(*node).lost_payloads == count as u64);
+        self.until("the loss is found", seconds(10), is_so);
+    }
+
+    fn put_back(&mut self, node: usize, (path, bytes): &Payload) {
+        let disk = &self.machines[node].disk;
+        let file = disk.open_or_create(path).unwrap();
+        file.write_at(0, bytes).and_then(|()| file.sync()).unwrap();
+        disk.sync_dir(path.rsplit_once('/').unwrap().0).unwrap();
+    }
+
+    fn restart_both(&mut self) {
+        (0..2).for_each(|node| self.stop(node));
+        (0..2).for_each(|node| self.start(node));
+    }
+
+    #[track_caller]
+    fn until_both_are_ready(&mut self) {
+        self.until("both are ready", seconds(10), |it| (0..2).all(|node| it.status(node).ready));
+    }
+}
+
+#[test]
+fn both_can_restart_the_moment_that_they_have_found_a_payload_lost() {
+    let (mut cluster, _) = with_lost_payloads(1);
+    cluster.until("they are whole", seconds(1), |it| (0..3).all(|node| !it.status(node).has_loss));
+    cluster.stop_for_long(2);
+    cluster.restart_both();
+    cluster.until_both_are_ready();
+}
+
+#[test]
+fn both_can_restart_the_moment_that_the_map_has_changed() {
+    let (mut cluster, _) = beside_the_dead(1);
+    cluster.map = cluster.map.begin_era(&admin(), 0, 0).unwrap();
+    cluster.ask(0, &admin(), &AdminRequest::Propose(cluster.map.clone()));
+    cluster.until("the map has changed", seconds(70), Cluster::has_changed_map);
+    cluster.restart_both();
+    cluster.until_both_are_ready();
+}
+
+#[test]
+fn a_node_that_has_heard_of_a_payloads_return_does_not_recall_its_loss() {
+    let (mut cluster, payloads) = beside_the_dead(1);
+    let old = cluster.machines[0].disk.snapshot();
+    cluster.machines[1].held_label = Some("sync payloads");
+    cluster.put_back(2, &payloads[0]);
+    // Node 1 hears of it before the pledges have ended.
+    cluster.cut(0, 2);
+    cluster.cannot_dial.insert((2, 1));
+    cluster.start(2);
+    cluster.until_lost(&[1], 0);
+    cluster.stop(2);
+    cluster.rewind(0, &old);
+    cluster.restart_both();
+    let is_given_up = |it: &Cluster| (0..2).any(|node| it.status(node).lost_payloads > 0);
+    assert_eq!(cluster.within(seconds(10), is_given_up), None);
+    cluster.machines[1].held_label = None;
+    cluster.cannot_dial.clear();
+    cluster.blocked.clear();
+    cluster.start(2);
+    cluster.until_ready();
+}
+
+/// A known issue: the ledger names a space's lost payloads only as a whole.
+#[test]
+#[should_panic(expected = "both are ready")]
+fn both_can_restart_while_one_of_several_lost_payloads_is_coming_back() {
+    let (mut cluster, payloads) = beside_the_dead(2);
+    cluster.machines[1].held_label = Some("sync payloads");
+    cluster.put_back(0, &payloads[0]);
+    cluster.until_lost(&[1], 1);
+    cluster.machines[1].held_label = None;
+    cluster.restart_both();
+    cluster.until_both_are_ready();
+}
