@@ -8,7 +8,7 @@
 
 **Fix.** A batch that is set aside always begins with that question (`replica/src/outbox/offers/parts.rs`).
 
-**Left by the fix,** and found by a model that checked its record of requests: a batch of under two frames was still offered whole, which came to 1 to 4 GB a day. Now any with over 1 KiB of records goes in parts once it is set aside.
+**Left by the fix,** and found by a model that checked its record of requests: a batch of under two frames was still offered whole, which came to 1 to 4 GB a day. The simulator found it too, with seed 42371. Now any with over 1 KiB of records goes in parts once it is set aside.
 
 **Tests.** `dead_ends::a_long_batch_whose_payloads_do_not_fit_goes_to_each_owner_once` and `so_does_one_that_fits_in_a_frame`.
 

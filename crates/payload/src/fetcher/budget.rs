@@ -75,8 +75,9 @@ impl Budget {
     }
 
     /// Notes that a write has found no room after so many `bytes` of one payload. Call it before any room is made.
-    /// If the disk does not show why, half of those bytes are left to other writes.
-    pub fn note_full(&mut self, files: &Files, bytes: u64, now: Now) {
+    /// If the disk does not show why, half of what it and its batch have taken is left to other writes.
+    pub fn note_full(&mut self, files: &Files, key: &PayloadKey, bytes: u64, now: Now) {
+        let bytes = bytes.saturating_add(self.claims.give_up(key, now));
         if files.spare_bytes() == 0 {
             self.full_until = now + FULLNESS_KEPT;
         }
@@ -98,6 +99,10 @@ impl Budget {
 
     pub fn note_published(&mut self, bytes: u64) {
         self.refusal.take_if(|refusal| refusal.is_hidden && bytes >= refusal.bytes);
+    }
+
+    pub fn has_hidden_limit(&self) -> bool {
+        self.hidden_limit.is_some()
     }
 
     pub fn has_refused(&self) -> bool {

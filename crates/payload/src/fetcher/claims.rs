@@ -5,11 +5,24 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use instep_disk::PAGE_BYTES;
 use instep_wire::{Now, PayloadKey};
 
 const KEPT: Duration = Duration::from_secs(15);
 /// A batch that finds so many payloads claimed goes without.
 const MOST: usize = 1 << 16;
+
+/// The room that a payload takes. By lengths alone, a batch of many short ones could begin, and never end.
+pub(super) fn room_for(key: &PayloadKey) -> u64 {
+    key.len.checked_next_multiple_of(PAGE_BYTES).unwrap_or(u64::MAX)
+}
+
+#[derive(Debug)]
+struct Batch {
+    lapses_at: Now,
+    /// The room of its payloads that have begun.
+    begun_bytes: u64,
+}
 
 #[derive(Debug)]
 struct Claim {
@@ -22,8 +35,7 @@ struct Claim {
 pub(super) struct Claims {
     payloads: BTreeMap<PayloadKey, Claim>,
     bytes: u64,
-    /// When each batch's claim lapses.
-    batches: BTreeMap<u64, Now>,
+    batches: BTreeMap<u64, Batch>,
     serial: u64,
 }
 
@@ -37,11 +49,11 @@ impl Claims {
     pub fn add<'a>(&mut self, keys: impl Iterator<Item = &'a PayloadKey>, now: Now) {
         if self.payloads.len() < MOST {
             self.serial += 1;
-            self.batches.insert(self.serial, now + KEPT);
+            self.batches.insert(self.serial, Batch { lapses_at: now + KEPT, begun_bytes: 0 });
             for key in keys {
                 let claim = self.payloads.entry(key.clone()).or_insert_with(|| {
-                    self.bytes = self.bytes.saturating_add(key.len);
-                    Claim { batch: self.serial, bytes: key.len }
+                    self.bytes = self.bytes.saturating_add(room_for(key));
+                    Claim { batch: self.serial, bytes: room_for(key) }
                 });
                 claim.batch = self.serial;
             }
@@ -50,9 +62,12 @@ impl Claims {
 
     /// Notes that a payload has begun or moved on. The rest of its batch is kept for a while longer.
     pub fn note_arriving(&mut self, key: &PayloadKey, now: Now) {
-        if let Some(claim) = self.payloads.get_mut(key) {
-            self.bytes = self.bytes.saturating_sub(std::mem::take(&mut claim.bytes));
-            self.batches.insert(claim.batch, now + KEPT);
+        if let Some(claim) = self.payloads.get_mut(key)
+            && let Some(batch) = self.batches.get_mut(&claim.batch)
+        {
+            let bytes = std::mem::take(&mut claim.bytes);
+            self.bytes = self.bytes.saturating_sub(bytes);
+            *batch = Batch { lapses_at: now + KEPT, begun_bytes: batch.begun_bytes.saturating_add(bytes) };
         }
     }
 
@@ -62,8 +77,17 @@ impl Claims {
         self.payloads.remove(key);
     }
 
+    /// Ends the claim of a payload's batch, which cannot end. Gives the room that its other payloads have taken.
+    pub fn give_up(&mut self, key: &PayloadKey, now: Now) -> u64 {
+        let Some(batch) = self.payloads.get(key).and_then(|claim| self.batches.get_mut(&claim.batch)) else { return 0 };
+        let others = batch.begun_bytes.saturating_sub(room_for(key));
+        batch.lapses_at = now;
+        self.keep_time(now);
+        others
+    }
+
     pub fn keep_time(&mut self, now: Now) {
-        if self.batches.extract_if(.., |_, until| *until <= now).count() > 0 {
+        if self.batches.extract_if(.., |_, batch| batch.lapses_at <= now).count() > 0 {
             self.payloads.retain(|_, claim| self.batches.contains_key(&claim.batch));
             self.bytes = self.payloads.values().fold(0, |bytes, claim| claim.bytes.saturating_add(bytes));
         }

@@ -321,7 +321,7 @@ impl Fetcher {
     pub fn has_room_for(&mut self, keys: &[PayloadKey]) -> bool {
         let spare = self.budget.spare_bytes_for(&self.files, keys);
         let bytes = |is_counted: &dyn Fn(&PayloadKey) -> bool| {
-            keys.iter().filter(|key| is_counted(key)).fold(0, |sum: u64, key| sum.saturating_add(key.len))
+            keys.iter().filter(|key| is_counted(key)).fold(0, |sum: u64, key| sum.saturating_add(claims::room_for(key)))
         };
         // One that is partly here is judged when its turn comes.
         let is_new = |key: &PayloadKey| self.files.lacks(key) && self.files.disk.open(&partial_path(key)).is_err();
@@ -347,7 +347,7 @@ impl Fetcher {
         self.clear_remains();
         let Some(&attempt) = self.attempts.get(key).filter(|it| !self.fetches[it].in_job) else { return };
         let Some(fetch) = self.remove(attempt) else { return };
-        self.budget.note_full(&self.files, key.len.saturating_sub(fetch.bytes_left()), now);
+        self.budget.note_full(&self.files, key, key.len.saturating_sub(fetch.bytes_left()), now);
         // If this fails, the file is among the remains.
         _ = self.files.disk.remove(&partial_path(key));
         let attempt = self.add(Fetch { parts: None, queued_on: None, paused: false, ..fetch });
@@ -358,6 +358,10 @@ impl Fetcher {
     pub fn disown(&mut self, key: &PayloadKey) {
         if !self.attempts.contains_key(key) && self.files.disk.rename(&path(key), &partial_path(key)).is_ok() {
             self.remains.note_stale(key);
+            // Under a quota, only the next write's failure would show that the room is needed.
+            if self.budget.has_hidden_limit() {
+                self.clear_remains();
+            }
         }
     }
 

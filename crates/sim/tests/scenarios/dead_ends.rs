@@ -84,7 +84,7 @@ fn an_upload_that_does_not_fit_is_turned_away_by_its_length_and_holds_up_nothing
     }
 }
 
-fn album(world: &mut World, tablet: Tablet, count: usize, bytes: usize) -> ChangeId {
+pub fn album(world: &mut World, tablet: Tablet, count: usize, bytes: usize) -> ChangeId {
     let writes = vec![(instep_replica::Target::Create("photo".parse().unwrap()), Some(bytes)); count];
     world.write_batch(tablet, writes).unwrap()[count - 1].change
 }

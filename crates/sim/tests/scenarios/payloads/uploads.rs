@@ -1,11 +1,12 @@
 //! Uploads that are slow, abandoned or too large leave room and places for other writes.
 
+use instep_disk::Disk;
 use instep_model::ChangeId;
 use instep_replica::{Problem, Target};
 use instep_sim::{Host, Options, Tablet, World, secs};
 
 use super::{MB, copies, is_told, payload_files, photo, restart, saved_photo};
-use crate::{cluster, fill, link};
+use crate::{cluster, dead_ends::album, fill, link};
 
 #[test]
 fn the_remains_of_an_upload_give_way_to_small_writes_under_a_quota() {
@@ -62,8 +63,7 @@ fn whole(world: &World, node: Host) -> usize {
 fn begin_batch(world: &mut World, camera: Tablet, node: Host) -> ChangeId {
     world.set_link(camera, link(8.0, 10));
     let before = payload_files(world.disk(node)).len();
-    let batch = (0..11).map(|_| (Target::Create("photo".parse().unwrap()), Some(MB))).collect();
-    let last = world.write_batch(camera, batch).unwrap()[10].change;
+    let last = album(world, camera, 11, MB);
     world.wait_until("most are uploaded", secs(60), |world| whole(world, node) >= before + 8);
     last
 }
@@ -115,6 +115,39 @@ fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
         let saved = world.run_until(secs(10), |world| world.is_saved(change));
         assert!(saved.is_some(), "payloads have left no room for small writes");
     }
+}
+
+#[test]
+fn an_album_that_meets_a_quota_goes_up_once_and_holds_up_no_photo() {
+    let (mut world, space, owners) = cluster(Options::large(13));
+    let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
+    world.settle();
+    owners.into_iter().for_each(|node| world.set_quota(node, 24 * MB as u64));
+    album(&mut world, camera, 40, MB);
+    world.run_for(secs(20));
+    let before = world.traffic(camera).bytes_up;
+    for _ in 0..6 {
+        let change = photo(&mut world, tablet, MB);
+        world.wait_until("the photo is saved", secs(5), |world| world.is_saved(change));
+        world.run_for(secs(8));
+    }
+    let again = world.traffic(camera).bytes_up - before;
+    assert!(before > 20 * MB && again < MB, "{before} bytes went up, and then {again}");
+}
+
+#[test]
+fn an_album_that_fits_by_its_length_but_not_in_pages_is_not_sent() {
+    let (mut world, space, owners) = cluster(Options::large(13));
+    let camera = world.join(space, &["photo"]);
+    world.settle();
+    // A small disk's headroom follows from its size, so this takes some rounds.
+    for node in owners.repeat(10) {
+        world.set_free_bytes(node, Some(2_200_000 + world.disk(node).room().headroom_bytes()));
+    }
+    album(&mut world, camera, 120, 16_400);
+    world.run_for(secs(20));
+    assert_eq!(owners.map(|node| payload_files(world.disk(node)).len()), [0; 3]);
+    assert_eq!(world.status(camera).problem, Some(Problem::ClusterFull(120 * 16_400)));
 }
 
 #[test]
