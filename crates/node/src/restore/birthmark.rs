@@ -14,6 +14,8 @@ use instep_wire::BootId;
 use crate::ledger::COPIES;
 
 const PREFIX: &str = "born-";
+/// A mark that is never right.
+const OF_A_COPY: &str = "born-elsewhere";
 const DRAFT: &str = "born.new";
 
 pub(crate) struct Birthmark {
@@ -31,7 +33,15 @@ impl Birthmark {
     /// been put back beside any that is there. With no mark, the ledger's times have to do.
     pub fn shows_a_copy(&self, is_old: bool) -> io::Result<bool> {
         match &marks(&*self.disk)?[..] {
-            [] => self.disk.is_backdated(COPIES[0]),
+            [] if self.disk.is_backdated(COPIES[0])? => {
+                // The ledger's first write takes that sign away, and a kill may come before the copy is noted there.
+                let mark = self.disk.create(OF_A_COPY).and_then(|file| file.sync());
+                if let Err(error) = mark.and_then(|()| self.disk.sync_dir("")) {
+                    tracing::warn!(%error, "cannot mark this folder as a copy");
+                }
+                Ok(true)
+            }
+            [] => Ok(false),
             marks => Ok(is_old || marks.iter().any(|(_, born)| born.is_none())),
         }
     }
@@ -100,4 +110,17 @@ fn a_ledger_of_an_earlier_release_beside_a_mark_shows_a_copy() {
     assert!(!shows_a_copy());
     put_back();
     assert!(shows_a_copy());
+}
+
+#[test]
+fn a_backup_without_a_mark_shows_a_copy_until_that_is_noted() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = std::fs::File::create(folder.path().join(COPIES[0])).unwrap();
+    ledger.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let mark = Birthmark::new(Arc::new(instep_disk::RealDisk::open(folder.path()).unwrap()));
+    assert!(mark.shows_a_copy(true).unwrap());
+    ledger.set_modified(std::time::SystemTime::now()).unwrap();
+    assert!(mark.shows_a_copy(true).unwrap(), "a start that was killed has hidden the copy");
+    mark.renew(BootId(1));
+    assert!(!mark.shows_a_copy(false).unwrap());
 }
