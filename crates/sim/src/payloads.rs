@@ -67,6 +67,19 @@ impl World {
             && (!written.required || self.machines[author.0].corrupted || self.has_large_payload(change, author))
     }
 
+    /// Whether a change that is shown may depend on this device for its payload. If it lost its disk too, the object could
+    /// stay pending for good, which the guarantees allow.
+    pub(crate) fn is_last_source(&self, device: Host) -> bool {
+        self.record.changes.iter().any(|(id, written)| {
+            let holders =
+                || self.owners(written.author.space).into_iter().filter(|it| self.has_large_payload(*id, *it));
+            written.author.host == device
+                && written.required
+                && self.is_left_to_its_author(*id)
+                && holders().count() < 2
+        })
+    }
+
     /// A tablet takes none of its large payloads for saved on the strength of the feed.
     pub(crate) fn check_waits_for_verdicts(&self, tablet: Tablet) {
         let waiting =
