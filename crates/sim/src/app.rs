@@ -324,6 +324,12 @@ impl World {
         self.apps.get_mut(&tablet)?.told.replace(BTreeSet::new())
     }
 
+    /// A waiting `sync` owes nothing more for changes that have been refused, even if a retry makes them unsaved again.
+    pub(crate) fn release_syncs_from(&mut self, tablet: Tablet, refused: &[ChangeId]) {
+        let calls = self.apps.get_mut(&tablet).into_iter().flat_map(|app| app.syncs.values_mut());
+        calls.for_each(|call| call.unsaved.retain(|change| !refused.contains(change)));
+    }
+
     pub(crate) fn tell_app(&mut self, host: Host, event: Event) {
         if !matches!(event, Event::Progress { .. }) {
             self.trace(host, format_args!("{event:?}"));

@@ -6,6 +6,7 @@
 mod behind;
 mod payloads;
 mod pledged;
+mod refusals;
 mod restores;
 mod single_files;
 mod strikes;
@@ -148,6 +149,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     }
     if seed % 16 == 13 {
         run.restore_across_maps();
+    }
+    if seed % 7 == 3 {
+        run.refuse_and_retry();
     }
     run.outcome(converged_in)
 }

@@ -15,6 +15,10 @@ pub(crate) const TYPES: [&str; 3] = ["order", "photo", "log"];
 impl Run {
     pub(crate) fn work(&mut self) {
         let tablet = self.pick(&self.tablets.clone());
+        self.work_at(tablet);
+    }
+
+    pub(super) fn work_at(&mut self, tablet: Tablet) {
         if !self.world.is_up(tablet) {
             return;
         }

@@ -145,6 +145,23 @@ fn a_change_of_node_keeps_the_progress_and_about_the_cut_and_takes_nothing_backw
     }
 }
 
+/// A type without a cursor starts at its end, which is past the goal of the round that was cut off.
+#[test]
+fn a_round_does_not_go_on_to_its_goal_once_the_cursors_are_lost() {
+    for at_bytes in [10_000, 50_000] {
+        let (mut story, mut has_forgotten) = (Story::new(1), false);
+        story.come_back(0.2);
+        story.catch_up(30, |story, bytes| {
+            if bytes >= at_bytes && !std::mem::replace(&mut has_forgotten, true) {
+                story.world.call(story.reader, |replica, now| replica.forget_cursors(now)).unwrap();
+                story.world.drop_connections(story.reader, None);
+            }
+        });
+        assert!(has_forgotten);
+        story.world.settle();
+    }
+}
+
 /// A device asks for such a barrier once the writes that it came back with are saved.
 #[test]
 fn an_early_barrier_costs_no_second_round_even_among_the_heads_or_after_a_change_of_node() {

@@ -1,10 +1,10 @@
 //! Comparisons, whose steps a node answers in jobs while its feed goes on.
 
 use instep_replica::Target;
-use instep_sim::{Options, Tablet, World, secs};
+use instep_sim::{Options, Tablet, World, ms, secs};
 use instep_store::{Half, Harm};
 
-use crate::{cluster, fill};
+use crate::{cluster, fill, link};
 
 /// A writer of 3,000 photos, and `readers` that skip photos, missed an edit to every third one and lost their cursors.
 fn readers_without_cursors(readers: usize) -> (World, Vec<Tablet>) {
@@ -49,6 +49,35 @@ fn a_device_leaves_a_node_whose_disk_stalls_under_its_comparison() {
     world.set_disk_stalled(stalled, true);
     world.try_sync(reader, secs(15)).expect("another owner answers");
     assert!(owners.iter().any(|it| *it != stalled && world.node(*it).feed_stats().totals.comparison_steps > 0));
+    world.settle();
+}
+
+#[test]
+fn a_slow_answer_does_not_undo_the_heads_that_have_changed_meanwhile() {
+    let (mut world, readers) = readers_without_cursors(1);
+    let (reader, owner) = (readers[0], world.owners(readers[0].space)[0]);
+    let writer = world.join(reader.space, &["photo"]);
+    world.sync(writer);
+    let photos = world.list(writer).unwrap();
+    world.reach_only(reader, owner);
+    // The next ask then comes only once jobs are held again.
+    world.set_link(reader, link(100.0, 50));
+    let steps = |world: &World| world.node(owner).feed_stats().totals.comparison_steps;
+    let (mut begun, mut holds) = (steps(&world), 0);
+    world.hold_jobs(owner, Some("answer a comparison"));
+    while world.run_until(secs(10), |world| steps(world) > begun).is_some() {
+        photos.iter().skip(holds).step_by(100).for_each(|photo| _ = world.edit(writer, photo.id));
+        world.run_for(secs(2));
+        world.check_device(reader);
+        (begun, holds) = (steps(&world), holds + 1);
+        world.hold_jobs(owner, None);
+        world.run_for(ms(5));
+        world.hold_jobs(owner, Some("answer a comparison"));
+        world.run_for(ms(100));
+        world.check_device(reader);
+    }
+    assert!(holds > 1);
+    world.hold_jobs(owner, None);
     world.settle();
 }
 

@@ -1,0 +1,125 @@
+//! A tablet loses its role while it writes, discards some of what is refused, gets the role back and retries the rest.
+//!
+//! Other seeds change roles too, but their apps leave the refused list alone.
+
+use std::collections::BTreeSet;
+
+use instep_model::{ChangeId, Role};
+
+use super::{Fault, Run};
+use crate::{Crash, Tablet, World, secs};
+
+impl World {
+    /// The unsaved writes that a tablet lists as refused.
+    fn refused_of(&self, tablet: Tablet) -> Vec<ChangeId> {
+        let listed = self.replica(tablet).refused(tablet.space, None, usize::MAX);
+        assert!(listed.is_ok() || self.machines[tablet.host.0].corrupted, "the refused list cannot be read");
+        listed.into_iter().flat_map(|page| page.items).map(|it| it.id).filter(|id| !self.is_saved(*id)).collect()
+    }
+
+    fn retry_refused(&mut self, tablet: Tablet) {
+        self.release_syncs_from(tablet, &self.refused_of(tablet));
+        let outcome = self.call(tablet, |replica, now| replica.retry_refused(tablet.space, now));
+        self.trace(tablet.host, format_args!("RETRY: {outcome:?}"));
+    }
+
+    /// What a discard gives up: these changes, the rest of their batches, and all batches that follow any of that.
+    fn given_up_with(&self, discarded: &[ChangeId]) -> BTreeSet<ChangeId> {
+        let (mut given_up, mut next) = (BTreeSet::new(), discarded.to_vec());
+        while let Some(id) = next.pop() {
+            let change = &self.record.changes[&id];
+            if given_up.insert(id) {
+                let tree = self.record.trees[&change.tree].changes.iter();
+                next.extend(tree.filter(|other| self.record.changes[other].parents.has(&id)));
+                next.extend(change.batch.and_then(|first| self.record.batches.get(&first)).into_iter().flatten());
+            }
+        }
+        given_up
+    }
+}
+
+impl Run {
+    /// Plays it all, from a world at rest to another.
+    pub(super) fn refuse_and_retry(&mut self) {
+        let tablet = self.pick(&self.tablets.clone());
+        // The story keeps the roles to itself, and has to know what is on the list.
+        let is_unfit = |fault| matches!(fault, Fault::RoleChange | Fault::RestoredDevice | Fault::RestoredCluster);
+        self.faults.retain(|(fault, _)| !is_unfit(*fault));
+        if self.world.record.cluster_restored {
+            return;
+        }
+        self.count(format_args!("RefusalAndRetry"));
+        self.give_role(tablet, Some(Role::Writer));
+        self.select(tablet);
+        self.rest();
+
+        if self.chance(60) {
+            self.world.isolate(tablet);
+        }
+        let (role, steps_before) = (self.pick(&[None, Some(Role::Reader)]), self.pick(&[0, 5, 15]));
+        self.work_among_faults(tablet, steps_before);
+        self.world.grant(&[tablet], role);
+        self.work_among_faults(tablet, 15);
+        self.rest();
+
+        let refused = self.world.refused_of(tablet);
+        let percent = self.pick(&[0, 3, 20]);
+        let discarded = Vec::from_iter(refused.iter().copied().filter(|_| self.chance(percent)));
+        if !self.discard(tablet, &discarded) {
+            return;
+        }
+        self.give_role(tablet, Some(Role::Writer));
+        self.world.retry_refused(tablet);
+        self.work_among_faults(tablet, 5);
+        self.rest();
+        // A crash may have undone the first retry, and an owner that was behind may have answered it.
+        self.world.retry_refused(tablet);
+        self.rest();
+
+        let (given_up, is_excused) =
+            (self.world.given_up_with(&discarded), self.world.machines[tablet.host.0].corrupted);
+        for id in refused {
+            match self.world.is_saved(id) {
+                true => assert!(!given_up.contains(&id), "{id:?} is saved, although a discard had given it up"),
+                false => assert!(given_up.contains(&id) || is_excused, "{id:?} was retried, and is not saved"),
+            }
+        }
+    }
+
+    fn rest(&mut self) {
+        self.undos.drain(..).for_each(|(_, undo)| undo(&mut self.world));
+        self.world.settle();
+    }
+
+    fn give_role(&mut self, tablet: Tablet, role: Option<Role>) {
+        self.rest();
+        let grant = self.world.grant(&[tablet], role);
+        self.world.wait_until("the role is saved", secs(60), |world| world.is_saved(grant));
+    }
+
+    fn work_among_faults(&mut self, tablet: Tablet, steps: usize) {
+        for _ in 0..steps {
+            if self.chance(15) {
+                self.strike();
+            }
+            self.work_at(tablet);
+            self.pass_time();
+        }
+    }
+
+    /// Says whether all of these are durably off the list. A disk may still have a failure in store.
+    fn discard(&mut self, tablet: Tablet, changes: &[ChangeId]) -> bool {
+        for id in changes {
+            self.world.record.changes.entry(*id).and_modify(|change| change.required = false);
+            self.world.trace(tablet.host, format_args!("DISCARD {id:?}"));
+        }
+        let outcome = self.world.call(tablet, |replica, _| {
+            changes.iter().try_for_each(|id| replica.discard_refused(tablet.space, *id).map(drop))?;
+            replica.flush()
+        });
+        if self.chance(30) {
+            self.world.crash(tablet, Crash::PowerLoss);
+        }
+        outcome.is_ok()
+    }
+}
