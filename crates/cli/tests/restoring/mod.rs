@@ -17,6 +17,15 @@ use crate::{ACCESS, Running, Shell, three_nodes};
 /// A thread ends the call that it is in before it stops.
 const UNTIL_STOPPED: &str = "while grep -h ^State /proc/$node/task/*/status | grep -qv stopped; do sleep 0.01; done";
 
+/// As [`three_nodes`], but they have run and have saved the space `old`.
+fn stopped_with_a_space(shell: &Shell) -> (impl Fn(usize) -> Running, impl Sized) {
+    let (start, ports) = three_nodes(shell);
+    let _nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    (start, ports)
+}
+
 fn restore(shell: &Shell, node: usize) -> Running {
     let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --recover");
     Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
@@ -44,12 +53,8 @@ fn in_shell(shell: &Shell, script: &str) {
 #[test]
 fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened() {
     let shell = Shell::new();
-    let (start, _ports) = three_nodes(&shell);
+    let (start, _ports) = stopped_with_a_space(&shell);
     let stolen = generate_key().id();
-    let nodes = [0, 1, 2].map(&start);
-    shell.run(&format!("space create old {ACCESS}"));
-    shell.run("cluster status c --wait 30");
-    drop(nodes);
     in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup");
     let nodes = [0, 1, 2].map(&start);
     shell.run(&format!("space create new {ACCESS}"));
@@ -80,13 +85,9 @@ fn former_nodes(shell: &Shell) -> serde_json::Value {
 
 /// Restores six nodes. Only the first three have backups, of the space "old", and they have been removed since.
 fn restore_with_removed_nodes(shell: &Shell) -> (Vec<Running>, impl Sized) {
-    let (start, first_ports) = three_nodes(shell);
-    let mut nodes = Vec::from([0, 1, 2].map(&start));
-    shell.run(&format!("space create old {ACCESS}"));
-    shell.run("cluster status c --wait 30");
-    nodes.clear();
+    let (start, first_ports) = stopped_with_a_space(shell);
     in_shell(shell, "mkdir backup; cp -a d0 d1 d2 c/cluster.toml backup");
-    nodes.extend([0, 1, 2].map(&start));
+    let mut nodes = Vec::from([0, 1, 2].map(&start));
     shell.run("cluster status c --wait 30");
     let ports = [(); 3].map(|()| reserve_port());
     for (node, (_, address)) in (3..).zip(&ports) {
@@ -236,11 +237,7 @@ fn a_space_that_comes_back_after_the_operator_has_looked_is_not_opened_unseen() 
 #[test]
 fn a_second_restore_is_not_opened_on_a_list_that_was_made_while_a_node_was_down() {
     let shell = Shell::new();
-    let (start, _ports) = three_nodes(&shell);
-    let nodes = [0, 1, 2].map(&start);
-    shell.run(&format!("space create old {ACCESS}"));
-    shell.run("cluster status c --wait 30");
-    drop(nodes);
+    let (start, _ports) = stopped_with_a_space(&shell);
     let [restored @ .., down] = [0, 1, 2].map(|node| restore(&shell, node));
     shell.run("cluster status c --wait 30");
     drop(down);
@@ -446,11 +443,7 @@ fn backups_of_a_release_that_left_no_mark_close_the_spaces_and_its_own_folders_d
 #[test]
 fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
     let shell = Shell::new();
-    let (start, _ports) = three_nodes(&shell);
-    let nodes = [0, 1, 2].map(&start);
-    shell.run(&format!("space create old {ACCESS}"));
-    shell.run("cluster status c --wait 30");
-    drop(nodes);
+    let (start, _ports) = stopped_with_a_space(&shell);
     in_shell(&shell, "mkdir backup; cp -a d0 d1 d2 backup");
     let (nodes, (_port, address)) = ([0, 1, 2].map(&start), reserve_port());
     let replace = format!("cluster replace-node c 1 --address {address}");
