@@ -33,6 +33,17 @@ fn every_write_that_was_reported_durable_survives_an_abort() {
 }
 
 #[test]
+fn a_read_only_device_does_not_wait_for_the_cluster() {
+    let (folder, device, space) = alone();
+    let note = space.submit(Write::create("note".parse().unwrap(), numbered(1)), |_| ()).unwrap();
+    device.close().unwrap();
+    let device = Device::open_with(&folder, Options { read_only: true, ..Options::default() }).unwrap();
+    let (space, limit) = (device.space(device.space_id("north")).unwrap(), Duration::from_secs(5));
+    assert!(matches!(space.wait_saved(&note, limit), Err(Error::ReadOnly)));
+    assert!(matches!(space.sync(limit), Err(Error::ReadOnly)));
+}
+
+#[test]
 fn closing_finishes_submitted_writes_and_ends_every_wait() {
     let (folder, device, space) = alone();
     let (tell, told) = mpsc::channel();
