@@ -156,3 +156,24 @@ In a later seed, a node's index had one change of a batch of four. It had fetche
 [the manual](../docs/replication.md) says. The check allowed that only after a loss. It now also does while the node changes its map, and still never for a node that serves.
 
 Another seed ran `verify` 0.4 s after it had made a sector of a device's file unreadable, and `verify` rightly said so. Such a device now runs for 30 s first, in which its scrub has to mend the file.
+
+## The planted bugs, run again for 0.8.0
+
+The seeds had found none of the lost data and wrong answers that testers found in 0.7.0. They were given the faults that they lacked, and then all 97 planted bugs were run.
+The named tests caught their 55. Of the 42 that were left to the seeds, 37 were caught within 131 seeds, and these five were not within 400:
+
+| planted bug | caught at seed | now |
+|---|---|---|
+| a repeat is called saved by its record alone | 407 | as it was |
+| an index is trusted although its files disagree | 747 | as it was |
+| a round that goes on at another node ignores the device's cursors | 1,598 | a new scenario, in which cursors are lost in mid-round |
+| one owner alone checks membership | 2,373 | names a scenario that there already was |
+| the feed overtakes a comparison's answer | none of 3,000 | a new scenario |
+
+The last takes a job that is slower than a beat, on the one step whose answer has entries, and an edit to one of those. Its scenario holds each step in turn. The first form of that caught the bug only by luck: it let two steps
+through at once, and checked the device too late, when the comparison had already mended the heads. So it was tried with five seeds.
+
+One kind was still out of reach: no seed's app ever discarded or retried a refused write. One seed in seven now ends so, which leaves every seed's earlier course as it was. A retry that offers a part of a batch is caught at seed 115.
+In 1,500 such seeds the product was never wrong, and the new check twice: it took a failed write for a listed one, and held a waiting `sync` to a change that had been refused and was then retried.
+
+A build for each bug would have taken hours. So for this run all were built into one program, each as a second body of its function behind a variable of the environment.
