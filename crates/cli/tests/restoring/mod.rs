@@ -193,6 +193,9 @@ fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
     // A folder that is older than the removal cannot tell it from the replacement of a leaked key.
     in_shell(&shell, "rm c/node-1.removed");
     shell.fails(1, "cluster open c", "node 1 has left the map, and this folder does not say how");
+    // Nor can one in which an earlier release has noted it.
+    in_shell(&shell, "touch c/node-1.removed");
+    shell.fails(1, "cluster open c", "node 1 has left the map, and this folder does not say how");
     in_shell(&shell, "echo 'removed, not replaced' >c/node-1.removed");
     shell.fails(1, "cluster open c", "which have left the map");
     wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));

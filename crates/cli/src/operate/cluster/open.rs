@@ -53,14 +53,19 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
 
 /// A node is replaced if its key has leaked, and that key reads all that is saved while the map has it.
 fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> {
-    match map.nodes.iter().find(|node| Retirement::of(folder, node.index) == Some(Retirement::Replaced)) {
-        Some(NodeInfo { index, .. }) => bail!(
-            "nothing was opened: node {index} had been replaced, and the restore has made its key valid again; run \
+    for NodeInfo { index, .. } in &map.nodes {
+        let how = match Retirement::of(folder, *index) {
+            Some(Retirement::Replaced) => "replaced",
+            Some(Retirement::Unstated) => "replaced or removed",
+            Some(Retirement::Removed) | None => continue,
+        };
+        bail!(
+            "nothing was opened: node {index} had been {how}, and the restore has made its key valid again; run \
              `instep cluster replace-node` for it once more or, if that key cannot have leaked, delete {}",
             Retirement::mark(folder, *index).display()
-        ),
-        None => Ok(()),
+        );
     }
+    Ok(())
 }
 
 /// A survey that shows every closed space, with all that the backups have of it.
@@ -75,11 +80,12 @@ async fn settled(folder: &ClusterFolder, client: &Client, accept_loss: bool) -> 
                 Some(Retirement::Replaced) => _ = passed_over.insert(index, "was replaced, so its key may have leaked"),
                 _ if accept_loss && !calling.contains(&index) => _ = passed_over.insert(index, "is away"),
                 Some(Retirement::Removed) => _ = awaited.insert(index),
-                None => bail!(
+                Some(Retirement::Unstated) | None => bail!(
                     "nothing was opened: node {index} has left the map, and this folder does not say how; if it was \
-                     removed and its key cannot have leaked, write the line \"{}\" to {}, or else make that file empty",
-                    Retirement::REMOVED.trim_end(),
-                    Retirement::mark(folder, index).display()
+                     removed and its key cannot have leaked, write the line \"{}\" to {}, or else \"{}\"",
+                    Retirement::REMOVED,
+                    Retirement::mark(folder, index).display(),
+                    Retirement::REPLACED
                 ),
             }
         }

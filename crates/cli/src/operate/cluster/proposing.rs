@@ -80,11 +80,13 @@ pub async fn propose(
 pub enum Retirement {
     Removed,
     Replaced,
+    /// Up to 0.7.0 the file was empty in either case.
+    Unstated,
 }
 
 impl Retirement {
-    /// Up to 0.7.0 the file was empty in either case.
-    pub const REMOVED: &str = "removed, not replaced\n";
+    pub const REMOVED: &str = "removed, not replaced";
+    pub const REPLACED: &str = "replaced";
 
     pub fn mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
         folder.node_key(index).with_extension("removed")
@@ -93,18 +95,20 @@ impl Retirement {
     pub fn of(folder: &ClusterFolder, index: NodeIndex) -> Option<Self> {
         match fs::read(Self::mark(folder, index)) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            Ok(text) if text.trim_ascii() == Self::REMOVED.trim().as_bytes() => Some(Self::Removed),
-            _ => Some(Self::Replaced),
+            Ok(text) if text.trim_ascii() == Self::REMOVED.as_bytes() => Some(Self::Removed),
+            Ok(text) if text.trim_ascii() == Self::REPLACED.as_bytes() => Some(Self::Replaced),
+            _ => Some(Self::Unstated),
         }
     }
 
     fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
-        if Self::of(folder, index) == Some(Self::Replaced) {
+        // A removal does not make a key safe that an earlier command may have replaced.
+        if self == Self::Removed && Self::of(folder, index).is_some() {
             return Ok(());
         }
         let path = Self::mark(folder, index);
         let mut draft = durable::draft_of(&path)?;
-        draft.write_all(if self == Self::Removed { Self::REMOVED.as_bytes() } else { b"" })?;
+        writeln!(draft, "{}", if self == Self::Removed { Self::REMOVED } else { Self::REPLACED })?;
         Ok(durable::keep(draft, &path)?)
     }
 }
