@@ -18,10 +18,9 @@ The answer passes the stream and its credit, since a stopped inbox gives no more
 
 **When it is asked.**
 
-- For queued changes, whenever another device's head arrives without its change. The oldest 16 are asked about, and more while those turn out to be covered.
-- For held content, only where the feed may not go on from the device's own state: in a comparison, while the digest differs, or from a cursor that a sample has given. Asking always would send about 100 bytes up for each 40 that come down when heads run ahead on a thin link.
-
-So one case is not asked about: the first round of a session whose cursor was stored in the middle of the comparison after a restore, for a pinned object or with heads that run ahead. The pull then finds the loss, as it always did.
+- For queued changes, whenever another device's head arrives without its change. The oldest 16 are asked about, and more while those turn out to be covered. So are the latest of each branch, which alone decide the heads.
+- For refused changes, once after each opening, when their object's heads move.
+- For held content, only where the feed may not go on from the device's own state: in a comparison, while the digest differs, or after a node's start until the digests have matched. Asking always would send about 100 bytes up for each 40 that come down when heads run ahead on a thin link.
 
 **Wrong guess.** That the map's version tells a device of a restore. It changes for other reasons too, and would have sent whole crowds from their relays to the owners.
 

@@ -13,3 +13,19 @@
 **Tests.** `reads::heads::heads_that_a_restore_sets_back…` and `heads_cover_what_the_device_holds_although…` in `crates/replica`.
 
 **Cost.** That of the question. Only the node knows how much of a history it has lost, so all of it is offered, and changes that it still has count as unsaved until their verdicts.
+
+## Heads that come by the feed
+
+**Found by** a review, for a link that is cut during the comparison. Writing its test showed that no cut is needed.
+
+**Symptom.** A pinned object, or one whose heads ran ahead, had been edited in the restored cluster. Its heads then left out what the device held, until the next pull.
+
+**Cause.** The device trusted a session's first round unless it had sent samples. But a restored node takes a later cursor of a boot that it knows for the end of its backup. It also gives cursors of its own before a comparison is over, and the next session went on from those.
+
+**Fix.** No restore happens without a start. So when a frame's cursor names a boot that the stored one does not, the device stores a mark with it, and asks the node until all digests have matched.
+
+**Not chosen.** Having the node turn down a cursor that lies beyond its log: that also follows a plain power cut, and would have a whole crowd send samples. Marking only while the digest differs: that misses the case without a cut.
+
+**Tests.** `reads::heads::so_do_a_pinned_objects…` and `and_if_the_comparison…`.
+
+**Cost.** In its first catch-up after any owner's restart, a device asks about held objects whose heads come without their changes. If it is on a relay, it goes to an owner for that.

@@ -1,6 +1,6 @@
 # A restored device calls a saved write refused
 
-**Found by** a model testing the clients. **Fixed for a creation, open for an edit.**
+**Found by** a model testing the clients.
 
 **Symptom.** A folder was copied with a refused write in it. The write was retried and saved, and another device edited the object. The copy, which skipped the type, was restored and synced, and still called the write refused.
 
@@ -8,12 +8,15 @@
 
 **Fix.** The cluster shows no object without its first change, so the arrival of the root takes a refused creation off the list.
 
-**Left.** For an edit, the heads of a skipped object prove nothing either way. A retry or a pin sets it right. None of these has been tried:
+For an edit, the heads of a skipped object prove nothing either way:
 
-| option | what stands against it |
+| option | why not, or why |
 |---|---|
 | answer `not_held` once the heads have moved | every true refusal in a busy skipped object would lose its reason, and the list would still have it |
 | fetch such an object | content of a type that is not selected, and a fourth state for objects |
-| ask a node whether the history has the change | exact. A recall looks only at heads, so it takes a new message, which `sync` has to wait for |
+| ask the node whenever the heads move | a refusal can stay for good, and would stop the stream for a round trip at each beat |
+| **ask the node once after each opening** | Chosen. The retry was made before the copy was opened. The device [already asks](../what-new-heads-cover.md) before it takes such heads, so `sync` waits for the answer by itself |
 
-**Tests.** `lacking::a_refused_creation_is_saved…` in `crates/replica`. `so_is_a_refused_edit…` is expected to fail.
+**Tests.** `lacking::a_refused_creation_is_saved…` and the three after it, in `crates/replica`.
+
+**Cost.** 32 bytes up for each refused change of an object that moves, once after each opening, and about 100 bytes of memory for each refused change.

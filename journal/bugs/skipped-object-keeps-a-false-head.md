@@ -10,9 +10,15 @@
 
 **What that first missed,** as a model testing it found: an object that the device had created itself, and that the index did not have yet.
 
+**Three more ways to it,** of which a review found the first two, and reading the code the third:
+
+| when | cause | fix |
+|---|---|---|
+| The device restarts before the verdict on a batch or a large payload | That the heads cover the change was kept only in memory | It is stored, in the commit that moves the heads. The note has a hash of those heads, so one that outlives a restore says nothing |
+| The edit is on a branch of its own, behind more than 16 that wait | The device gave up asking after 16 | It also asks about the latest change of each branch |
+| Another head comes, from an owner that has it before the edit in its order | Only the new head's place was asked for, so the edit no longer seemed covered | While there is a note, all heads' places are |
+
 **Tests.** `reads::heads` in `crates/replica`.
 
-**Cost.** The space's stream waits a round trip for each frame that has such heads, and a device on a relay goes to its owner for the answer.
-
-**Left.** A change of a batch, or with a large payload, stays queued until its verdict, and that the heads cover it is kept only in memory. If the device restarts in between, the false head shows until the verdict and a barrier (`nor_does_it_after_a_restart…` is expected to fail).
-A stored note would cure it, and has not been tried. It would have to be written again whenever the heads move: one that outlived a restore would let an unsaved change leave the outbox.
+**Cost.** The space's stream waits a round trip for each frame that has such heads, and a device on a relay goes to its owner for the answer. A note takes about 130 bytes, and only an object that another device has edited before the verdict has one.
+It holds at most 32,768 branches.

@@ -88,7 +88,7 @@ impl Space {
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
         let started = Instant::now();
         let mut state = self.entry_now(object)?.state;
-        if state == State::Skipped {
+        if state == State::Skipped || self.driver.read(|replica| replica.has_unconfirmed_pin(self.id, object))? {
             self.pin(object)?;
         }
         loop {

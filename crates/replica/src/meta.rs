@@ -38,6 +38,8 @@ pub(crate) enum Table {
     BatchCopies = b'x',
     /// The big-endian number of a queued change that is saved; its id.
     Verdicts = b'v',
+    /// A tree id; a hash of its known heads, and queued changes that those cover without naming them.
+    Buried = b'a',
     /// A change id; the reason, the change's number and its batch's, that batch's length, then an encoded `Record`.
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.
@@ -55,6 +57,8 @@ pub(crate) enum Table {
     Left = b'l',
     /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
     Outdated = b'h',
+    /// No name and no value. A cursor has passed into another boot of a node, and not all digests have matched since.
+    Unproven = b't',
     /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
     Names = b'n',
 }
@@ -67,7 +71,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 18] = [
+    pub const OF_A_SPACE: [Self; 20] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -78,6 +82,7 @@ impl Table {
         Self::Batches,
         Self::BatchCopies,
         Self::Verdicts,
+        Self::Buried,
         Self::Refused,
         Self::Discarded,
         Self::DiscardedApart,
@@ -85,6 +90,7 @@ impl Table {
         Self::Keys,
         Self::Changed,
         Self::Outdated,
+        Self::Unproven,
         Self::Names,
     ];
 

@@ -215,6 +215,11 @@ impl Replica {
         if pinned { space.pin(core, object) } else { space.unpin(core, object) }
     }
 
+    /// Whether the object has a pin that a power cut may undo.
+    pub fn has_unconfirmed_pin(&self, space: SpaceId, object: TreeId) -> Result<bool> {
+        self.space(space).map(|space| space.pins.has(object) && space.pinned_at > self.durable())
+    }
+
     /// Moves a pending object to the front of the queue; [`crate::Event::Changed`] tells when it has come. A skipped
     /// object has to be pinned, which does this too.
     pub fn want(&mut self, space: SpaceId, object: TreeId, now: Now) -> Result<()> {

@@ -12,7 +12,7 @@ use instep_store::{Damage, Stub};
 use instep_wire::{Cursor, Cut, Goal};
 
 use crate::{
-    Error, Event, Result, State,
+    Commit, Error, Event, Result, State,
     changed::ChangedLog,
     core::Core,
     meta::{self, Joined, Table, undamaged},
@@ -54,9 +54,13 @@ pub(crate) struct Space {
     pub id: SpaceId,
     pub joined: Joined,
     pub cursors: BTreeMap<TypeName, Cursor>,
+    /// Whether they may have led into a restored cluster's logs. See [`Space::may_set_back`].
+    pub are_cursors_unproven: bool,
     /// Where the round that was last begun ends, while it is unfinished and nothing later has been shown.
     pub goal: Option<Goal>,
     pub pins: Pins,
+    /// The commit of the latest pin.
+    pub pinned_at: Commit,
     pub members: Members,
     pub stored_name: Option<String>,
     pub outbox: Outbox,
@@ -97,8 +101,10 @@ impl Space {
             id,
             joined,
             cursors: BTreeMap::new(),
+            are_cursors_unproven: false,
             goal: None,
             pins: Pins::default(),
+            pinned_at: Commit(0),
             members: Members::new(id, core.config.map.admin),
             stored_name: None,
             outbox: Outbox::default(),
@@ -144,6 +150,8 @@ impl Space {
             let cursor = meta::decode(&value).or_else(|_| meta::decode::<Cut>(&value).map(Cursor::from));
             self.cursors.extend(ty.zip(cursor.ok()));
         }
+        let unproven = undamaged(store.meta(&Table::Unproven.key(id, &[])))?;
+        self.are_cursors_unproven = unproven.is_none_or(|record| record.is_some());
         self.cursors.values().next_back().into_iter().for_each(|cursor| self.route.resume_from(&cursor.heads));
         self.pins = Pins::load(store, id)?;
         let members = TypeName::members();

@@ -1,7 +1,8 @@
 //! An application's key for a write, and the tag by which the device knows that write's object without a record of it.
 //!
 //! A folder that is restored from a copy lacks the records of later keys. The objects come back with their roots, so a
-//! keyed object's nonce starts with a tag: a hash of the key and the whole write, which only this device can make.
+//! keyed object's nonce starts with a tag: a hash of the key and the last write, and then one of the batch's earlier
+//! writes too. Only this device can make them.
 
 use instep_model::{Kind, Nonce};
 
@@ -10,7 +11,9 @@ use crate::{Content, Error, Result, Stager, Target};
 const KEY_BYTES: usize = 256;
 
 /// The start of every tag, which tells nearly all other nonces apart.
-const TAG_START: [u8; 2] = [0x6b, 0xe7];
+const TAG_START: u8 = 0x6b;
+/// So much of a tag stands for the key and the last write, whatever came before that in its batch.
+pub(crate) const LAST_WRITE_BYTES: usize = 9;
 
 /// It leaves four random bytes of the nonce. A repeat that cannot know of the first write thus makes another object,
 /// and not a second first change, which could win over later edits.
@@ -18,7 +21,7 @@ pub(crate) type Tag = [u8; 12];
 
 /// The tag in a nonce, if it seems to have one.
 pub(crate) fn tag_of(nonce: &Nonce) -> Option<&Tag> {
-    nonce.first_chunk().filter(|tag| tag.starts_with(&TAG_START))
+    nonce.first_chunk().filter(|tag| tag[0] == TAG_START)
 }
 
 /// A hash of the writes before a batch's last.
@@ -70,10 +73,12 @@ impl Stager {
     /// Ties the `last` write's content to its key. Call it before [`Stager::sign`].
     pub fn tag(&self, key: &WriteKey, last: &mut Content) {
         let mut hasher = blake3::Hasher::new_derive_key("instep: the tag of a keyed write");
-        last.add_to(hasher.update(self.key.seed()).update(&key.earlier));
-        let mut tag = Tag::default();
-        hasher.update(key.text.as_bytes()).finalize_xof().fill(&mut tag);
-        tag[..TAG_START.len()].copy_from_slice(&TAG_START);
+        last.add_to(hasher.update(self.key.seed()));
+        let of_last = hasher.update(key.text.as_bytes()).finalize();
+        let of_batch = blake3::keyed_hash(of_last.as_bytes(), &key.earlier);
+        let mut tag: Tag = [TAG_START; _];
+        tag[1..LAST_WRITE_BYTES].copy_from_slice(&of_last.as_bytes()[1..LAST_WRITE_BYTES]);
+        tag[LAST_WRITE_BYTES..].copy_from_slice(&of_batch.as_bytes()[LAST_WRITE_BYTES..size_of::<Tag>()]);
         last.tag = Some(tag);
     }
 }

@@ -4,6 +4,7 @@ use std::{fs, path::Path, process::Command};
 
 use instep_device::{Content, Device, Error, Write};
 use instep_disk::RealDisk;
+use instep_model::Role;
 use instep_store::{Config, device::Store};
 
 use crate::site::*;
@@ -169,7 +170,7 @@ fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced
     let (device, space) = site.open("tablet", only(["note"]));
     let first = create(&space);
     space.change(first[0].id, numbered(8)).unwrap();
-    space.batch_keyed("sheet", timesheet(2, 1)).unwrap();
+    let sheet = space.batch_keyed("sheet", timesheet(2, 1)).unwrap().pop().unwrap();
     space.sync(WAIT).unwrap();
     device.close().unwrap();
     restore();
@@ -187,7 +188,36 @@ fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced
     space.wait_saved(&first[0], WAIT).unwrap();
     assert_eq!(bytes_of(&space, first[1].id), pixels);
     assert_eq!(space.batch_keyed("sheet", timesheet(2, 1)).unwrap(), []);
+    assert_eq!(space.create_keyed("note", "sheet", numbered(1)).unwrap(), sheet);
     // A counter that was restored too gives its keys again, and those writes must not be lost.
     assert_eq!(space.batch_keyed("sheet", timesheet(2, 8)).unwrap().len(), 3);
     assert_ne!(space.create_keyed("note", "form", numbered(9)).unwrap().id, first[0].id);
+}
+
+#[test]
+fn nor_does_it_call_a_key_refused_whose_write_was_discarded_and_made_again() {
+    let site = Site::start();
+    let (device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    site.cluster.revoke(site.space, &[device.id()]);
+    let (device, space) = site.open_with("tablet", only(["note"]), offline());
+    let refused = space.create_keyed("note", "form", numbered(7)).unwrap();
+    device.close().unwrap();
+    let (device, space) = site.open("tablet", only(["note"]));
+    assert!(matches!(space.wait_saved(&refused, WAIT), Err(Error::Refused(_))));
+    device.close().unwrap();
+    let restore = back_up_a_new_tablet(&site);
+    site.cluster.grant(site.space, &[device.id()], Role::Writer);
+
+    let (device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    space.discard_refused(refused.change).unwrap();
+    let saved = space.create_keyed("note", "form", numbered(7)).unwrap();
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    restore();
+    let (_device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    assert_eq!(space.create_keyed("note", "form", numbered(7)).unwrap(), saved);
 }

@@ -13,7 +13,7 @@ use crate::{
     meta::{self, Table},
     replay::Replay,
     space::Space,
-    write_key::{Earlier, NONE_EARLIER, Tag, tag_of},
+    write_key::{Earlier, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
 };
 
 /// What a key has created. The hash of its batch's earlier writes is stored after it, but was not up to 0.7.0.
@@ -110,10 +110,13 @@ impl Space {
             |old: Option<Earlier>| key.earlier == NONE_EARLIER || old.is_none_or(|it| it == key.earlier);
         let first = match self.created_with(core, &name)? {
             Some((old, earlier)) if old.is_repeated_by(&new) && is_same_batch(earlier) => {
-                Some((old.object, old.change))
+                // If this folder is from a copy, the refused write may have been discarded and made again since.
+                let is_refused = self.refused.changes.contains_key(&old.change);
+                let again = if is_refused { self.tagged_with(core, ty, key, tag)? } else { None };
+                again.or(Some((old.object, old.change)))
             }
             Some((old, _)) => return Err(Error::KeyReused(old.object)),
-            None => self.tagged_with(core, ty, tag)?,
+            None => self.tagged_with(core, ty, key, tag)?,
         };
         match first {
             Some((_, change)) if self.refused.changes.contains_key(&change) => {
@@ -171,10 +174,16 @@ impl Space {
         }
     }
 
-    /// The object that has come back with this tag, and its first change.
-    fn tagged_with(&self, core: &Core, ty: &TypeName, tag: &Tag) -> Result<Option<(TreeId, ChangeId)>> {
-        let Some(record) = core.store.meta(&Table::Keys.key(self.id, &name_of_tag(ty, tag)))? else { return Ok(None) };
-        let object = meta::decode(&record)?;
+    /// The object that has come back with this tag, and its first change. A last write alone stands for its batch.
+    fn tagged_with(&self, core: &Core, ty: &TypeName, key: &WriteKey, tag: &Tag) -> Result<Option<(TreeId, ChangeId)>> {
+        let name = Table::Keys.key(self.id, &name_of_tag(ty, tag));
+        let (mut record, type_at) = (core.store.meta(&name)?, name.len() - ty.as_str().len());
+        if record.is_none() && key.earlier == NONE_EARLIER {
+            let start = &name[..type_at - tag.len() + LAST_WRITE_BYTES];
+            let batches = core.store.scan_meta(start, start).collect::<Result<Vec<_>, _>>()?;
+            record = batches.into_iter().find(|(it, _)| it.get(type_at..) == name.get(type_at..)).map(|(_, it)| it);
+        }
+        let Some(object) = record.map(|record| meta::decode(&record)).transpose()? else { return Ok(None) };
         let stub = match self.locate(core, object) {
             // A restored cluster has lost it.
             Err(Error::NotFound(_)) => return Ok(None),

@@ -3,6 +3,7 @@
 //! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
 
 mod batches;
+mod buried;
 mod keyed;
 mod leaving;
 mod long_write;
@@ -23,6 +24,7 @@ use std::{
 };
 
 use batches::{Batches, Size};
+use buried::Buried;
 use foldhash::HashMap;
 use instep_model::{ChangeId, DeviceId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_store::{Offset, Stub, device::Store};
@@ -245,6 +247,7 @@ pub(crate) struct Outbox {
     payloads: BTreeSet<(u64, Seq)>,
     /// The changes by the start of each parent's id, unless that is the root.
     children: BTreeSet<(u64, Seq)>,
+    buried: HashMap<TreeId, Buried>,
     /// Trees whose entry or queued changes have moved since their overlay was made.
     pub stale: BTreeMap<TreeId, News>,
     /// Changes that are free to leave, and did not fit in their commit.
@@ -298,6 +301,7 @@ impl Outbox {
         (outbox.batches, outbox.broken) = Batches::load(store, space, &earlier.batches, &outbox.changes)?;
         outbox.batches.lasts().collect::<Vec<_>>().into_iter().for_each(|last| outbox.note_taken(last));
         outbox.keep_clear_of(marks);
+        outbox.buried = buried::load(store, space)?;
         Ok(outbox)
     }
 
@@ -340,6 +344,7 @@ impl Outbox {
             unsaved,
             payloads,
             children,
+            buried,
             stale,
             put_off,
             batches: _,
@@ -359,6 +364,7 @@ impl Outbox {
         self.unsaved.extend(unsaved);
         self.payloads.extend(payloads);
         self.children.extend(children);
+        self.buried.extend(buried);
         self.stale.extend(stale);
         self.put_off.extend(put_off);
         for (ty, TypeOverlay { trees, hash, created, present }) in types {

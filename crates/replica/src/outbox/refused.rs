@@ -106,6 +106,8 @@ pub(crate) struct RefusedList {
     order: BTreeSet<(Seq, ChangeId)>,
     by_batch: BTreeSet<(Seq, Seq, ChangeId)>,
     by_tree: BTreeSet<(TreeId, ChangeId)>,
+    /// Those that no node has been seen to lack since they were listed or read.
+    unchecked: BTreeSet<(TreeId, ChangeId)>,
     /// How many of the changes have each large payload.
     pub payloads: BTreeMap<PayloadKey, usize>,
     /// Writes taken back after a failed fsync. The application never had them confirmed, so a restart may forget them.
@@ -176,6 +178,7 @@ impl RefusedList {
         self.order.insert((place.seq, id));
         self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));
+        self.unchecked.insert((tree, id));
         let is_first = record.change.is_first();
         self.changes.insert(id, Rejection { tree, reason, place, is_first, large: large.map(Box::new) });
     }
@@ -185,6 +188,7 @@ impl RefusedList {
         self.order.remove(&(rejection.place.seq, *id));
         self.by_batch.remove(&(rejection.place.last, rejection.place.seq, *id));
         self.by_tree.remove(&(rejection.tree, *id));
+        self.unchecked.remove(&(rejection.tree, *id));
         self.orphans.remove(id);
         if let Some(btree_map::Entry::Occupied(mut uses)) = rejection.large.clone().map(|key| self.payloads.entry(*key))
         {
@@ -222,6 +226,15 @@ impl RefusedList {
 
     pub fn has_tree(&self, tree: TreeId) -> bool {
         self.by_tree.range((tree, ChangeId([0; 32]))..).next().is_some_and(|(first, _)| *first == tree)
+    }
+
+    pub fn has_unchecked(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+
+    /// The changes that a node may have saved for all that is known, by tree, from `first` on.
+    pub fn unchecked_from(&self, first: TreeId) -> impl Iterator<Item = (TreeId, ChangeId)> {
+        self.unchecked.range((first, ChangeId([0; 32]))..).copied()
     }
 
     /// A tree's first change, if that is listed.
@@ -306,6 +319,13 @@ impl Space {
         self.uncommitted.changed(&record.ty, object);
         self.meter.moved = true;
         Ok(())
+    }
+
+    /// Takes in whether a node has a change, which may be on the list.
+    pub fn check_refusal(&mut self, core: &mut Core, id: ChangeId, is_saved: bool) -> Result<()> {
+        let Some(rejection) = self.refused.changes.get(&id) else { return Ok(()) };
+        self.refused.unchecked.remove(&(rejection.tree, id));
+        if is_saved { self.pardon(core, id) } else { Ok(()) }
     }
 
     /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.

@@ -198,6 +198,7 @@ impl Space {
             let mut shown = if is_upset { self.place_anew(core, &ty, tree, stub.as_ref())? } else { stored };
             self.outbox.note_held(tree, &shown);
             shown.extend(still_covered);
+            shown.extend(stub.iter().filter(|_| is_upset).flat_map(|stub| self.outbox.buried_under(stub)));
             shown.extend(stub.iter().flat_map(|stub| self.outbox.among_heads(tree, &stub.known, is_upset)));
             // A tree that is present shows exactly what its heads cover, whatever a beat implied.
             shown.extend(due.iter().filter(|_| stub.as_ref().is_some_and(|stub| !stub.is_present())));
@@ -210,6 +211,10 @@ impl Space {
             due.iter().filter(|seq| !is_covered(seq)).for_each(|seq| self.offers.offer_again(*seq));
             let mut leaving = self.outbox.free_to_leave(covered.iter().copied().chain(proven).collect());
             self.outbox.put_off_beyond(tree, &mut leaving, &mut slice_bytes);
+            if retiring {
+                self.outbox.note_buried((&mut core.store, self.id), (tree, stub.as_ref()), &covered, &leaving)?;
+                self.mark_not_lost(core, covered.iter().copied().filter(|seq| !leaving.contains(seq)));
+            }
             for seq in covered.iter().filter(|seq| !leaving.contains(seq)).chain(&leaving) {
                 // A parent that the index still has as a head becomes one again.
                 let queued = &self.outbox.changes[seq];
@@ -242,6 +247,12 @@ impl Space {
             core.clock.again();
         }
         Ok(())
+    }
+
+    /// Marks rescued changes as saved which the index has `covered`, although they stay behind a large payload.
+    fn mark_not_lost(&mut self, core: &mut Core, covered: impl Iterator<Item = Seq>) {
+        let shown = covered.filter(|seq| Lane::of(*seq) == Lane::Lost && !self.outbox.needs_verdict(*seq));
+        BTreeSet::from_iter(shown).into_iter().for_each(|seq| self.mark_saved(core, seq));
     }
 
     /// How much may leave the outbox in the next commit. On a tight disk a backlog must not outrun the flushes.

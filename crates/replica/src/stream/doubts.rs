@@ -6,16 +6,19 @@
 //!
 //! A node's heads of a tree cover a start of its order of that tree's changes. So the inbox waits while the node is asked
 //! where the changes and the heads lie in that order.
+//!
+//! The heads may also cover a change on the refused list: if this folder is from a copy, the change may have been retried
+//! and saved since. That was before the folder was opened, so the node is asked about each only once.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::Stub;
-use instep_wire::{End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
+use instep_wire::{Cursor, End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
 use super::{Source, steps::Step};
-use crate::{Result, core::Core, space::Space};
+use crate::{Result, core::Core, meta::Table, space::Space};
 
 /// One wait asks for this many of a batch's trees at most.
 const TREES_AHEAD: usize = 1024;
@@ -49,13 +52,41 @@ struct Finding {
 }
 
 impl Space {
-    /// Whether new heads from `source` may fail to cover a type's held content. Only its digest shows that the feed goes
-    /// on from a state that the device has had.
+    /// Whether new heads from `source` may fail to cover a type's held content.
+    ///
+    /// A restored node takes a later cursor for the end of its backup, and gives cursors of its own before the comparison
+    /// is over. So after a node's start, only a digest shows that the feed goes on from a state that the device has had.
     pub(super) fn may_set_back(&self, ty: &TypeName, source: Source) -> bool {
         let is_held = self.joined.selection.contains(ty) || !self.pins.of_type(ty).is_empty();
         let Some(session) = self.session.as_ref().filter(|_| is_held && !ty.is_members()) else { return false };
         let followed = session.types.get(ty).filter(|followed| !followed.matched);
-        source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || session.has_sent_samples)
+        source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || self.are_cursors_unproven)
+    }
+
+    /// Before a frame with this `cursor` is applied: notes if it is of a boot that the type's own cursor is not.
+    pub(super) fn doubt_cursor(&mut self, core: &mut Core, ty: &TypeName, cursor: &Cursor) -> Result<()> {
+        let followed = self.session.as_ref().and_then(|session| session.types.get(ty));
+        if self.are_cursors_unproven || followed.is_none_or(|followed| followed.matched) {
+            return Ok(());
+        }
+        let has_trees = core.store.summary(self.id, ty).trees > 0;
+        let boot_of = |node| Some(self.cursors.get(ty)?.heads.position(node)?.boot);
+        let mut positions = cursor.partial.iter().map(|(_, cut)| cut).chain([&cursor.heads]).flat_map(|cut| &cut.0);
+        if has_trees && positions.any(|position| boot_of(position.node) != Some(position.boot)) {
+            self.are_cursors_unproven = true;
+            Table::Unproven.put(&mut core.store, self.id, &[], &())?;
+        }
+        Ok(())
+    }
+
+    /// Ends that doubt if every type's digest has matched.
+    pub(super) fn prove_cursors(&mut self, core: &mut Core) -> Result<()> {
+        let session = self.session.as_ref().filter(|session| self.are_cursors_unproven && session.started);
+        if session.is_some_and(|session| session.types.values().all(|followed| followed.matched)) {
+            self.are_cursors_unproven = false;
+            Table::Unproven.remove(&mut core.store, self.id, &[])?;
+        }
+        Ok(())
     }
 
     /// Gets the outbox ready for the first of `steps`. If that has to wait for the node, says false.
@@ -97,16 +128,19 @@ impl Space {
         let Step::Ready { tree, told: told @ (Told::Heads(_) | Told::Difference(_)), .. } = step else {
             return Ok(None);
         };
-        let is_queued = || {
+        let has_changes = || {
             let mut first = TreeId::default();
             first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
-            let next = self.outbox.types.get(ty).and_then(|queued| queued.trees.range(first..).next());
-            next.is_some_and(|next| next.prefix() == tree.prefix())
+            let queued = self.outbox.types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
+            let refused = self.refused.unchecked_from(first).next().map(|(tree, _)| tree);
+            queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
         };
-        let stub = if may_set_back || is_queued() { self.look_up(core, ty, *tree)? } else { None };
-        // The first heads of a tree that is only in the outbox can follow its changes too.
+        let stub = if may_set_back || has_changes() { self.look_up(core, ty, *tree)? } else { None };
+        // The first heads of a tree that is only in the outbox or on the refused list can follow its changes too.
         let stub = stub.or_else(|| match *tree {
-            TreeRef::Id(id) if self.outbox.trees.contains_key(&id) => Some(Stub { id, ..Stub::default() }),
+            TreeRef::Id(id) if self.outbox.trees.contains_key(&id) || self.refused.has_tree(id) => {
+                Some(Stub { id, ..Stub::default() })
+            }
             _ => None,
         });
         Ok(stub.and_then(|stub| {
@@ -121,11 +155,14 @@ impl Space {
 
     fn weigh(&self, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
         let (mut finding, Some(session)) = (Finding::default(), &self.session) else { return Finding::default() };
+        let refused = self.refused.unchecked_from(stub.id).take_while(|(tree, _)| *tree == stub.id);
+        finding.unplaced.extend(refused.map(|(_, id)| id).take(LOCATED_CHANGES));
         let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
-        // The outbox knows by itself what its own changes follow.
-        let is_foreign = heads.difference(&stub.known).any(|head| self.outbox.find(&head).is_none());
+        // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
+        let has_buried = self.outbox.buried(stub.id).next().is_some();
+        let is_in_doubt = has_buried || heads.difference(&stub.known).any(|head| self.outbox.find(&head).is_none());
         let queued = self.outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
-        let mut queued = queued.take_while(|_| is_foreign).filter(|id| !heads.has(id)).peekable();
+        let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
         if held.is_empty() && queued.peek().is_none() {
             return finding;
         }
@@ -134,9 +171,9 @@ impl Space {
             finding.unplaced.extend(place.is_none().then_some(id));
             place.copied().flatten()
         };
-        // If heads only move forward, the latest of them is a new one.
+        // What the old heads do not cover, only a new one can.
         let none = Heads::default();
-        let latest = heads.difference(if may_set_back { &none } else { &stub.known });
+        let latest = heads.difference(if may_set_back || has_buried { &none } else { &stub.known });
         let latest = latest.filter_map(|head| place_of(head, &mut finding)).max();
         let is_covered = |id, finding: &mut Finding| {
             let is_covered = place_of(id, finding).is_some_and(|place| Some(place) <= latest);
@@ -149,6 +186,12 @@ impl Space {
                 looks += 3;
             } else {
                 looks -= 1;
+                finding.uncovered.push(id);
+            }
+        }
+        // A change that does not follow those can be saved before them.
+        for id in self.outbox.latest_of(stub.id).take_while(|_| looks == 0).filter(|id| !heads.has(id)) {
+            if !is_covered(id, &mut finding) {
                 finding.uncovered.push(id);
             }
         }
@@ -182,7 +225,9 @@ impl Space {
         };
         match answer {
             Ok(places) if (1..=asked.len()).contains(&places.len()) => {
-                answered.extend(asked.drain(..places.len()).zip(places))
+                let places = Vec::from_iter(asked.drain(..places.len()).zip(places));
+                answered.extend(places.iter().copied());
+                places.into_iter().try_for_each(|(id, place)| self.check_refusal(core, id, place.is_some()))?;
             }
             Ok(_) => self.fail_session(core, "an answer to no question"),
             Err(why) => self.ended(core, why)?,

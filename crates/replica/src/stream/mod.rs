@@ -131,8 +131,6 @@ pub(crate) struct Session {
     /// The selection that the node has been told.
     selection: Selection,
     claims: Claims,
-    /// Whether the node may have placed a cursor by a sample, which proves nothing of the other trees.
-    has_sent_samples: bool,
     pub types: BTreeMap<TypeName, Followed>,
     /// The highest token that a beat has covered, and when the last beat's cut stopped being the node's newest.
     pub beat: Option<(u64, Now)>,
@@ -275,7 +273,6 @@ impl Space {
             started: false,
             selection: Selection::from_iter([]),
             claims: Claims::new(),
-            has_sent_samples: false,
             types: BTreeMap::new(),
             beat: None,
             current_at: Now::ZERO,
@@ -331,7 +328,6 @@ impl Space {
 
     fn send_samples(&mut self, core: &mut Core, types: Vec<TypeName>) {
         let Some(session) = &mut self.session else { return };
-        session.has_sent_samples = true;
         let sample = |ty: TypeName| {
             let from = Sample::first_prefix(core.store.summary(self.id, &ty).trees);
             let stubs = core.store.scan(self.id, &ty, from).take(2 * Sample::TREES).map_while(Result::ok);

@@ -1,8 +1,11 @@
 //! What a device says of a saved change that it cannot show.
 
+use std::{cell::Cell, rc::Rc};
+
 use instep_model::{Heads, Role};
 use instep_replica::{Error, SaveState, Target};
 use instep_sim::{Crash, ms, secs};
+use instep_wire::ToDevice;
 
 use crate::{Depot, ty};
 
@@ -44,9 +47,10 @@ fn a_saved_change_under_an_unsaved_edit_is_not_denied_while_its_entry_is_in_doub
 
 /// Copies a folder with a refused write, which is then retried, saved, and followed by another device's edit.
 /// The copy skips the type, and is restored.
-fn restore_with_a_refusal_that_was_overturned(is_creation: bool) {
+fn restore_with_a_refusal_that_was_overturned(is_creation: bool, orders: usize) {
     let mut depot = Depot::new(0);
-    let (order, crew, space) = (depot.publish("order", 1, 10)[0], depot.crew, depot.space);
+    let (orders, crew, space) = (depot.publish("order", orders, 10), depot.crew, depot.space);
+    let order = orders[0];
     let target =
         if is_creation { Target::Create(ty("order")) } else { Target::Append { object: order, parents: None } };
     let write = depot.be_refused(|depot| depot.world.write_batch(crew, vec![(target, None)]).unwrap().remove(0));
@@ -59,6 +63,7 @@ fn restore_with_a_refusal_that_was_overturned(is_creation: bool) {
     world.wait_saved(write.change);
     world.sync(office);
     world.edit(office, write.object);
+    orders[1..].iter().for_each(|other| _ = world.edit(office, *other));
     world.sync(office);
 
     world.restore(crew, &copy, false);
@@ -70,12 +75,38 @@ fn restore_with_a_refusal_that_was_overturned(is_creation: bool) {
 
 #[test]
 fn a_refused_creation_is_saved_once_its_object_is_shown_even_if_that_is_skipped() {
-    restore_with_a_refusal_that_was_overturned(true);
+    restore_with_a_refusal_that_was_overturned(true, 1);
 }
 
-/// An open bug: see journal/bugs/restored-device-calls-a-saved-write-refused.md.
 #[test]
-#[should_panic(expected = "a saved change is called Refused")]
 fn so_is_a_refused_edit_that_another_follows() {
-    restore_with_a_refusal_that_was_overturned(false);
+    restore_with_a_refusal_that_was_overturned(false, 1);
+}
+
+#[test]
+fn and_one_whose_objects_heads_come_in_a_run() {
+    restore_with_a_refusal_that_was_overturned(false, 3000);
+}
+
+#[test]
+fn true_refusals_of_a_busy_skipped_object_stay_and_are_asked_about_once() {
+    let mut depot = Depot::new(0);
+    let (object, crew) = (depot.publish("order", 1, 10)[0], depot.crew);
+    depot.be_refused(|depot| (0..300).for_each(|_| _ = depot.world.edit(crew, object)));
+    depot.world.select(crew, &[]);
+    depot.set_role(Some(Role::Writer));
+    let Depot { mut world, office, .. } = depot;
+    world.sync(crew);
+    let asked = Rc::new(Cell::new(0));
+    let count = asked.clone();
+    world.intercept(crew, move |message| {
+        if let ToDevice::Located { places: Ok(places), .. } = message {
+            count.update(|count| count + places.len());
+        }
+    });
+    for _ in 0..3 {
+        let edit = world.edit(office, object);
+        world.wait_until("it has come", secs(5), |world| world.heads(crew, object) == Heads::one(edit));
+    }
+    assert_eq!((world.status(crew).refused, asked.get()), (300, 300));
 }

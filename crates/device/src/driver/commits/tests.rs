@@ -1,6 +1,6 @@
 //! Each call's answer is held against what the device finds at its next opening, on a disk that fails.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use instep_disk::SimDisk;
 use instep_model::{ClusterMap, NodeInfo, SecretKey, Selection, SpaceId};
@@ -73,4 +73,22 @@ fn whenever_the_disk_stops_taking_writes_a_call_that_has_failed_has_changed_noth
         let answers = Vec::from_iter((0..4).map(|writes| answer(call, |disk| disk.crash_after(writes), SimDisk::kill)));
         assert!(answers.contains(&"io") && answers.contains(&"unconfirmed"), "{answers:?}");
     }
+}
+
+#[test]
+fn a_fetch_is_unconfirmed_for_as_long_as_its_pin_is() {
+    let disk = SimDisk::new(0);
+    let (_driver, space) = open(&disk);
+    space.select(types(["note"]).unwrap()).unwrap();
+    let note = space.create("note", Content::json("{}")).unwrap().id;
+    space.select(types(["photo"]).unwrap()).unwrap();
+    let fetch = || space.fetch(note, Duration::ZERO).map_or_else(|error| error.code(), |_| "done");
+    disk.fail_syncs(u32::MAX);
+    assert_eq!(fetch(), "unconfirmed");
+    assert_ne!(fetch(), "done");
+    disk.fail_syncs(0);
+    let mut later = std::iter::repeat_with(fetch).inspect(|_| std::thread::sleep(Duration::from_millis(10))).take(6000);
+    assert!(later.any(|answer| answer == "done"));
+    disk.fail_syncs(u32::MAX);
+    assert_eq!(fetch(), "done");
 }

@@ -127,14 +127,17 @@ fn the_answer_about_an_own_edit_passes_a_catch_up_that_has_used_all_its_credit()
     assert_eq!((depot.world.heads(crew, object), answers.get()), (Heads::one(child), 1));
 }
 
+/// Takes out all verdicts.
+fn deafen(message: &mut ToDevice) {
+    if let ToDevice::Verdicts { verdicts, .. } = message {
+        verdicts.clear();
+    }
+}
+
 /// The crew's edit with a large payload is saved and followed by another, but gets no verdict. Gives both.
 fn follow_an_unanswered_edit(depot: &mut Depot, object: TreeId) -> [ChangeId; 2] {
     let (crew, office, world) = (depot.crew, depot.office, &mut depot.world);
-    world.intercept(crew, |message| {
-        if let ToDevice::Verdicts { verdicts, .. } = message {
-            verdicts.clear();
-        }
-    });
+    world.intercept(crew, deafen);
     let append = Target::Append { object, parents: None };
     let own = world.write_batch(crew, vec![(append, Some(1 << 20))]).unwrap()[0].change;
     world.wait_until("it is held", secs(10), |world| {
@@ -169,12 +172,13 @@ fn a_restore_that_takes_the_edit_and_its_child_does() {
     world.set_link(crew, instep_sim::Link { bits_per_second: 100_000, ..crate::FIELD });
     world.restore_cluster(&backup);
     world.wait_until("the edit is the head", secs(40), |world| world.heads(crew, object) == Heads::one(own));
+    world.crash(crew, Crash::Kill);
+    world.start(crew);
+    assert_eq!(world.heads(crew, object), Heads::one(own));
 }
 
-/// An open bug: see journal/bugs/skipped-object-keeps-a-false-head.md.
 #[test]
-#[should_panic(expected = "an edit is a head beside its own child")]
-fn nor_does_it_after_a_restart_while_the_edits_batch_has_no_verdict() {
+fn a_restart_does_not_make_a_head_of_an_edit_whose_batch_has_no_verdict() {
     let mut depot = Depot::new(0);
     let (crew, object) = (depot.crew, depot.publish("order", 1, 10)[0]);
     let child = depot.lose_answers(object, |depot| {
@@ -185,6 +189,68 @@ fn nor_does_it_after_a_restart_while_the_edits_batch_has_no_verdict() {
     depot.world.crash(crew, Crash::Kill);
     depot.world.start(crew);
     assert_eq!(depot.world.heads(crew, object), Heads::one(child), "an edit is a head beside its own child");
+
+    let grandchild = depot.world.edit(depot.office, object);
+    depot.world.wait_until("it has come", secs(10), |world| world.heads(crew, object).has(&grandchild));
+    depot.world.crash(crew, Crash::Kill);
+    depot.world.start(crew);
+    assert_eq!(depot.world.heads(crew, object), Heads::one(grandchild));
+}
+
+#[test]
+fn nor_does_a_further_head_that_the_node_has_before_the_edit() {
+    let mut depot = Depot::new(0);
+    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
+    let parents = Some(depot.world.heads(office, object));
+    depot.world.sync(crew);
+    let [_, child] = follow_an_unanswered_edit(&mut depot, object);
+    let world = &mut depot.world;
+    world.select(crew, &[]);
+    world.run_for(secs(2));
+    // Another owner can have concurrent changes in the other order.
+    world.intercept(crew, |message| match message {
+        ToDevice::Located { places: Ok(places), .. } => *places.iter_mut().max().unwrap() = Some(0),
+        _ => deafen(message),
+    });
+    let other = world.write_batch(office, vec![(Target::Append { object, parents }, None)]).unwrap()[0].change;
+    world.wait_until("it has come", secs(10), |world| world.heads(crew, object).has(&other));
+    assert_eq!(world.heads(crew, object), Heads::from_iter([child, other]));
+}
+
+#[test]
+fn nor_does_a_restart_after_narrowing() {
+    let mut depot = Depot::new(0);
+    let (crew, object) = (depot.crew, depot.publish("order", 1, 10)[0]);
+    depot.world.sync(crew);
+    let [_, child] = follow_an_unanswered_edit(&mut depot, object);
+    depot.world.select(crew, &[]);
+    depot.world.run_for(secs(2));
+    depot.world.crash(crew, Crash::PowerLoss);
+    depot.world.start(crew);
+    assert_eq!(depot.world.heads(crew, object), Heads::one(child));
+}
+
+#[test]
+fn an_edit_is_no_head_beside_its_child_although_many_earlier_ones_wait_for_an_upload() {
+    let mut depot = Depot::new(0);
+    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
+    let world = &mut depot.world;
+    world.sync(crew);
+    let parents = Some(world.heads(crew, object));
+    world.set_link(crew, instep_sim::Link { bits_per_second: 200_000, ..crate::FIELD });
+    world.intercept(crew, deafen);
+    world.write_batch(crew, vec![(Target::Append { object, parents: None }, Some(5 << 20))]).unwrap();
+    let waiting = Vec::from_iter((0..40).map(|_| world.edit(crew, object)))[39];
+    let own = world.write_batch(crew, vec![(Target::Append { object, parents }, None)]).unwrap()[0].change;
+    world.select(crew, &[]);
+    world.wait_until("the edit is saved", secs(10), |world| world.heads(office, object).has(&own));
+    world.crash(crew, Crash::Kill);
+    let child = world.edit(office, object);
+    world.wait_saved(child);
+    world.start(crew);
+    world.intercept(crew, deafen);
+    world.wait_until("the child has come", secs(10), |world| world.heads(crew, object).has(&child));
+    assert_eq!(world.heads(crew, object), Heads::from_iter([waiting, child]));
 }
 
 #[test]
@@ -231,5 +297,144 @@ fn heads_cover_what_the_device_holds_although_the_restored_object_has_been_edite
     for _ in 0..20_000 {
         world.run_for(ms(1));
         assert!(world.heads(crew, object).has(&lost), "the heads do not cover what is held");
+    }
+}
+
+/// Restores the cluster from a backup that lacks the crew's edit of an object, which the crew has only pinned since.
+/// Gives both, with the crew cut off.
+fn lose_an_edit_of_a_pinned_object(depot: &mut Depot, are_boots_lost: bool) -> (TreeId, ChangeId) {
+    let (crew, office, space, object) = (depot.crew, depot.office, depot.space, depot.publish("order", 1, 10)[0]);
+    let world = &mut depot.world;
+    world.settle();
+    let backup = world.back_up_cluster();
+    world.crash(office, Crash::Kill);
+    if are_boots_lost {
+        world.owners(space).into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(10)));
+        world.run_for(secs(10));
+    }
+    let lost = world.edit(crew, object);
+    world.sync(crew);
+    world.call(crew, |replica, now| replica.pin(space, object, true, now)).unwrap();
+    world.select(crew, &[]);
+    world.run_for(secs(2));
+    world.crash(crew, Crash::Kill);
+    world.restore_cluster(&backup);
+    world.isolate(crew);
+    world.start(crew);
+    world.start(office);
+    (object, lost)
+}
+
+/// Has the office edit the restored object, and brings the crew back.
+fn keep_a_lost_edit_among_the_heads(mut depot: Depot, object: TreeId, lost: ChangeId) {
+    let other = depot.world.edit(depot.office, object);
+    depot.world.wait_saved(other);
+    depot.come_back();
+    for _ in 0..20_000 {
+        depot.world.run_for(ms(1));
+        assert!(depot.world.heads(depot.crew, object).has(&lost), "the heads do not cover what is held");
+    }
+    assert_eq!(depot.world.heads(depot.office, object), Heads::from_iter([lost, other]));
+}
+
+#[test]
+fn so_do_a_pinned_objects_if_the_restored_cluster_takes_the_cursor_for_the_end_of_its_backup() {
+    let mut depot = Depot::new(0);
+    let (object, lost) = lose_an_edit_of_a_pinned_object(&mut depot, false);
+    keep_a_lost_edit_among_the_heads(depot, object, lost);
+}
+
+#[test]
+fn and_if_the_comparison_after_the_restore_is_cut_off() {
+    for is_restarted in [false, true] {
+        let mut depot = Depot::new(0);
+        let (object, lost) = lose_an_edit_of_a_pinned_object(&mut depot, true);
+        let (crew, is_put_off) = (depot.crew, Rc::new(Cell::new(false)));
+        let seen = is_put_off.clone();
+        depot.world.intercept(crew, move |message| {
+            if let ToDevice::Compared { request, .. } = *message {
+                seen.set(true);
+                *message = ToDevice::Later { request, after_ms: 30_000 };
+            }
+        });
+        depot.come_back();
+        depot.world.wait_until("it compares", secs(30), |_| is_put_off.get());
+        depot.world.run_for(secs(2));
+        depot.world.isolate(crew);
+        depot.world.intercept(crew, |_| {});
+        depot.world.run_for(secs(30));
+        if is_restarted {
+            depot.world.crash(crew, Crash::Kill);
+            depot.world.start(crew);
+        }
+        keep_a_lost_edit_among_the_heads(depot, object, lost);
+    }
+}
+
+#[test]
+fn a_device_that_has_matched_since_the_nodes_started_asks_nothing_about_a_pinned_object() {
+    let mut depot = Depot::new(0);
+    let (crew, space, object) = (depot.crew, depot.space, depot.publish("order", 1, 10)[0]);
+    depot.world.sync(crew);
+    depot.world.call(crew, |replica, now| replica.pin(space, object, true, now)).unwrap();
+    depot.world.select(crew, &[]);
+    depot.world.run_for(secs(2));
+    depot.world.crash(crew, Crash::Kill);
+    let edit = depot.world.edit(depot.office, object);
+    depot.world.wait_saved(edit);
+    depot.world.start(crew);
+    depot.world.intercept(crew, |message| assert!(!matches!(message, ToDevice::Located { .. })));
+    depot.world.sync(crew);
+    assert_eq!(depot.world.heads(crew, object), Heads::one(edit));
+}
+
+#[test]
+fn what_a_restored_cluster_shows_is_not_unsaved_although_it_follows_a_photo_that_awaits_its_verdict() {
+    let mut depot = Depot::new(0);
+    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 100_000)[0]);
+    let world = &mut depot.world;
+    let photo = world.heads(office, object).sole().unwrap();
+    (0..20).for_each(|_| _ = world.edit(office, object));
+    world.settle();
+    let backup = world.back_up_cluster();
+    let lost = world.edit(office, object);
+    world.settle();
+    world.crash(office, Crash::Kill);
+    world.intercept(crew, deafen);
+    world.restore_cluster(&backup);
+    world.wait_until("the history is offered", secs(30), |world| world.status(crew).unsaved > 0);
+    let unsaved = world.replica(crew).unsaved(depot.space, None, 100).unwrap().items;
+    assert_eq!(Vec::from_iter(unsaved.iter().map(|it| it.id)), [photo, lost]);
+
+    world.crash(crew, Crash::Kill);
+    world.start(crew);
+    world.intercept(crew, |_| {});
+    world.start(office);
+    world.settle();
+    assert_eq!(world.heads(office, object), Heads::one(lost));
+}
+
+/// An open bug: see journal/bugs/restore-sets-a-head-beside-its-descendant.md.
+#[test]
+#[should_panic(expected = "a head is beside its descendant")]
+fn a_restore_does_not_set_a_skipped_objects_head_beside_an_unsaved_descendant() {
+    let mut depot = Depot::new(0);
+    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
+    let world = &mut depot.world;
+    world.settle();
+    let backup = world.back_up_cluster();
+    world.edit(office, object);
+    world.settle();
+    world.crash(office, Crash::Kill);
+    world.crash(crew, Crash::Kill);
+    world.restore_cluster(&backup);
+    world.isolate(crew);
+    world.start(crew);
+    world.edit(crew, object);
+    world.select(crew, &[]);
+    depot.come_back();
+    for _ in 0..10_000 {
+        depot.world.run_for(ms(1));
+        assert!(depot.world.heads(crew, object).len() == 1, "a head is beside its descendant");
     }
 }
