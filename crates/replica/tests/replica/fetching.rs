@@ -195,7 +195,13 @@ fn a_long_history_that_keeps_growing_arrives_once() {
 
 #[test]
 fn a_sync_ends_although_something_is_always_pending() {
-    let (mut depot, _) = Depot::with_photos(6, 1, 10);
+    // In about half of all runs the sync ends before the later photos have begun to come.
+    let pending = Vec::from_iter((0..16).map(pending_after_a_sync_amid_photos));
+    assert!(pending.iter().any(|pending| *pending > 5), "later ones are not pending: {pending:?}");
+}
+
+fn pending_after_a_sync_amid_photos(seed: u64) -> u64 {
+    let (mut depot, _) = Depot::with_photos(seed, 1, 10);
     depot.widen();
     depot.world.sync(depot.crew);
     let Depot { mut world, crew, office, .. } = depot;
@@ -211,8 +217,8 @@ fn a_sync_ends_although_something_is_always_pending() {
     let present = world.status(crew).counts.present;
     // A sync ends with nothing pending, and holds the feed back for a moment.
     world.run_for(instep_sim::ms(100));
-    let counts = world.status(crew).counts;
-    assert!(present >= 6 && counts.pending > 5, "the first six are here, and later ones are not: {counts:?}");
+    assert!((6..50).contains(&present), "the first six are here, and most later ones are not: {present}");
+    world.status(crew).counts.pending
 }
 
 #[test]
