@@ -27,6 +27,6 @@ Bounding the dials did not end the collapse. With only the slower heartbeat and 
 
 The runner's parts had been made to ask the nodes less often, which hid a collapse of this kind at a start. They ask as often as before again.
 
-**Test.** `large::an_idle_node_of_many…`, `a_node_hears_from_each_peer…` and `reviews_pause…` in `crates/node`; `maps/add_node_collapses_100_nodes_on_10_cores` in `checks/bugs`, which runs only when it is named. Only that covers the time for peers' frames.
+**Test.** `large::an_idle_node_of_many…`, `a_node_hears_from_each_peer…` and `reviews_pause…` in `crates/node`; `maps/add_node_collapses_100_nodes_on_10_cores` in `checks/bugs`, which runs only when it is named. `peers_frames_do_not_pile_up…` in `crates/server` covers the time for peers' frames, on a clock of its own.
 
 **Cost.** Among 100 nodes, one that is cut off from its peers takes 3 s to say so, in place of 1 s, and a dead link is closed after 9 s. Devices' writes move by their own timers, as before.

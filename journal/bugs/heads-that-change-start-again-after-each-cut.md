@@ -20,4 +20,5 @@
 **Cost.** 5 bytes up for each block, at most 2.6 KB on a connection that follows a cut in the middle of a frame.
 
 **Left.** An edit costs one block again: 512 bytes up to 4,000 heads, and a 256th of the heads beyond. If a connection carries less than that for the edits since the last one, the heads still do not arrive.
-By that arithmetic, the link above takes about 30 edits between cuts at 4,000 heads, and one at 100,000.
+By that arithmetic, the link above takes about 30 edits between cuts at 4,000 heads, and one at 100,000. `a_very_long_bulk…` in `crates/wire` shows that, and is expected to fail.
+Shorter blocks only move the limit: their sums go up the same link, so with the best length that connection would take two or three edits at 100,000 heads. Beyond that the two ends would have to narrow each edit down in several round trips, or keep what they have agreed on across connections and owners.

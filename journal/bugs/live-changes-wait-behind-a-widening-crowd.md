@@ -33,7 +33,19 @@ A class of its own for widening devices in step helped those that stayed on thei
 Raising the runs' priority did not quieten the shared machine, so single runs there differed tenfold.
 
 **Test.** `rings::a_tablet_keeps_its_seat_while_it_widens` and `a_tablet_that_is_revoked_while_it_widens…` in the simulator; `a_crowd_that_widens…`, `bulk_is_made_no_faster…`, `only_bulk_that_waits…` and `an_answer_leaves_after…`
-in `crates/feed`; `late/live_changes_wait_behind_a_widening_crowd` in `checks/bugs`, which runs only when it is named. Only that covers content waiting for turns of bulk, whose gain was not measured singly.
+in `crates/feed`; `late/live_changes_wait_behind_a_widening_crowd` in `checks/bugs`, which runs only when it is named. On a quiet machine that case passes without the fix too.
+So `rings::live_changes_do_not_wait_behind_a_crowd…` has the simulator charge a node 10 ms for each turn, while 150 tablets widen. These are the bystander's longest waits there:
+
+| left out | an edit | a `sync` | the crowd is done after |
+|---|---|---|---|
+| nothing | 0.9 s | 1.9 s | 37 s |
+| keeping the seat | 1.0 s | 10 s | over 120 s |
+| the queues of their own | 1.0 s | 4.5 s | 39 s |
+| content waiting for turns of bulk | 1.1 s | 1.9 s | 35 s |
+| all three | 2.4 s | 13 s | over 120 s |
+
+At 30 ms a turn, an edit waits 2 s with the fix and 29 s without, but a `sync` 24 s even with it. No run showed a gain from content waiting for turns of bulk. The model has no sockets' threads.
+Its first form let the feed visit the saver only when it had no frame to make, unlike the serving thread, and showed 7 s of lag that was its own.
 
 **Cost.** A widening tablet that has fallen behind shares its queue with that crowd, so on saturated nodes its own rounds can take seconds.
 Bulk and catch-ups stop while the sockets' threads are behind. Their rates on large machines have not been measured again.

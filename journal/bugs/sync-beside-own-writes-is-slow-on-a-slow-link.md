@@ -21,7 +21,13 @@ In the simulator that took 24 s, the backlog went from 55 photos to 90, and orde
 then at every later instant it has a part of a batch or a pending photo, and a `sync` can never end. So either the `sync` or some orders wait, and only the orders' wait ends.
 
 **Left.** That proof covers changes that share a batch with a large payload or follow one. More than those wait, since a type's feed is one sequence with one cursor: all of a type stops at its first batch of several changes, or its first large payload.
-A `sync` then still takes its tries first, and is as slow as before. Letting single objects overtake would need a cursor and a digest for each set of objects that are kept back. That was not tried.
+A `sync` then still takes its tries first, and is as slow as before. The exception in the guarantees could be narrowed, but by that proof not removed. These ways were worked out, and not built:
+
+| what would pass too | what it takes |
+|---|---|
+| small batches, until one touches a type that has stopped | the device applies a frame in slices, and takes itself for whole all through one that passes. It would have to know where each set of such frames ends. A mistake there ends a `sync` on half a batch, and on a full link there may be no moment between two sets |
+| single objects of a type that has stopped | a cursor and a digest for each set of objects that are kept back |
+| everything | the `sync` never ends, which is [the earlier bug](sync-stops-live-changes.md) |
 
 **Tests.** `getting_in_step::a_sync_beside_more_photos…`, which fails with either half of the fix out, and `a_sync_ends_on_whole_batches_while_lone_changes_pass`, which fails if batches pass. `a_pause_that_keeps_back_small_changes…` guards the earlier fix.
 `syncing/sync_is_starved_by_own_writes` in `checks/bugs`.

@@ -106,6 +106,15 @@ impl Node {
         }
     }
 
+    /// Lets the feed visit the saver now. [`Node::poll`] does that only once there is no frame to make, so a driver that stops
+    /// polling sooner has to call this, as the serving thread does between its slices.
+    pub fn visit(&mut self, now: Now) {
+        self.saver.take_notices().for_each(|notice| self.feed.hear(notice, now));
+        if self.feed.wants_visit() && !self.saver.has_stopped() {
+            self.saver.host(&mut self.feed, now);
+        }
+    }
+
     /// What it can tell of itself.
     pub fn report(&self) -> Report<'_> {
         Report { saver: &self.saver, feed: &self.feed }

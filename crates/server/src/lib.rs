@@ -14,6 +14,7 @@ mod metrics;
 mod movable;
 mod saving;
 mod serving;
+mod slices;
 mod sockets;
 mod state;
 mod strangers;

@@ -18,7 +18,8 @@ use crate::Error;
 use crate::inbox::{Deputable, Inputs, Lane, Room};
 use crate::links::{Links, SharedLink};
 use crate::serving;
-use crate::threads::{SLICE, Threads};
+use crate::slices::{Steps, take_turn};
+use crate::threads::Threads;
 
 pub(crate) enum Input {
     Connected {
@@ -46,6 +47,32 @@ struct Turn {
     then: Then,
 }
 
+/// A turn that is under way.
+struct Turning<'a> {
+    saving: &'a mut Saving,
+    saver: &'a mut Saver,
+    outputs: Vec<Output>,
+    worked_at: Now,
+}
+
+impl Steps for Turning<'_> {
+    fn now(&self) -> Now {
+        self.saving.threads.now()
+    }
+
+    fn take(&mut self, lane: Lane, now: Now) -> Result<bool, Error> {
+        let Some(input) = self.saving.inputs.take(lane) else { return Ok(false) };
+        self.saving.apply(self.saver, input, now).map(|()| true)
+    }
+
+    fn work(&mut self, now: Now) {
+        if std::mem::take(&mut self.saving.job_done) || self.saver.next_wake() <= now {
+            self.saver.tick(now);
+        }
+        (self.outputs, self.worked_at) = (std::iter::from_fn(|| self.saver.poll(now)).collect(), now);
+    }
+}
+
 enum Then {
     GoOn,
     Sleep { until: Now, is_gathering: bool },
@@ -59,8 +86,7 @@ pub(crate) struct Saving {
     links: Arc<Links>,
     open: HashMap<ConnId, SharedLink>,
     job_done: bool,
-    /// How long the saver took over the last turn's inputs. The peers' next ones get as long. Otherwise they would pile up on a
-    /// starved machine until their links count as silent.
+    /// How long the saver took over the last turn's inputs.
     last_work: Duration,
     /// Once it has been told to stop: when it does at the latest.
     stop_at: Option<Now>,
@@ -124,14 +150,11 @@ impl Saving {
     }
 
     fn turn(&mut self, saver: &mut Saver) -> Result<Turn, Error> {
-        let is_drained = self.take_inputs(saver, Lane::Peers, SLICE.max(self.last_work))?
-            & self.take_inputs(saver, Lane::Devices, SLICE)?;
-        let now = self.threads.now();
-        if std::mem::take(&mut self.job_done) || saver.next_wake() <= now {
-            saver.tick(now);
-        }
-        let outputs = std::iter::from_fn(|| saver.poll(now)).collect();
-        self.last_work = self.threads.now() - now;
+        let mut last_work = self.last_work;
+        let mut turning = Turning { saving: self, saver, outputs: Vec::new(), worked_at: Now::ZERO };
+        let is_drained = take_turn(&mut turning, &mut last_work)?;
+        let Turning { outputs, worked_at: now, .. } = turning;
+        self.last_work = last_work;
         let then = match saver.next_wake() {
             _ if self.stop_at.is_some_and(|at| now >= at || saver.may_stop()) => Then::Stop,
             until if is_drained => Then::Sleep { until, is_gathering: saver.is_gathering_offers() },
@@ -148,18 +171,6 @@ impl Saving {
             self.threads.serving.leave(Lane::Peers, serving::Input::Notice(notice));
             Some(can_wait && all.unwrap_or(true))
         })
-    }
-
-    /// Takes a lane's inputs for a `slice` of time, and returns whether that emptied it.
-    fn take_inputs(&mut self, saver: &mut Saver, lane: Lane, slice: Duration) -> Result<bool, Error> {
-        let mut now = self.threads.now();
-        let until = now + slice;
-        while now < until {
-            let Some(input) = self.inputs.take(lane) else { return Ok(true) };
-            self.apply(saver, input, now)?;
-            now = self.threads.now();
-        }
-        Ok(false)
     }
 
     fn apply(&mut self, saver: &mut Saver, input: Input, now: Now) -> Result<(), Error> {

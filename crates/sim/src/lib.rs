@@ -26,7 +26,7 @@ mod world;
 pub use app::Tablet;
 pub use faults::Crash;
 pub use logs::{Holes, run_log_seed};
-pub use machine::Host;
+pub use machine::{Host, ServingCost};
 pub use network::Link;
 pub use random::{Outcome, run_seed};
 pub use wiretap::Traffic;

@@ -30,6 +30,15 @@ const SPIN_LIMIT: u32 = 100_000;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Host(pub(crate) usize);
 
+/// What a node's processor takes for a connection's turn, and for each kilobyte that it sends.
+#[derive(Debug, Clone, Copy)]
+pub struct ServingCost {
+    /// For making the frames of one connection. Those of a ring take no turn.
+    pub turn: Duration,
+    /// For sending them.
+    pub kilobyte: Duration,
+}
+
 pub(crate) enum Kind {
     /// `first_map` is the cluster file that it is started with, and `recover` the flag for its next start.
     Node {
@@ -67,6 +76,9 @@ pub(crate) struct Machine {
     pub(crate) held_inputs: Vec<Input>,
     /// The longest that a job takes.
     pub(crate) job_time: Duration,
+    /// How long a node takes to serve its devices, and until when it is busy with that.
+    pub(crate) serving_cost: Option<ServingCost>,
+    busy_until: Now,
     pub(crate) disk_stalled: bool,
     /// The label of jobs that are held back even if the disk is not stalled.
     pub(crate) held_label: Option<&'static str>,
@@ -107,6 +119,8 @@ impl World {
             paused: false,
             held_inputs: Vec::new(),
             job_time: ms(2),
+            serving_cost: None,
+            busy_until: self.now,
             disk_stalled: false,
             held_label: None,
             held_jobs: Vec::new(),
@@ -283,9 +297,18 @@ impl World {
         if machine.wake_at.take_if(|at| *at == self.now).is_none() || machine.paused {
             return;
         }
+        let busy_until = machine.busy_until;
+        if self.now < busy_until {
+            return self.wake_by(host, busy_until);
+        }
+        let served = self.time_served(host);
+        let machine = &mut self.machines[host.0];
         let Some(process) = &mut machine.process else { return };
         if std::mem::take(&mut machine.tick_due) || process.next_wake().is_some_and(|wake| wake <= now) {
             process.handle(Input::Tick, now);
+        }
+        if let (Process::Node(node), Some(_)) = (process, machine.serving_cost) {
+            node.visit(now);
         }
         while let Some(process) = &mut self.machines[host.0].process {
             let action = process.poll(now);
@@ -296,6 +319,11 @@ impl World {
                 Some(action) => self.act(host, action),
                 None => break,
             }
+            let took = self.time_served(host).saturating_sub(served);
+            if !took.is_zero() {
+                self.machines[host.0].busy_until = self.now + took;
+                return self.wake_by(host, self.now + took);
+            }
         }
         let machine = &mut self.machines[host.0];
         let Some(wake) = machine.process.as_ref().and_then(Process::next_wake) else { return };
@@ -303,6 +331,19 @@ impl World {
         assert!(machine.spins < SPIN_LIMIT, "{} spins: its next wake is always in the past", machine.name);
         let at = self.now.saturating_add(wake.saturating_sub(now).min(secs(3600))) + self.jitter(10..200);
         self.wake_by(host, at);
+    }
+
+    /// How long a node has worked for its devices in all, if that takes it any time.
+    fn time_served(&self, host: Host) -> Duration {
+        self.machines[host.0].serving_cost.zip(self.try_node(host)).map_or(Duration::ZERO, |(cost, node)| {
+            let totals = node.feed_stats().totals;
+            cost.turn * totals.turns as u32 + cost.kilobyte.mul_f64(totals.sent_bytes as f64 / 1000.0)
+        })
+    }
+
+    /// Has a node take time to serve its devices, in which it does nothing else.
+    pub fn set_serving_cost(&mut self, node: Host, cost: ServingCost) {
+        self.machines[node.0].serving_cost = Some(cost);
     }
 
     fn act(&mut self, host: Host, action: Action) {

@@ -312,6 +312,21 @@ mod tests {
         assert!(connections.is_some_and(|count| count < 30), "{connections:?}");
     }
 
+    /// These are 100,000 heads, of which all but 3,000 have come. Each further connection carries 12 kB, and finds one more.
+    #[test]
+    #[should_panic(expected = "the heads never arrive")]
+    fn a_very_long_bulk_that_changes_between_all_connections_arrives() {
+        let (kept, mut message) = (&mut Beginnings::default(), noise(&[], 3_200_000));
+        connect(kept, &message, 3100);
+        let has_arrived = (0..50).any(|count| {
+            let ToDevice::Page { batch, .. } = &mut message else { unreachable!() };
+            let (before, after) = batch.split_at(count * 611_953 % 3_000_000);
+            *batch = [before, &chunk_hash(&count.to_le_bytes()), after].concat().into();
+            connect(kept, &message, 12).is_some()
+        });
+        assert!(has_arrived, "the heads never arrive");
+    }
+
     #[test]
     fn blocks_that_only_seem_to_be_the_same_are_not_taken_and_not_named_again() {
         let kept = &mut Beginnings::default();

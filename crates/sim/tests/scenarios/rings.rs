@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use instep_model::TreeId;
 use instep_replica::Link;
-use instep_sim::{Host, Options, Tablet, World, ms, secs};
+use instep_sim::{Host, Options, ServingCost, Tablet, World, ms, secs};
 use instep_wire::ToDevice;
 
 use crate::{cluster, fill, link};
@@ -212,6 +212,35 @@ fn a_tablet_keeps_its_seat_while_it_widens() {
         (seated, all) = (seated + story.world.node(story.node).feed_stats().in_rings, all + 1);
     }
     assert!(all > 60 && seated > all * 2 / 3, "it had a seat at {seated} of {all} looks");
+}
+
+#[test]
+fn live_changes_do_not_wait_behind_a_crowd_that_widens_on_saturated_nodes() {
+    let (mut world, space, owners) = cluster(Options::large(4));
+    let (writer, bystander) = (world.join(space, &["order", "cad"]), world.join(space, &["order"]));
+    fill(&mut world, writer, "cad", 600, Some(1000));
+    let crowd = Vec::from_iter((0..150).map(|_| world.add_device(space)));
+    let grant = world.grant(&crowd, Some(instep_model::Role::Reader));
+    world.wait_saved(grant);
+    for tablet in &crowd {
+        world.set_link(*tablet, link(50.0, 60));
+        world.select(*tablet, &["order"]);
+    }
+    let order = world.create(writer, "order").object;
+    world.settle();
+    owners.into_iter().for_each(|node| world.set_serving_cost(node, ServingCost { turn: ms(10), kilobyte: ms(1) / 2 }));
+
+    crowd.iter().for_each(|tablet| world.select(*tablet, &["order", "cad"]));
+    let (start, mut longest) = (world.now(), ms(0));
+    while crowd.iter().any(|tablet| world.status(*tablet).counts.pending > 0) {
+        let edit = world.edit(writer, order);
+        longest = longest.max(world.wait_until("it comes", secs(60), |it| it.heads(bystander, order).has(&edit)));
+        // This takes it off its ring, so that its frames need turns, as a writer's often do.
+        longest = longest.max(world.sync(bystander));
+        assert!(longest < secs(5), "the bystander has waited {longest:?}");
+        assert!(world.now() < start + secs(120), "the crowd does not get its content");
+    }
+    assert!(world.now() > start + secs(15), "the nodes were not saturated");
 }
 
 #[test]
