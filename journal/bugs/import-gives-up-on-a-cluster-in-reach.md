@@ -11,8 +11,8 @@ Three slow dials also made the status say that no node could serve the space.
 
 **Not done.** A `sync` would also prove that the device has caught up. But it waits for the device's own uploads and for the content of every selected type, which can take hours when an import is resumed.
 
-**What the fix got wrong,** as a model testing it found: its note blamed the link when the device had been revoked. It now gives the status's reason.
+**What the fix got wrong,** as a model testing it found: its note blamed the link when the device had been revoked. It now gives the status's reason, and [does not wait then](import-on-a-revoked-device-waits.md).
 
-**Cost.** Offline or revoked, an import waits 30 s and not 3, unless it has `--always-new`.
+**Cost.** Offline, an import waits 30 s and not 3, unless it has `--always-new`.
 
 **Tests.** `whole_or_error::an_import_first_hears_what_others_have_saved` in `crates/cli`, and `thin::dials_that_are_only_slow…` in `crates/replica`.

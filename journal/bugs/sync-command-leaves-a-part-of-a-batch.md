@@ -11,8 +11,7 @@ The same mistake was in `import --wait`, and in the status that `POST /sync` ans
 - The status of `POST /sync` is read before the device goes on.
 - For any other caller the 20 ms remain, and now begin once its thread has woken.
 
-**Not done.** A longer pause would only make it rarer. Holding every device after a `sync` would stop live changes for apps that stay open.
-Having `ls` and `export` open the folder read-only, so that they receive nothing, would forget the damage that they find, and the next `sync` would not mend it.
+**Not done.** A longer pause would only make it rarer. Holding every device after a `sync` would stop live changes for apps that stay open. A later `ls` or `export` had [a fix of its own](export-after-a-sync-shows-a-part-of-a-batch.md).
 
 **Tests.** `meanwhile::a_sync_that_is_slow_to_exit…` in `crates/cli`, `syncing::nothing_arrives_past_the_end…` in `crates/device`, and `syncing/sync_command_leaves_a_part_of_a_batch` in `checks/bugs`.
 

@@ -1,6 +1,14 @@
 //! Listens, checks the token, and stops without cutting off a write. The server has its own threads.
 
-use std::{io, net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     extract::{Request, State},
@@ -18,6 +26,8 @@ use crate::{Code, error::Result, limits, routes, streams};
 
 /// The header in which every answer gives the server's [`VERSION`].
 pub const VERSION_HEADER: &str = "instep-version";
+/// The header of a request that needs nothing from the cluster. See [`Server::start_offline`].
+pub const OFFLINE_HEADER: &str = "instep-offline";
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -51,6 +61,15 @@ pub struct Server {
 impl Server {
     /// Serves `device` on `listener`, to the requests that bear one of `tokens`.
     pub fn start(device: Device, listener: TcpListener, tokens: &[&str]) -> io::Result<Self> {
+        Self::serve(device, listener, tokens, false)
+    }
+
+    /// The same for a device that was opened offline. It goes online at the first request without [`OFFLINE_HEADER`].
+    pub fn start_offline(device: Device, listener: TcpListener, tokens: &[&str]) -> io::Result<Self> {
+        Self::serve(device, listener, tokens, true)
+    }
+
+    fn serve(device: Device, listener: TcpListener, tokens: &[&str], is_offline: bool) -> io::Result<Self> {
         let tokens: Arc<[String]> = tokens.iter().map(|token| token.trim().into()).collect();
         if tokens.iter().any(String::is_empty) {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the device's token is empty"));
@@ -62,6 +81,7 @@ impl Server {
             .enable_all()
             .build()?;
         let stopping = CancellationToken::new();
+        let offline = (device.clone(), Arc::new(AtomicBool::new(is_offline)));
         let api = Api {
             device,
             stopping: stopping.clone(),
@@ -70,6 +90,7 @@ impl Server {
         };
         let router = routes::router()
             .layer(middleware::from_fn(streams::drain_unread_body))
+            .layer(middleware::map_request_with_state(offline, go_online))
             .layer(middleware::from_fn_with_state(tokens, authorize))
             .layer(middleware::map_response(async |answer: Response| ([(VERSION_HEADER, VERSION)], answer)))
             .with_state(api);
@@ -94,6 +115,17 @@ impl Drop for Server {
             runtime.shutdown_background();
         }
     }
+}
+
+async fn go_online(State((device, is_offline)): State<(Device, Arc<AtomicBool>)>, request: Request) -> Request {
+    if is_offline.load(Relaxed) && !request.headers().contains_key(OFFLINE_HEADER) {
+        let _ = tokio::task::spawn_blocking(move || {
+            device.go_online();
+            is_offline.store(false, Relaxed);
+        })
+        .await;
+    }
+    request
 }
 
 async fn authorize(State(tokens): State<Arc<[String]>>, request: Request, next: Next) -> Result<Response> {

@@ -31,7 +31,7 @@ pub struct Options {
     pub observer: Option<Observer>,
     /// How often the heads of skipped types are brought up to date. The default is one second.
     pub beat: Option<Duration>,
-    /// Never connect.
+    /// Do not connect before [`Device::go_online`].
     pub offline: bool,
     /// Never connect, and leave the folder as it is, so that it need not be writable. Calls that write or wait for the
     /// cluster fail with [`Error::ReadOnly`](crate::Error::ReadOnly).
@@ -118,6 +118,14 @@ impl Device {
         // This fails only once the device is closed, when there is nothing to wake.
         let _ = self.driver.update(|core, now| {
             core.replica.wake(now);
+            Ok(())
+        });
+    }
+
+    /// Has a device that was opened [offline](Options::offline) connect. One that is read-only stays offline.
+    pub fn go_online(&self) {
+        let _ = self.driver.update(|core, now| {
+            core.go_online(now);
             Ok(())
         });
     }

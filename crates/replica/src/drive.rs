@@ -129,6 +129,12 @@ impl Replica {
         }
     }
 
+    /// [`Replica::wake`], for a driver that has so far left all dials unanswered. Their failures say nothing of the nodes.
+    pub fn wake_afresh(&mut self, now: Now) {
+        self.wake(now);
+        self.core.links.failure = None;
+    }
+
     /// Looks at timers and finished jobs, and does one slice of work.
     pub fn tick(&mut self, now: Now) {
         let was_stirred = self.stirred;

@@ -70,7 +70,7 @@ impl DeviceCommand {
                 format.print(&json!({"id": id}), id)
             }
             Self::Run { dir, http } => run(&dir, &http),
-            Self::Id { dir, format } => with_device(&dir, Meaning::Interrupt, |client| {
+            Self::Id { dir, format } => with_device(&dir, Meaning::Interrupt, true, |client| {
                 let device: DeviceInfo = client.call(Request::new(Method::GET, "device"))?;
                 format.print(&device, device.id)
             }),
@@ -80,7 +80,7 @@ impl DeviceCommand {
 }
 
 fn run(dir: &Path, http: &str) -> Result<()> {
-    let link = Link::new(dir, Meaning::Stop)?;
+    let link = Link::new(dir, Meaning::Stop, false)?;
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files, which bounds the API's connections");
     }

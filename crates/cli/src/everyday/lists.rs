@@ -137,6 +137,8 @@ pub struct Changed {
 }
 
 impl Action for Changed {
+    const OFFLINE: bool = true;
+
     fn run(mut self, space: &Space, format: Format) -> Result<()> {
         let mut listing = Listing::new(format, "objects");
         loop {

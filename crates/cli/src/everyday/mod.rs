@@ -30,6 +30,8 @@ pub trait Action {
 
     /// Whether it can do without writing in the device's folder.
     const READS: bool = false;
+    /// Whether it only shows what the device has, so that the device need not connect for it.
+    const OFFLINE: bool = Self::READS;
 
     /// Does it.
     fn run(self, space: &Space, format: Format) -> Result<()>;
@@ -48,7 +50,7 @@ pub struct OnSpace<A: Args> {
 
 impl<A: Args + Action> OnSpace<A> {
     fn run(self) -> Result<()> {
-        self.target.with(A::SIGNAL, A::JOINS, |space| {
+        self.target.with::<A>(|space| {
             if !A::READS {
                 space.client.link.ensure_writable()?;
             }

@@ -17,6 +17,7 @@ use instep_device::{ChangeId, SpaceId, TreeId};
 use serde::de::DeserializeOwned;
 use ureq::http::Method;
 
+use super::Action;
 use crate::{
     exit::failure,
     link::{Client, Link, Request},
@@ -43,8 +44,8 @@ pub struct Target {
 
 impl Target {
     /// Does `work` on the space, and then closes the device if this process had it open.
-    pub fn with(&self, signal: Meaning, may_join: bool, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
-        with_device(&self.device, signal, |client| work(&self.find(client, may_join)?))
+    pub fn with<A: Action>(&self, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
+        with_device(&self.device, A::SIGNAL, A::OFFLINE, |client| work(&self.find(client, A::JOINS)?))
     }
 
     fn find(&self, client: &Client, may_join: bool) -> Result<Space> {
@@ -96,8 +97,13 @@ impl Target {
 }
 
 /// Does `work` on the device in `dir`, and then closes it if this process had it open.
-pub fn with_device(dir: &Path, signal: Meaning, work: impl FnOnce(&Client) -> Result<()>) -> Result<()> {
-    let link = Link::new(dir, signal)?;
+pub fn with_device(
+    dir: &Path,
+    signal: Meaning,
+    is_offline: bool,
+    work: impl FnOnce(&Client) -> Result<()>,
+) -> Result<()> {
+    let link = Link::new(dir, signal, is_offline)?;
     let outcome = work(&Client::new(link.clone()));
     outcome.and(link.close())
 }

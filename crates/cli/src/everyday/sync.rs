@@ -34,6 +34,8 @@ const OFFLINE_NOTICE: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Beats alone take less than this in the time of [`OFFLINE_LIMIT`].
 const MORE_THAN_BEATS_BYTES: u64 = 2048;
+/// How long the cluster is given at a time to say that the device is no member.
+const DENIAL_PATIENCE: Duration = Duration::from_secs(1);
 const TYPES_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
@@ -41,6 +43,7 @@ pub struct ShowStatus {}
 
 impl Action for ShowStatus {
     const READS: bool = true;
+    const OFFLINE: bool = false;
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let started = Instant::now();
@@ -197,6 +200,15 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
     Ok(after)
 }
 
+/// A denial in the status may be older than a grant, so this asks afresh.
+fn fail_if_denied(space: &Space) -> Result<()> {
+    let request = space.request(Method::POST, "/sync").query("timeout_ms", DENIAL_PATIENCE.as_millis());
+    match space.client.call::<Status>(request) {
+        Err(error) if code_of(&error) == Some(Code::NotPermitted) => Err(error.context("nothing was imported")),
+        _ => Ok(()),
+    }
+}
+
 /// The status, once the index has all that was saved before the call and no wanted object is pending, or once nothing has
 /// got any nearer to that for a while. Unlike a sync, it waits neither for own writes nor for the content of other types.
 pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<Status> {
@@ -219,6 +231,9 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
             (least, advanced_at) = ([0, 1].map(|at| left[at].min(least[at])), Instant::now());
         } else if !is_current && status.bytes_received.abs_diff(received) > MORE_THAN_BEATS_BYTES {
             (received, advanced_at) = (status.bytes_received, Instant::now());
+        }
+        if !status.connected && status.problem.is_some() {
+            fail_if_denied(space)?;
         }
         if !status.connected && advanced_at.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
             note(format_args!("{}; still trying", why_offline(&status)));

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
-use instep_api::{ApiError, Code, VERSION, VERSION_HEADER};
+use instep_api::{ApiError, Code, OFFLINE_HEADER, VERSION, VERSION_HEADER};
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
     Agent, AsSendBody, Body,
@@ -151,6 +151,9 @@ impl Client {
             .method(&request.method)
             .uri(format!("http://{}{}", address.socket, request.target))
             .header("authorization", format!("Bearer {}", address.pass));
+        if self.link.is_offline && request.method == Method::GET {
+            head = head.header(OFFLINE_HEADER, "1");
+        }
         for (name, value) in &request.headers {
             head = head.header(*name, value);
         }

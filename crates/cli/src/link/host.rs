@@ -26,19 +26,27 @@ pub struct Host {
 }
 
 impl Host {
-    /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`].
-    pub fn start(folder: &Folder, role: Lock, listener: TcpListener, observer: Observer) -> Result<Self> {
+    /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`]. If `offline`, it connects only
+    /// once some request needs the cluster.
+    pub fn start(
+        folder: &Folder,
+        role: Lock,
+        listener: TcpListener,
+        observer: Observer,
+        offline: bool,
+    ) -> Result<Self> {
         let device = wait_for(|| {
             // A reader gives way once it sees that there is a host.
             let may_be_read = folder.is_written_to()?;
-            let options = Options { observer: Some(observer.clone()), ..Options::default() };
+            let options = Options { observer: Some(observer.clone()), offline, ..Options::default() };
             match Device::open_with(&folder.path, options) {
                 Err(Error::Locked(_)) if may_be_read => Ok(None),
                 device => explain(folder, device).map(Some),
             }
         })?;
         let (socket, salt) = (reachable(listener.local_addr()?), new_salt());
-        let server = Server::start(device.clone(), listener, &[&folder.token, &folder.pass(&salt)])?;
+        let start = if offline { Server::start_offline } else { Server::start };
+        let server = start(device.clone(), listener, &[&folder.token, &folder.pass(&salt)])?;
         Ok(Self { device, server, announced: folder.announce(socket, &salt), last_synced: None, role })
     }
 

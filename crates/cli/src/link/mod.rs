@@ -57,12 +57,15 @@ pub struct Link {
     refusals: Arc<Mutex<HashMap<SpaceId, u64>>>,
     /// The space whose sync is the last work of this process.
     last_synced: OnceLock<SpaceId>,
+    /// Whether this process only shows what the device has. A device that it opens then receives nothing, and so stays on
+    /// the whole batches of its last sync, unless this process fetches an object or another one needs the cluster.
+    is_offline: bool,
 }
 
 impl Link {
     /// Ties the process to the device in `dir`, so that a signal closes it.
-    pub fn new(dir: &Path, signal: Meaning) -> Result<Arc<Self>> {
-        let link = Arc::new(Self::to(Folder::open(dir)?));
+    pub fn new(dir: &Path, signal: Meaning, is_offline: bool) -> Result<Arc<Self>> {
+        let link = Arc::new(Self { is_offline, ..Self::to(Folder::open(dir)?) });
         let closing = link.clone();
         signals::handle(signal, move || {
             if let Err(error) = closing.close() {
@@ -74,7 +77,8 @@ impl Link {
     }
 
     fn to(folder: Folder) -> Self {
-        Self { folder, role: Role::Client.into(), refusals: Arc::default(), last_synced: OnceLock::new() }
+        let (refusals, last_synced) = Default::default();
+        Self { folder, role: Role::Client.into(), refusals, last_synced, is_offline: false }
     }
 
     /// Serves the device on `listener` until a signal ends the process, and calls `ready` once it does. Fails if the
@@ -243,7 +247,7 @@ impl Link {
                 *refusals.lock().unwrap_or_else(PoisonError::into_inner).entry(space).or_default() += 1;
             }
         };
-        let mut host = Host::start(&self.folder, hosting, listener, Arc::new(count_refusals))?;
+        let mut host = Host::start(&self.folder, hosting, listener, Arc::new(count_refusals), self.is_offline)?;
         self.last_synced.get().into_iter().for_each(|space| host.end_on_sync(*space));
         Ok(host)
     }

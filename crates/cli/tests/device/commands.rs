@@ -137,6 +137,19 @@ fn a_revoked_devices_writes_are_refused_listed_and_readable() {
 }
 
 #[test]
+fn an_import_on_a_revoked_device_fails_on_the_denial_and_works_after_a_grant() {
+    let cluster = Cluster::start();
+    let device = cluster.device("tablet", "--all");
+    device.sync();
+    crate::transfer::write_files(&cluster.path("notes"), &crate::transfer::files([("a.txt", "a")]));
+    cluster.admin(&format!("revoke {} {}", cluster.space, device.id));
+    let _run = device.serve();
+    device.run("import notes").fails(5, "nothing was imported: this device is not a member any more");
+    cluster.admin(&format!("grant {} {} --role writer", cluster.space, device.id));
+    assert_eq!(device.run("import notes --json").json()["imported"], 1);
+}
+
+#[test]
 fn sync_fails_when_queued_writes_are_refused_and_a_retry_saves_them_after_a_grant() {
     let cluster = Cluster::start();
     let device = cluster.device("tablet", "--all");

@@ -64,6 +64,24 @@ fn a_sync_that_is_slow_to_exit_takes_nothing_of_a_later_batch() {
 }
 
 #[test]
+fn a_slow_export_receives_nothing_until_another_command_needs_the_cluster() {
+    let cluster = Cluster::start();
+    let (office, tablet) = (cluster.device("office", "--all"), cluster.device("tablet", "--all"));
+    let record = format!("{{\"text\": \"{}\"}}\n", "x".repeat(500));
+    let publish = |count| office.pipe("import --records - --type order --wait", record.repeat(count)).text();
+    publish(1000);
+    tablet.sync();
+    // It has the device open, and waits for its reader.
+    let mut export = Process::start(&mut tablet.command("export --records - --type order"));
+    export.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    publish(20);
+    thread::sleep(Duration::from_millis(1500));
+    assert_eq!(tablet.run("ls --type order").text().lines().count(), 1000);
+    assert_eq!(tablet.sync()["present"], 1020);
+    assert!(export.0.try_wait().unwrap().is_none());
+}
+
+#[test]
 fn types_that_are_added_at_once_are_all_selected() {
     let cluster = Cluster::offline();
     let device = &cluster.device("tablet", "--none");

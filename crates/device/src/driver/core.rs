@@ -41,6 +41,12 @@ impl Core {
         now
     }
 
+    pub(crate) fn go_online(&mut self, now: Now) {
+        if self.links.go_online() {
+            self.replica.wake_afresh(now);
+        }
+    }
+
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
         let status = self.replica.status(space, now)?;
         let failure = self.links.failure(status.problem.as_ref());

@@ -27,8 +27,8 @@ pub(super) type Inbox = mpsc::UnboundedReceiver<Input>;
 
 pub(super) struct Links {
     endpoint: Endpoint,
-    /// `None` on a device that stays offline.
-    dialer: Option<Arc<dyn Dialer>>,
+    dialer: Arc<dyn Dialer>,
+    is_offline: bool,
     runtime: Handle,
     open: HashMap<ConnId, OpenLink>,
     inbox: mpsc::UnboundedSender<Input>,
@@ -53,20 +53,28 @@ impl Links {
         let (inbox, received) = mpsc::unbounded_channel();
         let links = Self {
             endpoint,
-            dialer: (!options.offline).then(|| options.dialer.clone().unwrap_or_else(|| Arc::new(TcpDialer))),
+            dialer: options.dialer.clone().unwrap_or_else(|| Arc::new(TcpDialer)),
+            is_offline: options.offline,
             runtime: options.runtime.as_ref().unwrap_or(own_runtime).clone(),
             open: HashMap::new(),
             inbox,
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
-            last_failure: options.offline.then(|| "the device was opened offline".into()),
+            last_failure: None,
         };
         (links, received)
     }
 
+    /// Returns whether the device was offline.
+    pub(super) fn go_online(&mut self) -> bool {
+        std::mem::take(&mut self.is_offline)
+    }
+
     pub(super) fn dial(&mut self, conn: ConnId, node: NodeInfo, approach: Approach) {
         // Left unanswered, a dial times out in the replica.
-        let Some(dialer) = self.dialer.clone() else { return };
-        let (inbox, window) = (self.inbox.clone(), self.window.clone());
+        if self.is_offline {
+            return;
+        }
+        let (dialer, inbox, window) = (self.dialer.clone(), self.inbox.clone(), self.window.clone());
         let (link, task) =
             self.endpoint.with_approach(approach).open(dialer, node.address.clone(), node.id, move |event| {
                 let (inbox, window) = (inbox.clone(), window.clone());
@@ -116,8 +124,11 @@ impl Links {
     /// Why the last link ended, unless another has connected since. If none has ended, but the replica has the `problem`
     /// that its dials get no answer, the dialer may know why.
     pub(super) fn failure(&self, problem: Option<&Problem>) -> Option<String> {
+        if self.is_offline {
+            return Some("the device was opened offline".into());
+        }
         self.last_failure.clone().or_else(|| match problem? {
-            Problem::NoLink(why) => Some(format!("{why}; {}", self.dialer.as_ref()?.obstacle()?)),
+            Problem::NoLink(why) => Some(format!("{why}; {}", self.dialer.obstacle()?)),
             _ => None,
         })
     }
