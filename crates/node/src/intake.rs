@@ -10,11 +10,12 @@
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
 //! This file has the wait for the round. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
-//! `run` and `verdicts`.
+//! `run`, `verdicts` and `refusing`.
 
 mod deciding;
 mod gathering;
 mod isolation;
+mod refusing;
 mod room;
 mod run;
 mod second_copies;
@@ -32,6 +33,7 @@ use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
+use refusing::Question;
 use room::Doubts;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling, answer, rebuff, turn_away};
@@ -43,7 +45,7 @@ use crate::{
     foresight::{Foresight, TURNS_AHEAD},
     incoming::{Offer, Part},
     payloads::Payloads,
-    peers::{Peers, Round},
+    peers::{Intent, Peers, Round, Undecided},
     share::{fair_share, turn_limit},
     shared::Shared,
 };
@@ -82,6 +84,7 @@ pub(crate) struct Intake {
     gathering: Gathering,
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
+    questions: BTreeMap<SpaceId, Vec<Question>>,
     uploads: Uploads,
     doubts: Doubts,
     isolation: Isolation,
@@ -177,6 +180,7 @@ impl Intake {
         if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
             peers.pace.offers_overlap(shared.now, offered.records.len(), self.waiting.is_empty());
         }
+        peers.announce(shared, space, || intents(&offered));
         let round = peers.begin_saving_round(space);
         let foresight = Foresight::default();
         let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: shared.now };
@@ -256,6 +260,19 @@ impl Intake {
         self.uploads.closed(conn);
         std::mem::take(&mut self.uploads.dropped)
     }
+}
+
+impl Undecided for Intake {
+    fn intents(&self, mut is_chosen: impl FnMut(SpaceId) -> bool) -> Vec<Intent> {
+        let waiting = self.waiting.iter().filter(|(space, _)| is_chosen(**space)).flat_map(|(_, queue)| queue);
+        let mut all: Vec<_> = waiting.flat_map(|it| intents(&it.offered)).collect();
+        all.extend(self.uploads.batches().filter(|(space, _)| is_chosen(*space)).map(|(_, last)| Intent::of(last)));
+        all
+    }
+}
+
+fn intents(offered: &Offered) -> impl Iterator<Item = Intent> {
+    offered.batches().map(|batch| Intent::of(last_id(batch)))
 }
 
 /// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.

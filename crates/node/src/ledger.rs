@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Placements},
-    peers::{Floors, Pledges},
+    peers::{Floors, Intents, Pledges},
     restore::Losses,
 };
 
@@ -90,6 +90,8 @@ pub(crate) struct Ledger {
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
     /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
     pub lost_payloads: BTreeMap<SpaceId, u64>,
+    /// What the absent peers may have logged, as of the last change of the pledges.
+    pub intents: Intents,
 }
 
 impl Ledger {
@@ -123,6 +125,7 @@ impl Ledger {
             leftovers: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
+            intents: Intents::default(),
         }
     }
 

@@ -84,7 +84,8 @@ impl World {
                     | Verdict::Unavailable
                     | Verdict::Crowded
                     | Verdict::NoRoom
-                    | Verdict::Outdated(_) => {}
+                    | Verdict::Outdated(_)
+                    | Verdict::Undecided => {}
                 }
             }
         }

@@ -305,6 +305,8 @@ pub enum Verdict {
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
+    /// This node would refuse it, but another owner may have logged it. Offer it again later. No other owner knows better.
+    Undecided,
 }
 
 /// Why a change was refused for good.

@@ -90,9 +90,11 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                             Verdict::Saved => drop(self.unsaved.remove(&id)),
                             Verdict::Refused(why) => return Err(ClientError::Refused(id, why)),
                             Verdict::ParentMissing => drop(setback.get_or_insert(ClientError::ParentMissing(id))),
-                            Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom | Verdict::Outdated(_) => {
-                                setback = Some(ClientError::Unavailable)
-                            }
+                            Verdict::Unavailable
+                            | Verdict::Crowded
+                            | Verdict::NoRoom
+                            | Verdict::Outdated(_)
+                            | Verdict::Undecided => setback = Some(ClientError::Unavailable),
                         }
                     }
                 }

@@ -10,7 +10,7 @@ use instep_store::{Foreseen, Offset, Result};
 use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record, limits};
 
 use super::{
-    Backfill, Rhythm,
+    Backfill, Intent, Rhythm, Round,
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
     standby::Stopwatch,
@@ -72,6 +72,10 @@ pub(crate) struct Link {
     pub awaits_inventory: bool,
     /// The peer's boot, once it has said `Welcome`.
     pub boot: Option<BootId>,
+    /// What the next `Ping` has to name.
+    pub intents: Vec<Intent>,
+    /// That of the last `Pong` behind which all is durable.
+    pub renewed: Round,
     /// Whether a `Pong` on this link has been taken in.
     answered: bool,
     /// Whether the last one showed that the stream lacks nothing.
@@ -109,7 +113,7 @@ struct Run {
 
 enum Due {
     Ack(Position),
-    Read(Pong),
+    Read(Box<Pong>),
 }
 
 /// The stream waits for the earlier history of a tree.
@@ -169,6 +173,8 @@ impl Follower {
             heard: now,
             awaits_inventory: false,
             boot: None,
+            intents: Vec::new(),
+            renewed: 0,
             answered: false,
             is_whole: false,
             inbox: VecDeque::new(),
@@ -325,7 +331,7 @@ impl Follower {
                 Arrival::Ship(ship) => ship,
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
-                    link.due.push_back((shared.log.end(), Due::Read(pong.clone())));
+                    link.due.push_back((shared.log.end(), Due::Read(Box::new(pong.clone()))));
                     link.is_whole = pong.is_whole_for(shared.me()) && self.withheld.is_empty();
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     self.pongs.answered(pong.number, shared.now);
@@ -391,7 +397,7 @@ impl Follower {
         while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
             match due {
                 Due::Ack(position) => durable = Some(position),
-                Due::Read(pong) => done.reads.push((self.peer, self.lane, pong)),
+                Due::Read(pong) => done.reads.push((self.peer, self.lane, *pong)),
             }
         }
         durable

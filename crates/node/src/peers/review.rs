@@ -202,7 +202,12 @@ impl Peers {
         }
         if has_changed {
             shared.ledger.pledges.log_change();
-            shared.save_ledger();
+            shared.ledger.intents = self.intents_of_absentees(shared);
+            // A full disk may have no room for a longer ledger.
+            if shared.ledger.intents.is_empty() || shared.try_save_ledger().is_err() {
+                shared.ledger.intents.blur();
+                shared.save_ledger();
+            }
         // A node that has reported itself recovered should not be found recovering again after a restart.
         } else if shared.ledger.owed.len() < owed
             && let Err(error) = shared.try_save_ledger()

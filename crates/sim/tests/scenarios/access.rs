@@ -115,30 +115,6 @@ fn an_offer_that_a_paused_node_reads_after_its_refusal_and_a_new_grant_is_not_sa
 }
 
 #[test]
-#[should_panic(expected = "the refused write is saved")]
-fn a_write_that_only_an_absent_owner_has_logged_is_not_both_refused_and_saved() {
-    let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
-    let tablet = world.join(space, &["order"]);
-    world.reach_only(tablet, absent);
-    world.sync(tablet);
-    // What it ships is still on this link when the link is cut.
-    world.set_link(absent, instep_sim::Link { delay: ms(20), ..instep_sim::Link::LAN });
-    let write = world.create(tablet, "order").change;
-    assert!(world.run_until_logged(absent));
-    world.isolate(absent);
-    others.into_iter().for_each(|other| world.drop_connections(absent, Some(other)));
-    world.set_paused(absent, true);
-    let demotion = world.grant(&[tablet], Some(Role::Reader));
-    world.wait_saved(demotion);
-    world.reconnect(tablet);
-    let is_refused = world.run_until(secs(30), |world| world.status(tablet).refused == 1).is_some();
-    world.heal();
-    world.set_paused(absent, false);
-    world.run_for(secs(10));
-    assert!(!(is_refused && world.is_saved(write)), "the refused write is saved");
-}
-
-#[test]
 fn a_sync_that_is_called_after_the_grant_is_not_ended_by_an_older_refusal() {
     let (mut world, space, _) = cluster(Options::large(6));
     let tablet = world.add_device(space);

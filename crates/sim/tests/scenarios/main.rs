@@ -17,6 +17,7 @@ mod maps;
 mod payloads;
 mod rebuilding;
 mod recovery;
+mod refusals;
 mod relays;
 mod rings;
 mod salvage;

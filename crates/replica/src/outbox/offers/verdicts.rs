@@ -58,7 +58,9 @@ impl Space {
                 (Verdict::Refused(Refusal::NotPermitted), Some(sent)) if !sent.membership_agreed => {
                     offers.probing.note_failed(sent)
                 }
-                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => offers.probing.note_decided(),
+                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Undecided, _) => {
+                    offers.probing.note_decided()
+                }
                 (Verdict::ParentMissing, Some(sent)) => offers.probing.note_parent_missing(sent),
                 (Verdict::Unavailable, Some(sent)) => offers.probing.note_failed(sent),
                 _ => {}
@@ -85,7 +87,8 @@ impl Space {
                     offers.forget(last);
                     offers.again.insert(last);
                 }
-                (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
+                (Verdict::ParentMissing | Verdict::Undecided, _)
+                | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
                     offers.forget(last);
                     if offers.resting.is_empty() {
                         offers.rest.pause(core);

@@ -1,0 +1,124 @@
+//! A write is refused or saved, never both, although an absent owner may have logged it.
+
+use instep_model::{ChangeId, Role, SpaceId};
+use instep_replica::SaveState;
+use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
+
+use crate::cluster;
+
+/// A tablet that has been made a reader, with a write that only an absent owner has logged.
+struct Stranded {
+    world: World,
+    space: SpaceId,
+    tablet: Tablet,
+    write: ChangeId,
+    /// A write that no owner had heard of before the demotion.
+    later: ChangeId,
+    absent: Host,
+    others: [Host; 2],
+}
+
+impl Stranded {
+    /// Only the owners at the places of `witnesses` hear the absent one's round.
+    fn new(bytes: Option<usize>, witnesses: &[usize]) -> Self {
+        let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
+        let tablet = world.join(space, &["order"]);
+        world.reach_only(tablet, absent);
+        world.sync(tablet);
+        (0..2).filter(|at| !witnesses.contains(at)).for_each(|at| world.separate(absent, &[others[at]]));
+        // What it ships is still on this link when the link is cut.
+        world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
+        let write = world.try_create(tablet, "order", bytes).unwrap().change;
+        assert!(world.run_until_logged(absent));
+        world.isolate(absent);
+        others.into_iter().for_each(|other| world.drop_connections(absent, Some(other)));
+        world.set_paused(absent, true);
+        let later = world.create(tablet, "order").change;
+        let demotion = world.grant(&[tablet], Some(Role::Reader));
+        world.wait_saved(demotion);
+        Self { world, space, tablet, write, later, absent, others }
+    }
+
+    fn is_refused(&self, change: ChangeId) -> bool {
+        matches!(self.world.replica(self.tablet).save_state(self.space, change), Ok(SaveState::Refused(_)))
+    }
+
+    /// Has the tablet offer its writes to one node. Only the one that the absent owner has heard of has to wait.
+    fn offer_to(&mut self, node: Host) {
+        self.world.reach_only(self.tablet, node);
+        self.world.run_for(secs(30));
+        assert!(self.is_refused(self.later));
+        assert!(!self.is_refused(self.write), "the write is refused, although an owner has logged it");
+    }
+
+    fn see_it_saved(mut self) {
+        self.world.heal();
+        self.world.set_paused(self.absent, false);
+        self.world.settle();
+        assert!(self.world.is_saved(self.write) && !self.is_refused(self.write));
+    }
+}
+
+#[test]
+fn a_write_that_only_an_absent_owner_has_logged_waits_for_that_owner_whoever_has_heard_of_it() {
+    for (bytes, witnesses) in [(None, &[0, 1][..]), (None, &[0]), (None, &[1]), (Some(100_000), &[1])] {
+        let mut story = Stranded::new(bytes, witnesses);
+        story.offer_to(story.others[0]);
+        story.see_it_saved();
+    }
+}
+
+#[test]
+fn it_still_waits_after_the_other_owners_have_restarted_together_or_lost_their_disks_in_turn() {
+    for loses_disks in [false, true] {
+        let mut story = Stranded::new(None, &[0]);
+        story.world.run_for(secs(70));
+        for node in story.others {
+            if loses_disks {
+                story.world.wipe(node);
+                story.world.start(node);
+                story.world.run_for(secs(20));
+            } else {
+                story.world.crash_for(node, Crash::WorstPowerLoss, secs(1));
+            }
+        }
+        story.offer_to(story.others[1]);
+        story.see_it_saved();
+    }
+}
+
+#[test]
+fn it_is_refused_once_that_owner_is_replaced_or_has_come_back_without_it() {
+    for is_replaced in [true, false] {
+        let mut story = Stranded::new(None, &[0, 1]);
+        story.offer_to(story.others[0]);
+        story.world.heal();
+        if is_replaced {
+            story.world.destroy(story.absent);
+            story.world.change_map(true, Some(story.absent));
+        } else {
+            story.world.wipe(story.absent);
+            story.world.start(story.absent);
+        }
+        story.world.settle();
+        assert!(story.is_refused(story.write) && !story.world.is_saved(story.write));
+    }
+}
+
+#[test]
+fn an_offer_that_its_owner_had_turned_away_before_it_died_is_refused() {
+    let (mut world, space, [absent, ..]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, absent);
+    world.sync(tablet);
+    world.leave_no_room_for_payloads(absent);
+    world.try_create(tablet, "order", Some(10_000_000)).unwrap();
+    world.run_for(ms(100));
+    world.isolate(tablet);
+    world.run_for(secs(1));
+    world.crash(absent, Crash::Kill);
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.heal();
+    world.wait_until("it is refused", secs(30), |world| world.status(tablet).refused == 1);
+}

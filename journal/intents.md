@@ -1,0 +1,39 @@
+# Refusing a write that an absent owner may have logged
+
+**Problem.** A refusal rests on a barrier of two owners. The third may have logged the write just before the revocation, and [saves it when it returns](bugs/refused-write-is-saved-by-an-absent-owner.md).
+The two cannot tell that from a third that died just before logging. So a right answer has to wait for it, or its record has to be undone.
+
+## Options
+
+| option | what stands against it |
+|---|---|
+| refuse only once all three owners have been read | one dead owner would hold up every refusal, and each `sync` behind one |
+| wait only if the device has had no verdict on an earlier offer | a device cannot know that after a restart. It would also wait for a [paused owner that has not read the offer](bugs/refused-and-discarded-write-is-saved.md), where the refusal is right |
+| save the refusal, and have it void the record | an owner has a single frontier for a space, and children may be logged on the record |
+| name the senders in each `Ping`, and wait for an absent owner that has named this one | all later refusals of a device would wait, if it was writing at the moment when a node died |
+| name the batches, and *save* one that was named before the revocation | nothing would wait. But owners forget names at different times, so one could refuse what another later saves |
+| **name the batches, and wait only with those** | chosen |
+
+## Why it is enough
+
+An owner logs only after a `Pong` to a `Ping` that named the batch, so two owners knew of that intent. The question is asked once the reason for the refusal is saved.
+An owner that names the batch after that learns the reason in its round. For one that named it before, the asker or the owner that answers is one of the two.
+
+The first round of the offer cannot serve for the question. The revocation may then be in the asker's log alone, and the answerer may still give a third owner a `Pong` without it.
+
+## Forgetting
+
+| way | why not |
+|---|---|
+| each `Pong` says up to which round all is decided | one long upload would keep all later names |
+| each `Pong` lists all that is undecided | thousands of names in each of a thousand `Pong`s a second, under overload |
+| **with the heartbeat, the shipper sends all that is undecided, and its `Pong`s say when it last did** | chosen: older names go once such a `Pong` is durable, whichever boot or node they came from |
+
+A node that restarts reads both co-owners, and so needs no names. It does not when it is pledged, and a new owner reads only two old ones. So the names of absent nodes are sent on each new link, and again after each change of the pledges' words, which is before any note is written.
+They go into the ledger with the pledges. Names of changes that have arrived another way are dropped, so mostly a handful are left.
+
+Past 524,288 names of one node, or if a full disk has no room for them in the ledger, that node counts as having named everything until it has been read. That only makes refusals wait.
+
+## The verdict
+
+`Unavailable` would send the device from owner to owner, and each would name the batch to the next for a heartbeat. So `Undecided` is new: the device stays, and rests the batch as it does one that lacks a parent.
