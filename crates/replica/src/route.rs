@@ -276,6 +276,9 @@ impl Route {
             if self.attempts + 1 >= OWNERS && self.turn.is_multiple_of(OWNERS) {
                 let others = core.config.map.nodes.iter().filter(|node| !self.owners.contains(&node.index));
                 self.detour = others.map(|node| node.index).choose_multiple(&mut core.rng, SCOUTS);
+                // The relay that last served the space may be the only node in reach.
+                let relay = self.relay.filter(|it| !self.detour.contains(it) && core.config.map.node(*it).is_some());
+                self.detour.last_mut().into_iter().for_each(|first| *first = relay.unwrap_or(*first));
             }
         }
         self.count_attempt(core);

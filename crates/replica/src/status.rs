@@ -104,7 +104,7 @@ impl Space {
     fn flags(&self, core: &Core, in_step: bool) -> Flags {
         let link = match self.session.as_ref().filter(|session| session.started) {
             Some(session) if core.links.open.contains_key(&session.conn) => Link::Connected(session.node),
-            _ if self.is_denied() => Link::Denied(self.why_denied()),
+            _ if self.is_shut_out() => Link::Denied(self.why_denied()),
             _ => Link::Connecting,
         };
         Flags {
@@ -123,7 +123,7 @@ impl Space {
         let counts = total(&by_type);
         Ok(Status {
             name: self.members.name().or(self.stored_name.as_deref()).map(str::to_owned),
-            role: self.members.role(&core.config.key.id()).filter(|_| !self.is_denied()),
+            role: self.members.role(&core.config.key.id()).filter(|_| !self.is_shut_out()),
             digest: self.digest(core)?,
             in_step,
             index_complete,

@@ -57,6 +57,8 @@ const PROVEN_AFTER: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u64 = 4 << 20;
 /// The longest wait for a node to take in the membership that it was offered after a denial.
 const APPEAL_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the device looks for an owner to appeal to, before the app is told what a relay has said.
+const OWNER_PATIENCE: Duration = Duration::from_secs(5);
 const APPEAL_FRAME_BYTES: usize = 256 << 10;
 /// A revoked device may stay switched on for months. `sync` and `wake` ask again at once.
 const LONGEST_DENIAL_PAUSE: Duration = Duration::from_secs(1800);
@@ -68,6 +70,10 @@ const KEPT_PAUSE: Duration = Duration::from_secs(30);
 pub(crate) struct Denial {
     /// False while the answer may be due to a grant that the cluster lost and this device still holds.
     pub is_final: bool,
+    /// Whether a relay has said so while no owner was in reach. The app is told, but an appeal is still to be made.
+    is_unappealable: bool,
+    /// When that comes to be so, if the last subscription was that relay's.
+    unappealable_at: Option<Now>,
     /// The heads of the membership that was offered in answer, until each has a verdict.
     appealed: Vec<ChangeId>,
     /// Whether a node has decided on all of that. An appeal that is cut off or put off is made again.
@@ -208,6 +214,12 @@ fn followed<'a>(selection: &'a Selection, core: &Core) -> &'a Selection {
 impl Space {
     /// Dials, subscribes, and moves on to another node when this one fails.
     pub fn keep_session(&mut self, core: &mut Core) {
+        if let Some(denial) = &mut self.denied
+            && denial.unappealable_at.take_if(|at| core.clock.due(*at)).is_some()
+        {
+            denial.is_unappealable = true;
+            self.syncs.deny();
+        }
         let is_connected = self.session.as_ref().is_some_and(|session| core.using(session.conn) == Some(true));
         if self.route.turns_to_late_dial(core, is_connected) {
             self.end_session(core);
@@ -299,6 +311,7 @@ impl Space {
             session.selection = followed(&self.joined.selection, core).clone();
         }
         (session.subscribed, session.claims) = (true, claims);
+        self.denied.iter_mut().for_each(|denial| denial.unappealable_at = None);
         let unplaced =
             Vec::from_iter(cursors.keys().filter(|ty| !self.cursors.contains_key(ty) && !ty.is_members()).cloned());
         let mut opening = self.syncs.open(self.goal.clone(), !unplaced.is_empty());
@@ -415,6 +428,9 @@ impl Space {
                 let owners = core.config.map.owners(&self.id);
                 // A relay takes no offers, so only an owner can hear the appeal.
                 if let Some(relay) = self.end_session(core).filter(|node| may_appeal && !owners.contains(node)) {
+                    let patience =
+                        if self.route.has_tried_all() { Duration::ZERO } else { OWNER_PATIENCE + 4 * core.links.lag() };
+                    self.denied.get_or_insert_default().unappealable_at = Some(core.clock.now + patience);
                     self.route.redirected(core, relay, &owners);
                     return Ok(());
                 }
@@ -458,7 +474,10 @@ impl Space {
     /// Subscribes again once the node has decided on all the membership that it was offered.
     pub fn hear_appeal(&mut self, verdicts: &[(ChangeId, Verdict)]) {
         let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
-        if verdicts.iter().any(|(_, verdict)| matches!(verdict, Verdict::Unavailable | Verdict::Crowded)) {
+        if verdicts
+            .iter()
+            .any(|(_, verdict)| matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided))
+        {
             return denial.appealed.clear();
         }
         denial.appealed.retain(|head| verdicts.iter().all(|(id, _)| id != head));
@@ -477,6 +496,11 @@ impl Space {
 
     pub fn is_denied(&self) -> bool {
         self.denied.as_ref().is_some_and(|denial| denial.is_final)
+    }
+
+    /// Whether the app is told that the device is no member.
+    pub fn is_shut_out(&self) -> bool {
+        self.denied.as_ref().is_some_and(|denial| denial.is_final || denial.is_unappealable)
     }
 
     /// Whether the cluster is known to have all the membership that is held here.

@@ -192,6 +192,24 @@ fn a_revoked_device_that_is_sent_to_a_relay_is_told_so_and_has_its_writes_refuse
 }
 
 #[test]
+fn a_revoked_device_that_reaches_only_its_relay_is_told_so_and_goes_on_after_a_grant() {
+    // Among so many, a device that looked for its relay by chance would take minutes.
+    let mut hot = HotSpace::quiet(24, 12, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+    hot.write_for(15);
+    let is_denied = |world: &World, it| matches!(world.status(it).link, instep_replica::Link::Denied(_));
+    let relayed = Vec::from_iter(hot.relayed().into_iter().take(3));
+    let revoked = Vec::from_iter(relayed.iter().map(|(reader, _)| *reader));
+    relayed.iter().for_each(|(reader, relay)| hot.world.reach_only(*reader, hot.world.nodes()[*relay]));
+    let revocation = hot.world.grant(&revoked, None::<Role>);
+    hot.world.wait_saved(revocation);
+    hot.write_for(10);
+    assert!(revoked.len() == 3 && revoked.iter().all(|reader| is_denied(&hot.world, *reader)));
+    hot.world.grant(&revoked, Some(Role::Reader));
+    hot.write_for(50);
+    assert!(revoked.iter().all(|reader| hot.node_of(*reader).is_some()));
+}
+
+#[test]
 fn a_device_that_must_compare_is_not_passed_to_and_fro() {
     let mut hot = HotSpace::new();
     for (reader, _) in hot.relayed() {

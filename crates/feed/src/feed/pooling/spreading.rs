@@ -234,8 +234,13 @@ impl Feed {
         cursors: &[(TypeName, Cursor)],
     ) -> Welcome {
         self.note_arrival(source.me(), id);
-        // One who is no member may have to appeal, which a relay cannot hear.
-        if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive) || source.role(id, &guest.device) == Ok(None) {
+        // One who is no member may have to appeal, which a relay cannot hear, and may reach no other node.
+        let copied = self.relays.get(id).map(|mirror| &mirror.copy.members).filter(|members| members.name().is_some());
+        let is_stranger = copied.is_some_and(|members| members.role(&guest.device).is_none());
+        if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive)
+            || is_stranger
+            || source.role(id, &guest.device) == Ok(None)
+        {
             return Welcome::Serve;
         }
         let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id));
