@@ -32,6 +32,9 @@ The first round of the offer cannot serve for the question. The revocation may t
 A node that restarts reads both co-owners, and so needs no names. It does not when it is pledged, and a new owner reads only two old ones. So the names of absent nodes are sent on each new link, and again after each change of the pledges' words, which is before any note is written.
 They go into the ledger with the pledges. Names of changes that have arrived another way are dropped, so mostly a handful are left.
 
+The first form had a gap, which a search of the simulator's seeds for refusals of logged writes found in one of the first 2,000. A pledged owner shipped a write to the third alone, lost its disk, and started by its partner's note.
+Its new log ended the intent, and the absent third had the write. So when a peer has started again, its intents count for every other node too, until that one has been read.
+
 Past 524,288 names of one node, or if a full disk has no room for them in the ledger, that node counts as having named everything until it has been read. That only makes refusals wait.
 
 ## The verdict

@@ -268,6 +268,7 @@ impl Saver {
             Message::Welcome { boot, start, witnessed } if follower.conn().is_none() => {
                 peers.welcomed(shared, lane, boot, start, witnessed);
                 peers.announce_again(shared, lane, &self.intake);
+                peers.hand_down_intents(shared, lane);
                 self.payloads.relink(shared, peers);
             }
             Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),

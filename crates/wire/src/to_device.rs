@@ -309,7 +309,7 @@ pub enum Verdict {
     Undecided,
 }
 
-/// Why a change was refused for good.
+/// Why a change was refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// Its author may not write here. Said only after a barrier.

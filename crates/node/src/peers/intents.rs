@@ -116,6 +116,19 @@ impl Peers {
         }
     }
 
+    /// Follows the beginning of a stream. A peer that has started again may have lost what it had shipped to a third node alone,
+    /// so its intents become those of all the others too.
+    pub fn hand_down_intents(&mut self, shared: &Shared, (peer, lane): LaneOf) {
+        let Some(follower) = self.followers.get(&(peer, lane)) else { return };
+        let boot = follower.link.as_ref().and_then(|link| link.boot);
+        if follower.marks.latest().map(|position| position.boot) != boot
+            && let Some(intents) = self.intents_of_absentees(shared).0.remove(&peer)
+        {
+            let others = shared.ledger.peers().filter(|other| *other != peer);
+            self.hear_intents(shared, Intents(others.map(|other| (other, intents.clone())).collect()));
+        }
+    }
+
     pub fn hear_intents(&mut self, shared: &Shared, intents: Intents) {
         for (node, intents) in intents.0.into_iter().filter(|(node, _)| *node != shared.me()) {
             self.register.heard.entry(node).or_default().add(intents, self.pinged);

@@ -87,6 +87,35 @@ fn it_still_waits_after_the_other_owners_have_restarted_together_or_lost_their_d
     }
 }
 
+/// A pledged owner starts again without reading the third, which may be the only one that it had shipped the write to.
+#[test]
+fn it_waits_for_the_third_owner_if_the_one_that_logged_it_has_lost_its_disk() {
+    let (mut world, space, [origin, partner, third]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, origin);
+    world.isolate(third);
+    world.run_for(secs(70));
+    world.set_link(origin, Link { delay: ms(20), ..Link::LAN });
+    let write = world.create(tablet, "order").change;
+    assert!(world.run_until_logged(origin));
+    world.isolate(tablet);
+    world.separate(origin, &[partner]);
+    world.drop_connections(origin, Some(partner));
+    world.reach_only(third, origin);
+    world.run_for(secs(5));
+    world.isolate(third);
+    world.wipe(origin);
+    world.start(origin);
+    world.set_cut(origin, partner, false);
+    world.set_cut(partner, origin, false);
+    let later = world.create(tablet, "order").change;
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    let mut story = Stranded { world, space, tablet, write, later, absent: third, others: [origin, partner] };
+    story.offer_to(origin);
+    story.see_it_saved();
+}
+
 #[test]
 fn it_is_refused_once_that_owner_is_replaced_or_has_come_back_without_it() {
     for is_replaced in [true, false] {
