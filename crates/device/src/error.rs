@@ -10,7 +10,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed.
 ///
-/// A call that fails has changed nothing, and can be made again. If the disk leaves that unknown, the error is
+/// A call that fails has changed nothing, and can be made again. Where that is not certain, the error is
 /// [`Error::Unconfirmed`].
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -51,10 +51,11 @@ pub enum Error {
     /// The disk is full. Everything resumes once there is room.
     #[error("the device's disk is full")]
     StorageFull,
-    /// The disk has failed two fsyncs in a row, or the device has stopped before one, so nobody knows what is stored. The
-    /// next opening has all that the call did, or nothing of it. It is safe to repeat a keyed write, or any call that is
-    /// no write.
-    #[error("the disk has not confirmed this, so it may or may not have been done: {0}")]
+    /// The call may have changed something. It is safe to repeat a keyed write, or any call that is no write.
+    ///
+    /// Either the disk has failed two fsyncs in a row, or the device has stopped before one, so nobody knows what is stored.
+    /// The next opening then has all of a write or none of it. Or a long retry has stopped between two batches.
+    #[error("{0}")]
     Unconfirmed(String),
     /// The cluster refused a change. It is listed by [`Space::refused`](crate::Space::refused), and can be retried.
     #[error("the cluster refused the change: {0}")]

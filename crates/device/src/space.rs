@@ -223,6 +223,9 @@ impl Space {
     /// [`Error::NotHeld`] while the object's history is not here.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
         let wait = self.driver.inspect(|core, _| {
+            if core.replica.object_of(self.id, written.change)?.is_some_and(|object| object != written.id) {
+                return Err(Error::NotFound("that change is another object's".into()));
+            }
             let check_shown = || core.replica.check_shown(self.id, written.id, written.change);
             match core.replica.save_state(self.id, written.change)? {
                 SaveState::Saved => Ok(None),
@@ -249,15 +252,23 @@ impl Space {
 
     /// Offers all refused changes again, with their ids and batches as they were written. Durable on return; works
     /// offline. A batch stays refused if it is no longer whole or a payload of it is lost, and so does what follows it.
+    ///
+    /// A long list moves a few megabytes at a time, and what has moved may be saved at once. So a failure after the first
+    /// of those is [`Error::Unconfirmed`]. The rest stay listed, for a repeat.
     pub fn retry_refused(&self) -> Result<()> {
         let mut retry = self.driver.read(|replica| replica.begin_retry(self.id))?;
-        loop {
+        let mut slice = || {
             self.driver.wait_for_disk()?;
-            self.driver.set(|replica, now| replica.retry_slice(&mut retry, now))?;
-            if retry.is_done() {
-                return Ok(());
-            }
+            self.driver.set(|replica, now| replica.retry_slice(&mut retry, now)).map(|()| retry.is_done())
+        };
+        let in_part = |error| {
+            Error::Unconfirmed(format!("only some of the refused changes are queued again, so repeat this: {error}"))
+        };
+        let mut is_done = slice()?;
+        while !is_done {
+            is_done = slice().map_err(in_part)?;
         }
+        Ok(())
     }
 
     /// Takes a change off the refused list, and frees its payload.

@@ -55,7 +55,10 @@ impl Call {
     fn give_up(self, setback: &Setback) -> Ended {
         let error = match self.effect {
             Effect::Nothing => setback.error(),
-            Effect::Write | Effect::Setting => Error::Unconfirmed(setback.error().to_string()),
+            Effect::Write | Effect::Setting => Error::Unconfirmed(format!(
+                "the disk has not confirmed this, so it may or may not have been done: {}",
+                setback.error()
+            )),
         };
         (self.then, Err(error))
     }

@@ -12,3 +12,4 @@ mod resuming;
 mod short_packets;
 mod site;
 mod syncing;
+mod truthful;

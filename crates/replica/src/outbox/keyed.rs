@@ -130,7 +130,7 @@ impl Space {
                 if !self.outbox.seqs.contains_key(&change)
                     && self.locate(core, object)?.1.is_some_and(|stub| !stub.is_present())
                 {
-                    core.lately_saved.add(change);
+                    core.lately_saved.add(self.id, object, change);
                 }
                 Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }

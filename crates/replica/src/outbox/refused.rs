@@ -347,7 +347,7 @@ impl Space {
             let Some(Rejection { tree, place, .. }) = self.refused.forget(&change) else { continue };
             saved.extend(RefusedList::read(&core.store, self.id, change)?.change.parents.iter());
             Table::Refused.remove(&mut core.store, self.id, &change.0)?;
-            core.lately_saved.add(change);
+            core.lately_saved.add(self.id, tree, change);
             self.uncommitted.events.push(Event::Saved { space: self.id, object: tree, change });
             // The cluster has had all of its batch, so no retry can leave it with less of that than it has now.
             let mates = Vec::from_iter(self.refused.members(place.last).map(|(id, it)| (id, it.reason, it.place.seq)));

@@ -79,7 +79,7 @@ impl Space {
         if self.outbox.unsaved.remove(&seq) {
             let Queued { id, tree, .. } = self.outbox.changes[&seq];
             core.tell(Event::Saved { space: self.id, object: tree, change: id });
-            core.lately_saved.add(id);
+            core.lately_saved.add(self.id, tree, id);
             self.offers.unstored.seqs.push(seq);
             self.offers.note_saved(seq);
             self.outbox.note_proof(seq);

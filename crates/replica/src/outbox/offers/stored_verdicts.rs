@@ -128,7 +128,9 @@ impl Replica {
                 SaveState::Unsaved
             }
             Some(rejection) => SaveState::Refused(rejection.reason.text()),
-            None if space.outbox.find(&change).is_some() || core.lately_saved.has(&change) => SaveState::Saved,
+            None if space.outbox.find(&change).is_some() || core.lately_saved.object_of(space.id, change).is_some() => {
+                SaveState::Saved
+            }
             None if space.refused.withdrawn.contains(&change) => {
                 SaveState::Refused("the disk failed to store it".into())
             }
@@ -137,6 +139,14 @@ impl Replica {
             }
             None => SaveState::Unknown,
         })
+    }
+
+    /// The object of a change that is queued, refused or lately saved.
+    pub fn object_of(&self, space: SpaceId, change: ChangeId) -> Result<Option<TreeId>> {
+        let Space { outbox, refused, .. } = self.space(space)?;
+        let queued = outbox.find(&change).map(|(_, it)| it.tree);
+        let listed = queued.or_else(|| refused.changes.get(&change).map(|it| it.tree));
+        Ok(listed.or_else(|| self.core.lately_saved.object_of(space, change)))
     }
 
     /// Succeeds if the cluster has shown this change of an object, which is then saved.
@@ -157,19 +167,19 @@ impl Replica {
 
 /// The last changes to be saved. A skipped object's heads may no longer show them by the time that the application asks.
 #[derive(Debug, Default)]
-pub(crate) struct LatelySaved(VecDeque<ChangeId>);
+pub(crate) struct LatelySaved(VecDeque<(SpaceId, TreeId, ChangeId)>);
 
 impl LatelySaved {
     const MOST: usize = 4096;
 
-    pub fn add(&mut self, id: ChangeId) {
+    pub fn add(&mut self, space: SpaceId, object: TreeId, change: ChangeId) {
         if self.0.len() == Self::MOST {
             self.0.pop_front();
         }
-        self.0.push_back(id);
+        self.0.push_back((space, object, change));
     }
 
-    fn has(&self, id: &ChangeId) -> bool {
-        self.0.iter().rev().any(|saved| saved == id)
+    fn object_of(&self, space: SpaceId, change: ChangeId) -> Option<TreeId> {
+        self.0.iter().rev().find(|(of, _, saved)| *saved == change && *of == space).map(|(_, object, _)| *object)
     }
 }
