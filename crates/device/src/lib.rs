@@ -34,6 +34,8 @@ mod error;
 mod events;
 mod folder;
 mod key;
+#[doc(hidden)]
+pub mod output_file;
 mod space;
 mod views;
 mod write;

@@ -1,6 +1,10 @@
 //! Making, opening and stopping a device.
 
-use std::time::Duration;
+use std::{
+    fs,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use instep_device::Options;
 
@@ -8,7 +12,7 @@ use crate::{
     Space,
     error::Result,
     records::{selection, texts},
-    space::ShutDown,
+    space::Opening,
 };
 
 /// Makes a device folder with a new key, and returns the device's id.
@@ -33,17 +37,15 @@ pub fn close_inherited_locks() {
 
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.
 #[derive(uniffi::Object)]
-pub struct Device(instep_device::Device, ShutDown);
+pub struct Device(instep_device::Device, Arc<Opening>);
 
 #[uniffi::export]
 impl Device {
     /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date.
     #[uniffi::constructor(default(offline = false, beat = None))]
     pub fn new(folder: &str, offline: bool, beat: Option<Duration>) -> Result<Self> {
-        Ok(Self(
-            instep_device::Device::open_with(folder, Options { offline, beat, ..Options::default() })?,
-            ShutDown::default(),
-        ))
+        let device = instep_device::Device::open_with(folder, Options { offline, beat, ..Options::default() })?;
+        Ok(Self(device, Arc::new(Opening { folder: fs::canonicalize(folder)?, shut_down: OnceLock::new() })))
     }
 
     /// The public key, which a space's admin grants access to.
@@ -79,7 +81,7 @@ impl Device {
     /// Stops syncing, ends all waits and unlocks the folder.
     pub fn shutdown(&self) -> Result<()> {
         let closed = self.0.close();
-        self.1.get_or_init(|| ());
+        self.1.shut_down.get_or_init(|| ());
         Ok(closed?)
     }
 }

@@ -2,15 +2,17 @@
 
 use std::{
     io::{self, Read, Seek},
-    path::Path,
+    path::{Path, PathBuf},
     process,
     str::FromStr,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 
-use instep_device::{Error, Query};
-use instep_disk::durable;
+use instep_device::{
+    Error, Query,
+    output_file::{OutputFile, PRIVATE, cannot_write},
+};
 
 use crate::{
     ChangePage, ChangedPage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status,
@@ -19,12 +21,16 @@ use crate::{
     records::{State, heads, selection},
 };
 
-/// Set once a device is shut down. Its readers do not go through it, and would not know.
-pub(crate) type ShutDown = Arc<OnceLock<()>>;
+/// What a device's readers need to know of it, since they do not go through it.
+pub(crate) struct Opening {
+    /// With no link in it.
+    pub folder: PathBuf,
+    pub shut_down: OnceLock<()>,
+}
 
 /// A space that a device has joined.
 #[derive(uniffi::Object)]
-pub struct Space(pub(crate) instep_device::Space, pub(crate) ShutDown);
+pub struct Space(pub(crate) instep_device::Space, pub(crate) Arc<Opening>);
 
 #[uniffi::export]
 impl Space {
@@ -207,16 +213,16 @@ pub struct PayloadReader {
     size: u64,
     /// A fork of this process may have copied the lock while it was held.
     process: u32,
-    shut_down: ShutDown,
+    opening: Arc<Opening>,
 }
 
 impl PayloadReader {
-    fn new(reader: instep_device::PayloadReader, shut_down: &ShutDown) -> Arc<Self> {
+    fn new(reader: instep_device::PayloadReader, opening: &Arc<Opening>) -> Arc<Self> {
         Arc::new(Self {
             size: reader.size(),
             reader: Mutex::new(reader),
             process: process::id(),
-            shut_down: shut_down.clone(),
+            opening: opening.clone(),
         })
     }
 
@@ -224,7 +230,7 @@ impl PayloadReader {
         if process::id() != self.process {
             return Err(Error::Forked(self.process).into());
         }
-        if self.shut_down.get().is_some() {
+        if self.opening.shut_down.get().is_some() {
             return Err(Error::Closed.into());
         }
         let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
@@ -253,14 +259,12 @@ impl PayloadReader {
         Ok(bytes)
     }
 
-    /// Copies the payload to a file, which appears only once it is whole, and is durable on return.
+    /// Copies the payload to a file, which appears only once it is whole, and is durable on return. Links are followed,
+    /// and a file that is replaced keeps its permissions. Nothing is written into the device's own folder.
     pub fn save_to(&self, path: &str) -> Result<()> {
-        let mut reader = self.reader_at(0)?;
-        let mut copy = || {
-            let mut draft = durable::draft_of(Path::new(path))?;
-            io::copy(&mut *reader, &mut draft)?;
-            durable::keep(draft, Path::new(path))
-        };
-        Ok(copy().map_err(|error| io::Error::new(error.kind(), format!("cannot write {path}: {error}")))?)
+        let (mut reader, path) = (self.reader_at(0)?, Path::new(path));
+        Ok(OutputFile::at(path, &self.opening.folder)?.write(None, PRIVATE, |mut file| {
+            io::copy(&mut *reader, &mut file).map(drop).map_err(|error| cannot_write(path, error))
+        })?)
     }
 }

@@ -4,6 +4,7 @@
 //! handle on the folder that refuses to follow a link out of it.
 
 use std::{
+    fs::File,
     io::Write,
     panic::resume_unwind,
     path::{Path, PathBuf},
@@ -13,10 +14,13 @@ use std::{
 use anyhow::{Context, Result};
 use cap_std::{
     ambient_authority,
-    fs::{Dir, File, OpenOptions},
+    fs::{Dir, MetadataExt, OpenOptions, OpenOptionsExt},
 };
 use instep_api::Code;
-use instep_device::TreeId;
+use instep_device::{
+    TreeId,
+    output_file::{ORDINARY, PRIVATE, inherit_access},
+};
 use instep_disk::durable;
 
 use super::{leftovers::Mark, names::Names};
@@ -107,8 +111,14 @@ impl FolderWriter {
     fn draft(&mut self, id: TreeId, wanted: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<PathBuf> {
         let path = self.names.pick(id, wanted)?;
         let name = self.names.draft(id, &path, self.drafts.len());
-        let mut file = self.root.open_with(&name, OpenOptions::new().write(true).create_new(true))?;
+        let old = self.root.metadata(&path).ok().filter(|old| old.is_file());
+        let mode = if old.is_some() { PRIVATE } else { ORDINARY };
+        let mut file =
+            self.root.open_with(&name, OpenOptions::new().write(true).create_new(true).mode(mode))?.into_std();
         fill(&mut file).inspect_err(|_| drop(self.root.remove_file(&name)))?;
+        if let Some(old) = old {
+            inherit_access(&file, old.uid(), old.gid(), old.mode());
+        }
         self.drafts.push(Draft { file, name, path: path.clone() });
         Ok(path)
     }

@@ -1,24 +1,24 @@
 //! The files named on a command line, where `-` stands for standard input or output.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::File,
     io::{self, BufWriter, Write},
-    os::{fd::AsFd, unix::fs::PermissionsExt},
-    path::{Path, PathBuf},
+    os::fd::AsFd,
+    path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cap_std::{ambient_authority, fs::Dir};
-use instep_api::Code;
-use instep_device::TreeId;
-use instep_disk::durable;
+use instep_api::{ApiError, Code};
+use instep_device::{
+    TreeId,
+    output_file::{ORDINARY, OutputFile, cannot_write},
+};
 
 use super::leftovers::Mark;
 use crate::{everyday::Space, exit::failure, signals};
 
 const BUFFER_BYTES: usize = 256 << 10;
-/// As many as Linux follows.
-const LINKS: usize = 40;
 
 /// Opens a file to read.
 pub fn open_input(path: &Path) -> Result<File> {
@@ -50,46 +50,12 @@ pub fn write_output(space: &Space, path: &Path, fill: impl FnOnce(&mut dyn Write
     if path == "-" {
         return write(&io::stdout().as_fd().try_clone_to_owned()?.into());
     }
-    let cannot = || format!("cannot write {}", path.display());
-    let Some(path) = &plain_file_behind(path) else {
-        let file = File::create(path).with_context(cannot)?;
-        write(&file)?;
-        return if file.metadata()?.is_file() { file.sync_all().with_context(cannot) } else { Ok(()) };
-    };
-    let folder = &durable::parent_of(path).canonicalize().with_context(cannot)?;
-    if folder.starts_with(space.client.link.dir().canonicalize()?) {
-        return Err(failure(
-            Code::Invalid,
-            format!("{} is in the device's own folder; write elsewhere", path.display()),
-        ));
-    }
+    let output = OutputFile::at(path, &space.client.link.dir().canonicalize()?).map_err(ApiError::from)?;
+    let Some(folder) = output.draft_folder() else { return output.write(None, ORDINARY, write) };
     signals::tidy("interrupted");
-    let old = fs::metadata(path).ok();
-    let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-    let mark = Mark::new(folder).with_context(cannot)?;
+    let mark = Mark::new(folder).map_err(|error| cannot_write(path, error))?;
     if let Ok(opened) = Dir::open_ambient_dir(folder, ambient_authority()) {
         mark.clear_away(&opened, Path::new(""));
     }
-    let name = mark.draft(TreeId([0; 32]), 0);
-    let draft = tempfile::Builder::new().prefix(&name).rand_bytes(0).permissions(permissions).tempfile_in(folder);
-    let draft = draft.with_context(cannot)?;
-    write(draft.as_file())?;
-    durable::keep(draft, path).with_context(cannot)
-}
-
-/// The plain file, old or new, that `path` names or links to. A device or a pipe is none, and neither is a file that
-/// another program has open for this one, such as `/dev/stdout`: replacing it would leave that program with the old one.
-fn plain_file_behind(path: &Path) -> Option<PathBuf> {
-    let mut path = path.to_owned();
-    for _ in 0..LINKS {
-        let folder = durable::parent_of(&path);
-        let Ok(target) = fs::read_link(&path) else {
-            return fs::metadata(&path).ok().is_none_or(|old| old.is_file()).then_some(path);
-        };
-        if folder.canonicalize().is_ok_and(|folder| folder.starts_with("/proc") || folder == Path::new("/dev/fd")) {
-            return None;
-        }
-        path = folder.join(target);
-    }
-    None
+    output.write(Some(&mark.draft(TreeId([0; 32]), 0)), ORDINARY, write)
 }

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::Write,
     net::TcpStream,
-    os::unix::fs::symlink,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
     path::PathBuf,
 };
 
@@ -78,6 +78,29 @@ fn a_failed_export_leaves_the_file_behind_a_link() {
     device.run("export --records latest.jsonl --type order").fails(2, "holds bytes");
     assert_eq!(fs::read_to_string(cluster.path("monday.jsonl")).unwrap(), "old");
     assert!(cluster.path("latest.jsonl").is_symlink());
+}
+
+#[test]
+fn a_file_that_is_replaced_keeps_its_permissions() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let id = device.pipe("put - --type order", "{}").text();
+    let name = format!("out/order/{id}.json");
+    let path = cluster.path(&name);
+    let access = || fs::metadata(&path).map(|it| (it.uid(), it.gid(), it.mode(), it.len())).unwrap();
+    device.run("export out").text();
+    // Only root can give a file away.
+    drop(chown(&path, Some(1234), Some(5678)));
+    for command in ["export out".into(), format!("get {id} -o {name}"), format!("export --records {name} --type order")]
+    {
+        for mode in [0o600, 0o660] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            let before = access();
+            fs::write(&path, "").unwrap();
+            device.run(&command).text();
+            assert_eq!(access(), before, "{command}");
+        }
+    }
 }
 
 #[test]
