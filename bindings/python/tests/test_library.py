@@ -77,6 +77,34 @@ def test_a_reader_fails_once_its_device_is_shut_down(site: Site, tmp_path: Path)
         reader.save_to(str(tmp_path / "copy"))
 
 
+def test_saving_follows_links_keeps_permissions_and_spares_the_device(site: Site, tmp_path: Path) -> None:
+    folder = site.enrol("tablet")
+    space = site.join(folder, ["note"], offline=True)
+    written = space.create("note", Content.BYTES(b"a scan"))
+    reader = space.payload(written.id, written.change)
+    link, scan, key = tmp_path / "link", tmp_path / "scan", Path(folder) / "device.key"
+    link.symlink_to("scan")
+    reader.save_to(str(link))
+    assert (link.is_symlink(), scan.read_bytes(), scan.stat().st_mode & 0o777) == (True, b"a scan", 0o600)
+    scan.chmod(0o640)
+    reader.save_to(str(link))
+    assert scan.stat().st_mode & 0o777 == 0o640
+
+    secret = key.read_bytes()
+    (tmp_path / "key").symlink_to(key)
+    for path in (key, tmp_path / "key", Path(folder) / "store/../new"):
+        with pytest.raises(instep.Invalid, match="own folder"):
+            reader.save_to(str(path))
+    assert key.read_bytes() == secret
+
+
+def test_json_with_a_byte_order_mark_reads_like_clean_text(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), ["note"], offline=True)
+    written = space.create("note", Content.JSON('\ufeff{"n": 1}'), key="first")
+    assert space.payload(written.id, written.change).read(0, 99) == b'{"n": 1}'
+    assert space.create("note", Content.JSON('{"n": 1}'), key="first").id == written.id
+
+
 def test_refused_writes_are_listed_in_order_and_a_retry_saves_them(site: Site) -> None:
     folder = site.enrol("tablet")
     space = site.join(folder, ["note"], offline=True)

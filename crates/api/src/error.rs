@@ -43,7 +43,7 @@ pub enum Code {
     BadRange,
     /// The disk failed.
     Internal,
-    /// The disk has not confirmed the request, so it may or may not have been done.
+    /// The request may have been done, or a retry in part: the disk has not confirmed it, or has failed half way.
     Unconfirmed,
     /// The device is stopping, or has too many event streams open.
     Unavailable,
@@ -87,6 +87,13 @@ pub struct ApiError {
 }
 
 pub(crate) type Result<T> = std::result::Result<T, ApiError>;
+
+/// Passes on what was read for the answer to a request that has been done. A failure of that read must not say that
+/// nothing has changed.
+pub(crate) fn once_done<T>(read: instep_device::Result<T>) -> Result<Json<T>> {
+    read.map(Json)
+        .map_err(|error| Code::Unconfirmed.because(format!("that is done, but its result cannot be shown: {error}")))
+}
 
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {

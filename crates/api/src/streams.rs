@@ -3,8 +3,6 @@
 use std::{
     io::{self, Read},
     sync::{Arc, Mutex, PoisonError},
-    task::Poll,
-    time::Duration,
 };
 
 use axum::{
@@ -15,16 +13,15 @@ use axum::{
     response::Response,
 };
 use bytes::{Buf, Bytes};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use instep_model::limits::PAYLOAD_BYTES;
 use serde::de::DeserializeOwned;
 use tokio::{runtime::Handle, time::timeout};
 
-use crate::{ApiError, Code, error::Result, limits, server::blocking};
+use crate::{ApiError, Code, error::Result, limits, server::blocking, text::as_utf8};
 
 /// How much of a payload is read at once.
 pub const PIECE_BYTES: u64 = 512 << 10;
-/// How long the rest of an answered request is read for.
-const DRAIN_TIME: Duration = Duration::from_secs(2);
 
 /// A request's body, for a thread that may block.
 pub struct Upload {
@@ -53,7 +50,8 @@ impl Upload {
         while let Some(piece) = self.next_piece()? {
             text.extend_from_slice(&piece);
         }
-        let text = String::from_utf8(text).map_err(|_| Code::Invalid.because("the body is not UTF-8"))?;
+        let text =
+            io::read_to_string(as_utf8(&text[..])).map_err(|_| Code::Invalid.because("the body is not UTF-8"))?;
         crate::from_json(&text).map_err(|error| Code::Invalid.because(format!("the body is wrong: {error}")))
     }
 
@@ -117,19 +115,37 @@ pub fn download(mut source: impl Read + Send + 'static, length: u64) -> Result<B
 
 /// Reads what a request still has to send once it has its answer. Otherwise the connection breaks: in place of the
 /// answer for a client that reads none until it has sent all, and under the next request for one that keeps it open.
+/// The answer leaves meanwhile, so a client that does read it can stop sending.
 pub async fn drain_unread_body(request: Request, next: Next) -> Response {
-    if request.body().is_end_stream() || request.headers().contains_key(EXPECT) {
+    if request.body().is_end_stream() {
         return next.run(request).await;
     }
     let (parts, body) = request.into_parts();
-    let shared = Arc::new(Mutex::new(body.into_data_stream().fuse()));
+    // With `Expect`, the client sends nothing until the first read has told it to.
+    let is_coming = !parts.headers.contains_key(EXPECT);
+    let shared = Arc::new(Mutex::new((body.into_data_stream().fuse(), is_coming)));
     let share = || {
         let shared = shared.clone();
-        stream::poll_fn(move |context| -> Poll<_> {
-            shared.lock().unwrap_or_else(PoisonError::into_inner).poll_next_unpin(context)
+        stream::poll_fn(move |context| {
+            let (pieces, is_coming) = &mut *shared.lock().unwrap_or_else(PoisonError::into_inner);
+            *is_coming = true;
+            pieces.poll_next_unpin(context)
         })
     };
     let response = next.run(Request::from_parts(parts, Body::from_stream(share()))).await;
-    drop(timeout(DRAIN_TIME, share().try_for_each(|_| async { Ok(()) })).await);
+    let (pieces, is_coming) = &*shared.lock().unwrap_or_else(PoisonError::into_inner);
+    if *is_coming && !pieces.is_done() {
+        tokio::spawn(drain(share()));
+    }
     response
+}
+
+/// Reads on for as long as the largest body could.
+async fn drain<E>(mut pieces: impl Stream<Item = std::result::Result<Bytes, E>> + Unpin) {
+    let mut bytes = 0;
+    while bytes <= PAYLOAD_BYTES
+        && let Ok(Some(Ok(piece))) = timeout(limits::BODY_PAUSE, pieces.next()).await
+    {
+        bytes += piece.len() as u64;
+    }
 }

@@ -9,6 +9,8 @@ use serde::Serialize;
 
 use crate::{Error, Result};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// The content of one change.
 pub struct Content<'a> {
     kind: Kind,
@@ -36,7 +38,7 @@ impl<'a> Content<'a> {
         Self::new(Kind::Tombstone, Bytes::new())
     }
 
-    /// Bytes of any kind. A patch is checked when it is written.
+    /// Bytes of any kind. A patch is checked when it is written, and stored without a byte order mark.
     pub fn new(kind: Kind, bytes: impl Into<Bytes>) -> Self {
         Self { kind, source: Source::Memory(bytes.into()) }
     }
@@ -52,17 +54,25 @@ impl<'a> Content<'a> {
             (Kind::Opaque, Source::Reader(mut reader)) => return Ok(stager.stream(&mut reader)?),
             (_, Source::Reader(reader)) => {
                 let mut bytes = Vec::new();
-                reader.take(limits::PATCH_BYTES + 1).read_to_end(&mut bytes)?;
+                reader.take(BYTE_ORDER_MARK.len() as u64 + limits::PATCH_BYTES + 1).read_to_end(&mut bytes)?;
                 bytes.into()
             }
         };
         match self.kind {
-            Kind::Patch => Ok(stager.patch(bytes)?),
+            Kind::Patch => Ok(stager.patch(without_mark(bytes)?)?),
             Kind::Opaque => Ok(stager.bytes(bytes)?),
             Kind::Tombstone if bytes.is_empty() => Ok(instep_replica::Content::tombstone()),
             Kind::Tombstone => Err(Error::Invalid("a tombstone has no payload".into())),
         }
     }
+}
+
+/// Text that was read from a file often begins with a mark, which its reader does not see.
+fn without_mark(patch: Bytes) -> Result<Bytes> {
+    if patch.starts_with(b"\xff\xfe") || patch.starts_with(b"\xfe\xff") {
+        return Err(Error::Invalid("the patch has the byte order mark of UTF-16, and must be UTF-8".into()));
+    }
+    Ok(patch.strip_prefix(BYTE_ORDER_MARK).map_or_else(|| patch.clone(), |rest| patch.slice_ref(rest)))
 }
 
 /// One or more changes in a row to one object.

@@ -112,11 +112,12 @@ fn add_shared_rules(operation: &mut Operation) {
         let failure = Ref::from_response_name(failure_name(code));
         operation.responses.responses.insert(code.status().as_str().into(), failure.into());
     }
-    // An optional parameter that is empty counts as absent, but for `parents`, which a pending object has none of.
+    // An optional parameter that is empty counts as absent, but for two that would then change in silence what a write
+    // does: `parents`, which a pending object has none of, and `key`.
     for parameter in operation.parameters.iter_mut().flatten() {
         if let RefOr::T(parameter) = parameter
             && parameter.required != Required::True
-            && parameter.name != "parents"
+            && !matches!(parameter.name.as_str(), "parents" | "key")
         {
             let empty = ObjectBuilder::new().schema_type(Type::String).max_length(Some(0));
             parameter.schema = parameter.schema.take().map(|given| AnyOfBuilder::new().item(given).item(empty).into());

@@ -17,7 +17,7 @@ use super::writes::upload;
 use crate::{
     Code,
     bodies::{DeviceInfo, Resolved, Select, Status, Types},
-    error::Result,
+    error::{Result, once_done},
     extract::{Joined, Path, Patience, Query, SpacePath},
     limits,
     server::{Api, blocking},
@@ -72,7 +72,7 @@ pub async fn select(
                 .map(|name| TypeName::new(name).map_err(|error| Code::Invalid.because(error)))
                 .collect::<Result<_>>()?,
         };
-        Ok(Json(Status::of(&api.device.join(space, selection)?)?))
+        once_done(Status::of(&api.device.join(space, selection)?))
     })
     .await
 }
@@ -101,7 +101,7 @@ pub async fn leave(space: Joined) -> Result<StatusCode> {
     responses((status = 200, description = "They are queued; the status now", body = Status)),
 )]
 pub async fn retry_refused(space: Joined) -> Result<Json<Status>> {
-    space.call(|space| Ok(Json(space.retry_refused().and_then(|()| Status::of(&space))?))).await
+    space.call(|space| once_done(space.retry_refused().map(|()| Status::of(&space))?)).await
 }
 
 /// Waits until the device has all that was saved before the request, and its own earlier writes are saved or refused.

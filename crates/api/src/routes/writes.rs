@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     ApiError, Code,
     bodies::{Batch, BatchWrite, BatchWritten, Entry, Type, Written},
-    error::Result,
+    error::{Result, once_done},
     extract::{ChangePath, Joined, ObjectPath, Path, Patience, Query, SpacePath, heads},
     limits,
     server::Api,
@@ -121,8 +121,8 @@ pub struct NewObject {
     #[param(value_type = Type)]
     ty: String,
     /// Makes the request safe to repeat: with the same key, type and payload, this device gives the same object again,
-    /// and writes nothing. At most 256 bytes.
-    #[param(max_length = 256)]
+    /// and writes nothing. From 1 to 256 bytes.
+    #[param(min_length = 1, max_length = 256)]
     key: Option<String>,
     /// A merge patch to write before the body, in one batch with it, such as a file's name. Not with a `key`.
     patch: Option<String>,
@@ -148,7 +148,7 @@ pub async fn create_object(
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
-    let [key, patch] = [new.key, new.patch].map(|given| given.filter(|given| !given.is_empty()));
+    let (key, patch) = (new.key, new.patch.filter(|patch| !patch.is_empty()));
     if key.is_some() && patch.is_some() {
         return Err(Code::Invalid.because("give `key` or `patch`, not both"));
     }
@@ -213,7 +213,7 @@ pub async fn delete_object(space: Joined, Path(path): Path<ObjectPath>, until: U
 pub struct BatchKey {
     /// Makes the request safe to repeat. The last write must start an object with one payload. A repeat writes nothing,
     /// and its answer lists no writes. If any write differs, it fails with `key_reused`.
-    #[param(max_length = 256)]
+    #[param(min_length = 1, max_length = 256)]
     key: Option<String>,
 }
 
@@ -238,7 +238,7 @@ pub async fn write_batch(
             batch_write(write).map_err(|error| error.error.because(format!("writes[{index}]: {error}")))
         };
         let writes = writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>()?;
-        let written = match key.filter(|key| !key.is_empty()) {
+        let written = match key {
             Some(key) => space.batch_keyed(&key, writes)?.into_iter(),
             None => space.batch(writes)?.into_iter(),
         };
@@ -270,7 +270,13 @@ fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
     responses((status = 200, description = "The object now", body = Entry)),
 )]
 pub async fn pin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -> Result<Json<Entry>> {
-    space.call(move |space| Ok(Json(space.pin(object).and_then(|()| space.entry(object))?.into()))).await
+    let pin = move |space: device::Space| {
+        // One that is pinned already can be missing from the index, and nothing changes then.
+        space.entry(object)?;
+        space.pin(object)?;
+        once_done(space.entry(object).map(Entry::from))
+    };
+    space.call(pin).await
 }
 
 /// Stops keeping a pinned object.
@@ -279,5 +285,5 @@ pub async fn pin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -
     responses((status = 200, description = "The object now", body = Entry)),
 )]
 pub async fn unpin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -> Result<Json<Entry>> {
-    space.call(move |space| Ok(Json(space.unpin(object).and_then(|()| space.entry(object))?.into()))).await
+    space.call(move |space| once_done(space.unpin(object).map(|()| space.entry(object))?.map(Entry::from))).await
 }

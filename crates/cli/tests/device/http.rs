@@ -300,3 +300,56 @@ fn a_connection_outlasts_a_late_body_that_its_route_has_no_use_for() {
     connection.write_all(format!("{{}}{}", head("connection: close")).as_bytes()).unwrap();
     assert_eq!(std::io::read_to_string(connection).unwrap().matches("200 OK").count(), 2);
 }
+
+/// A client such as the `instep` command reads no answer until it has sent all, so a broken connection would hide it.
+#[test]
+fn a_write_that_fails_half_way_is_answered_and_its_body_read_to_the_end() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "order");
+    let api = device.serve();
+    let piece = format!("100000\r\n{}\r\n", " ".repeat(1 << 20));
+    for header in ["expect: 100-continue", "connection: close", "connection: keep-alive"] {
+        let mut connection = TcpStream::connect(api.url.trim_start_matches("http://")).unwrap();
+        let answers = BufReader::new(connection.try_clone().unwrap()).lines();
+        let mut statuses = answers.map_while(Result::ok).filter(|line| line.starts_with("HTTP"));
+        let line = format!("POST /v1/spaces/{}/objects?type=order HTTP/1.1\r\nhost: device", device.space);
+        let kind = "content-type: application/json\r\ntransfer-encoding: chunked";
+        write!(connection, "{line}\r\nauthorization: Bearer {}\r\n{kind}\r\n{header}\r\n\r\n", api.token).unwrap();
+        if header.starts_with("expect") {
+            assert_eq!(statuses.next().unwrap(), "HTTP/1.1 100 Continue");
+        }
+        connection.write_all(piece.repeat(5).as_bytes()).expect(header);
+        assert_eq!(statuses.next().unwrap(), "HTTP/1.1 413 Payload Too Large");
+        // More than the sockets' buffers hold.
+        connection.write_all(piece.repeat(64).as_bytes()).expect(header);
+    }
+}
+
+#[test]
+fn a_body_with_a_byte_order_mark_reads_like_a_clean_one() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("tablet", "--none").serve();
+    let encodings: [fn(&str) -> Vec<u8>; 2] =
+        [|text| text.into(), |text| text.encode_utf16().flat_map(u16::to_le_bytes).collect()];
+    for encode in encodings {
+        let send = |line, body| api.send(line, JSON, encode(&format!("\u{feff}{body}"))).json(200);
+        assert_eq!(send("PUT", r#"{"types": ["prüfung"]}"#)["types"], json!(["prüfung"]));
+        let batched = send("POST /batch", r#"{"writes": [{"type": "prüfung", "patch": {"a": "ü"}}]}"#);
+        for written in [&batched["writes"][0], &send("POST /objects?type=pr%C3%BCfung", r#"{"a": "ü"}"#)] {
+            let [id, change] = ["id", "change"].map(|field| written[field].as_str().unwrap());
+            assert_eq!(api.call(&format!("GET /objects/{id}/changes/{change}")).bytes(200), r#"{"a": "ü"}"#.as_bytes());
+        }
+    }
+    api.send("POST /objects?type=pr%C3%BCfung&patch=%EF%BB%BF%7B%7D", &[], "a scan").json(200);
+}
+
+#[test]
+fn an_empty_key_is_refused() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("tablet", "order").serve();
+    let batch = r#"{"writes": [{"type": "order", "patch": {}}]}"#;
+    for (line, body) in [("POST /objects?type=order&key=", "{}"), ("POST /batch?key=", batch)] {
+        assert_eq!(api.send(line, JSON, body).json(400)["message"], "a key has 1 to 256 bytes");
+    }
+    assert_eq!(api.call("GET").json(200)["unsaved"], 0);
+}

@@ -216,3 +216,20 @@ fn beside_changed_no_read_shows_a_write_before_its_fsync() {
         assert!(is_durable.load(SeqCst), "{name} has shown a write that a power cut would take back");
     }
 }
+
+#[test]
+fn a_patch_is_stored_without_its_byte_order_mark_which_counts_towards_no_limit() {
+    let (_folder, _, space) = alone();
+    let longest = format!("{{}}{}", " ".repeat(instep_model::limits::PATCH_BYTES as usize - 2));
+    let marked = format!("\u{feff}{longest}");
+    for content in [Content::json(&marked), Content::stream(Kind::Patch, marked.as_bytes())] {
+        let written = space.create("note", content).unwrap();
+        assert!(io::read_to_string(space.payload(written.id, written.change).unwrap()).unwrap() == longest);
+    }
+    let too_long = space.create("note", Content::stream(Kind::Patch, marked.as_bytes().chain(&b" "[..])));
+    assert!(matches!(too_long, Err(Error::TooLarge(_))));
+    let utf16 = space.create("note", Content::new(Kind::Patch, &b"\xff\xfe{\0}\0"[..]));
+    assert!(matches!(utf16, Err(Error::Invalid(text)) if text.contains("byte order mark")));
+    let bytes = space.create("note", Content::bytes("\u{feff}text")).unwrap();
+    assert_eq!(bytes_of(&space, bytes.id), "\u{feff}text".as_bytes());
+}
