@@ -1,6 +1,6 @@
 # A damaged backup hands over only the start of a long history
 
-**Found by** a review of the fix for late backups. A test then lost the later edits of an object in an unharmed space.
+**Found by** a model testing the operator's tools, and at the same time by a review. Only 105 of 800 edits of an unharmed space came back, and the status was healthy.
 
 **Cause.** An owner passes over changes without parents if they are from a damaged log. All parcels of a mebibyte were offered at once, so if the first had to wait, as for a payload, the second passed for such changes and was called saved.
 

@@ -316,8 +316,9 @@ impl Losses {
 
     /// [`Losses::merge`], for a node that has left the map. It is late until an opening has named its loss, so after any
     /// opening for which it has not handed over, it needs a loss that has not been named yet.
-    pub fn merge_as_former(&mut self, theirs: &Self, id: &DeviceId, has_more: bool) {
-        let is_done = !has_more && self.closure.trusts(id);
+    pub fn merge_as_former(&mut self, theirs: &Self, id: &DeviceId) {
+        // The receipt outlasts the restarts and changes of map that make the node offer everything again.
+        let is_done = self.has_taken_in(id);
         let missed = self.unseen_opening(theirs, Some(&self.closure).filter(|_| is_done));
         self.merge(theirs);
         match self.own.filter(|own| self.is_opened(own.id)) {

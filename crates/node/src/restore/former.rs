@@ -205,8 +205,8 @@ impl Saver {
                 call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
                 self.compare_views(sender, &view);
                 if self.shared.ledger.is_removed() {
-                    let (has_more, id) = (self.handover.spaces_left(&self.shared) > 0, self.shared.ledger.id);
-                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former(&losses, &id, has_more));
+                    let id = self.shared.ledger.id;
+                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former(&losses, &id));
                 }
             }
             Message::HandedOver { name, is_saved } => self.handover.hear(&mut self.shared, conn, name, is_saved),

@@ -255,6 +255,34 @@ fn spaces_go_on_saving_if_a_dead_new_node_is_removed_beside_a_dead_old_one() {
     spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
 }
 
+/// Node 3 has never started, and its removal is proposed.
+fn mistyped_beside_the_dead() -> (Cluster, Vec<SpaceId>) {
+    let (mut cluster, spaces) = beside_the_dead();
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.run(seconds(3));
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.run(seconds(40));
+    (cluster, spaces)
+}
+
+/// A known issue: a map that has been chosen cannot be abandoned.
+#[test]
+#[should_panic(expected = "the map has changed")]
+fn a_new_node_that_never_starts_can_be_removed_beside_a_dead_one() {
+    mistyped_beside_the_dead().0.until_changed();
+}
+
+#[test]
+fn a_new_node_that_had_not_started_is_removed_once_it_or_an_empty_node_with_the_dead_ones_key_has() {
+    for node in [3, 2] {
+        let (mut cluster, spaces) = mistyped_beside_the_dead();
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.until_changed();
+        spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
+    }
+}
+
 #[test]
 fn a_new_node_that_loses_its_folder_joins_beside_a_dead_one() {
     let (mut cluster, spaces) = joined_beside_the_dead();

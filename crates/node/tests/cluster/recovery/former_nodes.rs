@@ -163,6 +163,30 @@ fn a_backup_that_has_been_handed_over_is_offered_again_after_a_further_loss() {
 }
 
 #[test]
+fn a_finished_handover_counts_after_a_change_of_map_or_a_restart() {
+    for restarts in [false, true] {
+        let (mut cluster, _, backups) = emptied_cluster();
+        cluster.restore(&[1], &backups);
+        cluster.trust_the_caller();
+        cluster.until_former_nodes(0);
+        cluster.machines[1].held_label = Some("read to hand over");
+        if restarts {
+            cluster.run(seconds(1));
+            cluster.stop(1);
+            cluster.start(1);
+        } else {
+            cluster.map = cluster.map.begin_era(&admin(), 0, 0).unwrap();
+            cluster.ask(3, &admin(), &AdminRequest::Propose(cluster.map.clone()));
+            cluster.until_changed();
+        }
+        cluster.run(seconds(2));
+        cluster.open();
+        cluster.run(seconds(2));
+        assert!(!cluster.status(1).offers_backup && cluster.status(3).former_nodes.is_empty());
+    }
+}
+
+#[test]
 fn a_late_backup_closes_only_the_spaces_that_it_adds_to() {
     let (mut cluster, spaces, mut backups) = moved_cluster();
     let newer = cluster.create_space("newer");
