@@ -69,6 +69,8 @@ pub(crate) struct Standing {
     pub abstains: Vec<NodeIndex>,
     /// The further spaces in which it does not, since they have come as copies and are not yet whole.
     pub lacks: Vec<SpaceId>,
+    /// Whether any space is in that state, whoever its co-owners are.
+    pub is_refilling: bool,
     /// The peers whose logs it has yet to read.
     pub awaited: Vec<NodeIndex>,
     pub seal: Seal,

@@ -562,7 +562,8 @@ impl Peers {
         away.map_or(Duration::ZERO, |follower| now.saturating_sub(follower.away_since))
     }
 
-    /// Whether a node is there, and has read all of the old map's nodes that it has to.
+    /// Whether a node is there, and has read all of the old map's nodes that it has to. One that is refilling would have to
+    /// read them again after the seal.
     pub fn is_fit_to_seal(&self, shared: &Shared, node: NodeIndex) -> bool {
         let theirs = self.followers.get(&(node, Lane::Kept)).filter(|follower| follower.is_lively(shared.now));
         let standing = if node == shared.me() {
@@ -570,7 +571,8 @@ impl Peers {
         } else {
             theirs.and_then(|it| Some(&it.pong.as_ref()?.standing))
         };
-        standing.is_some_and(|it| it.awaited.iter().all(|peer| shared.ledger.layout.origin().node(*peer).is_none()))
+        let is_old = |peer: &NodeIndex| shared.ledger.layout.origin().node(*peer).is_some();
+        standing.is_some_and(|it| !it.is_refilling && !it.awaited.iter().any(is_old))
     }
 
     /// Whether the peer has had time to see the other old owners sealed, and has not.
