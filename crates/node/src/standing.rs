@@ -69,16 +69,16 @@ pub(crate) struct Standing {
     pub abstains: Vec<NodeIndex>,
     /// The further spaces in which it does not, since they have come as copies and are not yet whole.
     pub lacks: Vec<SpaceId>,
-    /// Whether any space is in that state, whoever its co-owners are.
-    pub is_refilling: bool,
     /// The peers whose logs it has yet to read.
     pub awaited: Vec<NodeIndex>,
     pub seal: Seal,
 }
 
-/// Where a node stands towards the old map, after a seal.
+/// Where a node stands towards the old map, around a seal.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seal {
+    /// Whether any space has come as a copy and is not yet whole, which a seal would have it prove again.
+    pub is_refilling: bool,
     pub firmness: Firmness,
     pub past: Past,
     /// The lanes that it has read to the end, from peers with a firm seal that awaited no old owner.

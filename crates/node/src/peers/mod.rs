@@ -572,7 +572,7 @@ impl Peers {
             theirs.and_then(|it| Some(&it.pong.as_ref()?.standing))
         };
         let is_old = |peer: &NodeIndex| shared.ledger.layout.origin().node(*peer).is_some();
-        standing.is_some_and(|it| !it.is_refilling && !it.awaited.iter().any(is_old))
+        standing.is_some_and(|it| !it.seal.is_refilling && !it.awaited.iter().any(is_old))
     }
 
     /// Whether the peer has had time to see the other old owners sealed, and has not.

@@ -299,7 +299,7 @@ impl Peers {
     pub fn update_standing(&mut self, shared: &Shared) {
         let ledger = &shared.ledger;
         self.standing.awaited = self.votes.derive();
-        self.standing.is_refilling = self.has_late_spaces();
+        self.standing.seal.is_refilling = self.has_late_spaces();
         self.standing.seal.past = if ledger.lossy { Past::Lost } else { self.past };
         let is_firm = |pair: Pair| {
             pair.sides().into_iter().any(|(side, peer, third)| {
