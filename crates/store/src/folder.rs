@@ -94,9 +94,11 @@ impl Folder {
         if stored.is_some() {
             disk.sync_dir("store")?;
         }
-        // The format file is written before any data, so data without it must not be taken for a new store.
+        // The format file is written before any data, so data without it must not be taken for a new store. A node's
+        // index is no data: it only describes a log.
         if stored.is_none() {
-            for dir in ["store/log", "store/index-1/commits", "store/content"] {
+            let commits = (wanted == Layout::Device).then_some("store/index-1/commits");
+            for dir in ["store/log", "store/content"].into_iter().chain(commits) {
                 if !disk.list(dir)?.is_empty() {
                     return Err(Error::Format(format!("it has data, but {FORMAT_PATH} is missing")));
                 }

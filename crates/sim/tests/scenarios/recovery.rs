@@ -1,6 +1,7 @@
 //! Lost, old and damaged disks.
 
 mod members;
+mod new_folders;
 
 use instep_model::{Heads, Selection, limits::TYPES_PER_SPACE};
 use instep_replica::Target;
