@@ -14,6 +14,10 @@ A folder of 0.7.0 has no note, so there every stripe up to the last sound one is
 The last stripe is written again as it grows, and a power cut may tear that. `verify` first excused it whenever the log was longer than the note, and so missed damage to a node that was stopped just after a write.
 The file `parity/growing` now says durably that a rewrite has begun, and only such a one is excused.
 
+An index that was built again had no note until the next write, so `verify` missed all loss of parity on an idle node. Such a node now covers its last stripes again, which makes the note.
+
+`verify` once missed deleted parity in 24 runs of a case that stops the node seconds after its start. That was not repeated. Most likely the first parity was written and not yet noted, and the folder is then that of a node that was stopped a moment earlier.
+
 **No fix** for whole stripes that are cut off the end of the parity in a folder of 0.7.0. That folder is, bit for bit, the one of a sound node that was stopped before its parity had followed its log. Reporting it would fail the backups of sound nodes. The next start makes the parity.
 
 **Cost.** `verify` reads the log once more. The job that adds parity makes one more small fsync, at most every 2 s.

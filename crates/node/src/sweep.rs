@@ -27,6 +27,8 @@ pub(crate) struct Sweeps {
     covered: Offset,
     cover_from: Offset,
     cover_at: Now,
+    /// When to look whether the index still has its note of `covered`.
+    note_at: Now,
     scrub_from: Offset,
     /// How far this pass has reported what it found.
     reported: Offset,
@@ -45,6 +47,7 @@ impl Sweeps {
             covered,
             cover_from,
             cover_at: first,
+            note_at: first,
             scrub_from,
             reported: scrub_from,
             scrub_at: first,
@@ -78,6 +81,13 @@ impl Sweeps {
             if let Some(error) = failure.filter(|_| shared.now >= self.complain_at) {
                 tracing::warn!(%error, "cannot check the log or renew its parity; trying again");
                 self.complain_at = shared.now + COMPLAINT_PAUSE;
+            }
+        }
+        if shared.now >= self.note_at {
+            self.note_at = shared.now + REST;
+            // An index that was built again has no note, and an idle log brings no job that would make one.
+            if shared.log.store.noted_parity().is_none() {
+                self.covered = self.covered.min(self.cover_from);
             }
         }
         if self.job.is_none() {

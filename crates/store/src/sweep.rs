@@ -32,7 +32,8 @@ pub struct Swept {
     pub parity_error: Option<io::Error>,
 }
 
-fn sweep(log: &Log, range: Range<Offset>, covers: bool) -> Result<Swept> {
+/// It renews the parity if it is told how far that is `durable`.
+fn sweep(log: &Log, range: Range<Offset>, durable: Option<Offset>) -> Result<Swept> {
     let mut swept = Swept { resume: range.start, ..Swept::default() };
     // The last record mostly reaches a little beyond the range.
     let mut bytes =
@@ -55,19 +56,19 @@ fn sweep(log: &Log, range: Range<Offset>, covers: bool) -> Result<Swept> {
     swept.next = range.start + bytes.len() as u64;
     swept.is_at_end = swept.next >= log.end();
     swept.covered = if swept.is_at_end { swept.next } else { swept.next - swept.next % STRIPE_BYTES };
-    let parity = log.segments().parity().filter(|_| covers);
-    swept.parity_error = parity.and_then(|parity| cover(parity, &swept, range.start, &bytes).err());
+    let parity = log.segments().parity().zip(durable);
+    swept.parity_error = parity.and_then(|(parity, durable)| cover(parity, durable, &swept, range.start, &bytes).err());
     Ok(swept)
 }
 
 /// Renews the parity of each stripe that starts among `bytes`, which were read at `offset`.
-fn cover(parity: &Parity, swept: &Swept, offset: Offset, bytes: &[u8]) -> io::Result<()> {
+fn cover(parity: &Parity, durable: Offset, swept: &Swept, offset: Offset, bytes: &[u8]) -> io::Result<()> {
     let (stripes, mut has_written) = (offset.div_ceil(STRIPE_BYTES)..swept.covered.div_ceil(STRIPE_BYTES), false);
     for stripe in stripes.clone() {
         let (start, end) = (stripe * STRIPE_BYTES, swept.covered.min((stripe + 1) * STRIPE_BYTES));
         let is_partly_lost = swept.damaged.iter().any(|lost| lost.start < end && start < lost.end);
         let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
-        has_written |= parity.cover(stripe, bytes, is_partly_lost)?;
+        has_written |= parity.cover(stripe, bytes, is_partly_lost, end <= durable)?;
     }
     if has_written { parity.sync(stripes) } else { Ok(()) }
 }
@@ -77,7 +78,8 @@ impl Store {
     /// stripe that it reads from the start. Only one such job may be out at a time.
     pub fn sweep_job(&self, range: Range<Offset>, covers: bool) -> Option<(Job, Ticket<Result<Swept>>)> {
         let (log, folder) = (self.side.log.durable_part(), self.index.folder.clone());
-        Some(Job::new("sweep the log", move || (sweep(&log, range, covers), drop(folder)).0))
+        let durable = covers.then(|| self.noted_parity().unwrap_or(0));
+        Some(Job::new("sweep the log", move || (sweep(&log, range, durable), drop(folder)).0))
     }
 
     /// Notes, in a commit, how far a sweep has left the log with durable parity.
@@ -86,7 +88,7 @@ impl Store {
     }
 
     /// What [`Store::note_parity`] was last told, unless the index is new.
-    fn noted_parity(&self) -> Option<Offset> {
+    pub fn noted_parity(&self) -> Option<Offset> {
         Some(u64::from_le_bytes(self.meta(COVERED).ok()??.try_into().ok()?).min(self.log_end()))
     }
 

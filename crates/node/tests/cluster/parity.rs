@@ -169,3 +169,41 @@ fn parity_catches_up_with_a_long_log_as_fast_as_that_can_be_read() {
     cluster.run(seconds(1) / 20);
     assert_eq!(stripes(&cluster), cluster.status(0).log_bytes.div_ceil(1 << 20));
 }
+
+#[test]
+fn verify_tells_of_lost_parity_after_the_index_was_built_again() {
+    let (mut cluster, _) = covered();
+    let disk = cluster.machines[0].disk.clone();
+    cluster.stop(0);
+    disk.remove_dir("store/index-1").unwrap();
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(3));
+    cluster.stop(0);
+    disk.remove(PARITY).unwrap();
+    assert!(misses_parity(&disk));
+}
+
+#[test]
+fn parity_that_a_kill_has_left_unsynced_is_not_taken_for_durable() {
+    let before = stopped_after_a_write().0.snapshot();
+    let open = |disk: &SimDisk| instep_store::Store::open(disk.shared(), instep_store::Config::node(0)).unwrap();
+    let sweep = |store: &instep_store::Store| {
+        let (job, ticket) = store.sweep_job(0..store.log_end(), true).unwrap();
+        job.run();
+        ticket.take().unwrap().ok().filter(|swept| swept.parity_error.is_none()).map(|swept| swept.covered)
+    };
+    for writes in 0..8 {
+        let disk = before.snapshot();
+        let store = open(&disk);
+        disk.crash_after(writes);
+        sweep(&store);
+        disk.kill();
+        drop(store);
+        let mut store = open(&disk);
+        store.note_parity(sweep(&store).unwrap()).and_then(|()| store.sync()).unwrap();
+        disk.lose_unsynced();
+        drop(store);
+        assert!(!misses_parity(&disk), "after {writes} writes");
+    }
+}

@@ -133,14 +133,17 @@ impl Parity {
     }
 
     /// Sees to it that a stripe's parity is that of `bytes`. If those `are_partly_lost`, parity that is as long stays.
+    /// Right parity stays too if it `is_durable`: a kill or a failed fsync can leave some that only the system's cache has.
     /// Returns whether it wrote any.
-    pub fn cover(&self, stripe: u64, bytes: &[u8], are_partly_lost: bool) -> io::Result<bool> {
+    pub fn cover(&self, stripe: u64, bytes: &[u8], are_partly_lost: bool, is_durable: bool) -> io::Result<bool> {
         locked(&self.hopeless).remove(&stripe);
         let data = self.checks(bytes);
         match self.head(stripe)? {
             Some(head) if head.len < bytes.len() => self.note_growth(stripe * STRIPE_BYTES + bytes.len() as u64)?,
             Some(_) if are_partly_lost => return Ok(false),
-            Some(head) if head.data == data && head.parity == self.checks(&self.parity_blocks(stripe)?) => {
+            Some(head)
+                if is_durable && head.data == data && head.parity == self.checks(&self.parity_blocks(stripe)?) =>
+            {
                 return Ok(false);
             }
             _ => {}
