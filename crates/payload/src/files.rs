@@ -262,7 +262,7 @@ impl Files {
 
     /// Streams a payload. One that is not here is [`ErrorKind::NotFound`], and a damaged one [`ErrorKind::InvalidData`].
     pub fn reader(&self, key: &PayloadKey) -> io::Result<Reader> {
-        let file = self.disk.open(&path(key))?;
+        let file = self.disk.open_to_read(&path(key))?;
         self.noting_damage(key, read_hashes(&*file, key))?;
         Ok(Reader::new(self.clone(), key.clone(), file))
     }

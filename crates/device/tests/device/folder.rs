@@ -133,3 +133,16 @@ fn a_device_whose_folder_is_moved_still_uploads_its_large_payloads() {
     (0..3).for_each(|node| site.cluster.restart(node));
     space.wait_saved(&photo, WAIT).unwrap();
 }
+
+#[test]
+fn a_device_whose_folder_is_moved_still_reads_its_large_payloads() {
+    let site = Site::start();
+    let (_device, space) = site.open("tablet", only(["photo"]));
+    let bytes = noise(300_000);
+    let photo = space.create("photo", instep_device::Content::bytes(bytes.clone())).unwrap();
+    let folder = site.folder("tablet");
+    fs::rename(&folder, folder.with_extension("moved")).unwrap();
+    let mut read = Vec::new();
+    std::io::copy(&mut space.bytes(photo.id).unwrap().unwrap(), &mut read).unwrap();
+    assert!(read == bytes);
+}
