@@ -15,3 +15,15 @@ The rule in `retire` stays: only a new object with a single change is left out, 
 The file is lent in small parts, so that downloads and new writes cannot take it all before the backlog has left.
 
 **Cost.** A backlog of over 1 MiB writes that much noise once: 512 bytes for each change, the size of each edit, and up to 32 MiB.
+
+## Thinning
+
+A merge needs room for all that is live before it frees anything, so a backlog that lacks its reserve had to leave almost whole before any room came back.
+
+| option | why not, or why |
+|---|---|
+| Punch holes over dead blocks of a run | A hole reads as damage, so each would need a durable note. |
+| Keep runs short | Only new ones would be, and it changes when every device merges. |
+| **Write one run again, without the values that newer runs remove** | Chosen. It needs room only for what is left of that run, drops only what a merge would, and is done only where no merge fits. |
+
+A thinned run gets a spare if it had one, as far as that fits. One of 0.7.0 has none, and would otherwise free nothing.

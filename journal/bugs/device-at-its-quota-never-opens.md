@@ -10,6 +10,8 @@
 
 Commands still failed there, since they [overwrite `api/address`](unwritable-address-fails-every-command.md), and since closing failed if its last commit did not fit. Closing now succeeds then: each call has had its own answer.
 
-**Left.** More rarely, opening itself has failed with "the disk is full", for a cause that is not known. It has not shown since: not on 16 tablets of the case below, nor on 8 whose quota was then used up by other files, half of them killed.
+More rarely, opening itself failed with "the disk is full". Filling 24 tablets did not show it again. Planting each thing that an opening tidies up did: a torn end of the commit log.
+A write that meets the quota leaves one, and btrfs then refuses to cut it off. The cut is now left to the first write beyond that end, which fails until it has succeeded.
+Giving up the reserve and opening again was turned down, since the reserve may be gone, or too small.
 
-**Test.** `taking_the_lock_changes_no_file` in `crates/disk`. `device_disk/commands_fail_on_a_device_at_its_quota` in `checks/bugs`. Removing the reserve has no test.
+**Test.** `taking_the_lock_changes_no_file` in `crates/disk`. `crash::a_torn_commit_that_a_quota…` in `crates/store`. `device_disk/commands_fail_on_a_device_at_its_quota` in `checks/bugs`. Removing the reserve has no test.

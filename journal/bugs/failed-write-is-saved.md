@@ -12,6 +12,15 @@
 For the first, "failed" was the wrong answer, and is now given only once the withdrawal is durable: see [the decision](../unconfirmed-calls.md).
 For the second, the withdrawal is fsynced in both copies and asks for a flush, which drops the write's commit and its record together.
 
-**Cost.** One flush for each failed fsync that had writes waiting. It is left out on a full disk. Until that flush, damage to both copies of the withdrawal can still bring the write back.
+**Cost.** One flush for each failed fsync that had writes waiting. On a full disk it waits for room. It used to be left out there for good.
 
-**Test.** `outcomes::a_flush_that_fails…` and `a_failed_write_is_gone…` in `crates/replica`; `driver::commits::tests` and `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.
+**Open.** Until that flush, damage to both copies of the withdrawal can still bring the write back. A restart on a full disk forgets that the flush is owed.
+
+| attempt | outcome |
+|---|---|
+| Flush on a full disk too | Tried, and the test still failed: a flush needs room for all writes since the last, and the reserve has 1 MiB. |
+| After a lost commit, doubt the writes just before it | Not built. Nothing that is left tells a lost withdrawal from any other lost commit, so each would send confirmed writes to the refused list. |
+| Blank the write in the log before the next fsync | Not built. A flush or an fsync that is under way has the old bytes, and two versions of a record that are written at once make a torn one that counts as durable. |
+| Keep more copies of the withdrawal | It would only take more damage. |
+
+**Test.** `outcomes::a_flush_that_fails…`, `a_failed_write_is_gone…` and `a_write_that_failed…` in `crates/replica`, of which `…while_the_disk_stays_full` is expected to fail; `driver::commits::tests` and `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.

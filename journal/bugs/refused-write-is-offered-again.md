@@ -8,6 +8,6 @@
 
 **Fix.** A change counts as unsaved until its refusal is durable, in both copies. A flush follows, which drops the earlier commits.
 
-**Cost.** One flush for each group of refusals. It is left out on a full disk.
+**Cost.** One flush for each group of refusals. On a full disk it waits for room.
 
 **Test.** `retrying::a_write_is_not_called_refused…` and `no_commit_that_is_damaged_in_both_copies…` in `crates/replica`.

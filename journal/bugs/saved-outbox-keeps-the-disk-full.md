@@ -27,12 +27,30 @@ A model testing that fix found three more ways to be stuck:
 - With a link that came and went, new writes took each loan. They now fail while the reserve is short and the disk full.
 - 320 bytes for each change were too few for tiny writes, in about one run of three. With 512, seven runs of seven passed.
 
+**Third fix.** Three forms were left: a backlog of 0.7.0, which gets only what is free as its reserve; a refused one of long writes; and a small quota. Watching the files showed where the room went.
+
+| what held it | now |
+|---|---|
+| Flushed commits, up to 4 MiB in each copy, since only whole files were deleted | a backlog that is short of room has a hole punched over them |
+| Dead records in a run beside live ones, since a merge needs room for all that is live | [one run is thinned](../room-for-a-backlog.md#thinning) |
+| Merges that could not fit. Until they failed they filled the disk, so commits failed, the outbox was read again, and another mebibyte became content | one that surely does not fit is not begun |
+| Stored verdicts, which took as much as the heads and came first | they wait in memory while the room may not do for the heads |
+| Content, taken between loans | none is taken while such a backlog is leaving |
+
+A model testing the clients then found that the reserve was for the device, but the rules that guard it were for each space. So 20 spaces turned 20 MiB into content, and none drained enough to ask for a flush. All is now counted for the device.
+It also found that [photos got no reserve](saved-photos-keep-the-disk-full.md).
+
+**Tried for refusals, and dropped.** Refusing in slices of 512 KiB made it worse: a merge came half way, and made one long run that was never half dead in time.
+Leaving a refused record in its place would need no room. But then a lost block of the refused list offers a write again, and doubting all that such a block may have named sends sound writes to that list.
+
 **Cost.** On a tight disk some of the device's own objects are pending for a while, and are downloaded. A disk holds a smaller backlog: about a third of its size, and a quarter for edits or tiny writes.
+After a kill, a change whose verdict waited in memory is unsaved until it has been offered again.
 
 **Left,** each with a test that is expected to fail:
 
-- A backlog that 0.7.0 wrote gets its reserve only if there is room at the upgrade. Without it the heads do not fit, and no merge does until most of them are stored.
-- Refusing copies each record, which for long writes takes more than the reserve. All are refused, but the disk stays full.
-- In the simulator a quota of 16 MiB stuck, since the two commit logs alone take half of it. 24 MiB did not.
+- A backlog without its reserve needs about 100 bytes for each change that leaves before its longest run is half dead, and an edit needs its own length. With less than that free, nothing can be freed without dropping a second copy or setting objects back.
+- Refusing copies each record, and the longest run is freed only once half of it is copied. A refused backlog of long writes that is several times its reserve keeps the disk full.
 
-**Test.** `full_disk::a_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.
+A file system that cannot punch holes, such as exFAT, or a system other than Linux and Android, keeps the flushed commits. A quota there has to be 24 MiB.
+
+**Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `thinning` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

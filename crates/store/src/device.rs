@@ -48,6 +48,12 @@ impl Store {
         self.index.commits.insist_on_spare();
     }
 
+    /// Gives back the room of flushed commits that share a file with later ones, if the file system can. Says whether
+    /// there were any since the last call.
+    pub fn free_flushed_commits(&mut self) -> bool {
+        self.index.free_flushed_commits()
+    }
+
     /// Stores a change that is [`Fit::New`](crate::Fit::New), and advances `tip`. Then pass the stub to [`Store::update`].
     pub fn append(&mut self, space: SpaceId, ty: &TypeName, tip: &mut Tip, change: &Change) -> Result<()> {
         let (number, salt) = (self.index.add_type(space, ty), self.index.folder.salt);

@@ -285,7 +285,18 @@ impl File for RealFile {
 
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.claim.rule_out_a_successor()?;
-        self.handle.change(|file| file.set_len(len))
+        self.handle.change(|file| file.set_len(len)).map_err(write_failure)
+    }
+
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn free_start(&self, len: u64) -> io::Result<()> {
+        use rustix::{fs::FallocateFlags, io::Errno};
+        self.claim.rule_out_a_successor()?;
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.handle.change(|file| match rustix::fs::fallocate(file, hole, 0, len) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            outcome => Ok(outcome?),
+        })
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -50,6 +50,7 @@ struct State {
     crash_at: Option<u64>,
     crashed: bool,
     syncs_to_fail: u32,
+    refuses_truncation: bool,
     capacity_bytes: Option<u64>,
     /// Whether the capacity does not show in [`Disk::room`].
     is_quota: bool,
@@ -71,6 +72,7 @@ impl SimDisk {
             crash_at: None,
             crashed: false,
             syncs_to_fail: 0,
+            refuses_truncation: false,
             capacity_bytes: None,
             is_quota: false,
         })))
@@ -149,6 +151,11 @@ impl SimDisk {
     /// Fails the next `count` syncs of files. What they should have saved stays readable, but may not outlive a power cut.
     pub fn fail_syncs(&self, count: u32) {
         locked(&self.0).syncs_to_fail = count;
+    }
+
+    /// Has every truncation find the disk full, as btrfs does at a quota, or ends that.
+    pub fn refuse_truncation(&self, refuses: bool) {
+        locked(&self.0).refuses_truncation = refuses;
     }
 
     /// Limits the sum of the files' lengths, or lifts the limit.
@@ -284,7 +291,7 @@ impl State {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.names.values().map(|inode| locked(inode).visible.len() as u64).sum()
+        self.names.values().map(|inode| locked(inode).taken_bytes()).sum()
     }
 
     fn change_names(&mut self, renaming: Renaming) {
@@ -444,7 +451,17 @@ impl File for SimFile {
     fn truncate(&self, len: u64) -> io::Result<()> {
         let mut state = self.state()?;
         state.count_write()?;
+        if state.refuses_truncation {
+            return Err(io::Error::new(ErrorKind::StorageFull, "the simulated quota allows no truncation"));
+        }
         locked(&self.inode).truncate(len as usize);
+        Ok(())
+    }
+
+    fn free_start(&self, len: u64) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.count_write()?;
+        locked(&self.inode).free_start(len as usize);
         Ok(())
     }
 

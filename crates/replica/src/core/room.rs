@@ -48,6 +48,8 @@ pub(crate) struct DiskRoom {
     backlog: BacklogReserve,
     /// Whether a write has been refused since the reserve was last made whole. A quota shows in no other way.
     is_refused: bool,
+    /// See [`Core::drop_earlier_commits`](super::Core::drop_earlier_commits).
+    is_flush_owed: bool,
     refill_at: Now,
     pause: Duration,
 }
@@ -56,8 +58,20 @@ impl DiskRoom {
     pub fn new(disk: Arc<dyn Disk>, whole_bytes: u64) -> Self {
         let reserve = Noise::open(disk.clone(), RESERVE_PATH, whole_bytes);
         let backlog = BacklogReserve::new(Noise::open(disk.clone(), backlog::PATH, u64::MAX));
-        let (level, look_at, is_refused, refill_at, pause) = Default::default();
-        Self { disk, room: Room::UNKNOWN, level, look_at, reserve, whole_bytes, backlog, is_refused, refill_at, pause }
+        let (level, look_at, is_refused, is_flush_owed, refill_at, pause) = Default::default();
+        Self {
+            disk,
+            room: Room::UNKNOWN,
+            level,
+            look_at,
+            reserve,
+            whole_bytes,
+            backlog,
+            is_refused,
+            is_flush_owed,
+            refill_at,
+            pause,
+        }
     }
 
     /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
@@ -147,10 +161,19 @@ impl DiskRoom {
 
 impl super::Core {
     /// Has the next commit start a flush, which drops all before it. Damage to a commit that has taken writes back can
-    /// then no longer bring them out again. On a full disk, trying would take the room of new writes.
+    /// then no longer bring them out again. On a full disk, trying would take the room of new writes, so there it is owed.
     pub fn drop_earlier_commits(&mut self) {
-        if self.room.level() > Level::Nothing {
+        self.room.is_flush_owed = self.room.level() == Level::Nothing;
+        if !self.room.is_flush_owed {
             self.store.flush_next();
+        }
+    }
+
+    /// Starts a flush that is owed, once there is room. Nothing may be uncommitted.
+    fn pay_owed_flush(&mut self) {
+        if self.room.is_flush_owed && self.room.level() > Level::Nothing {
+            self.store.flush_next();
+            self.room.is_flush_owed = self.store.commit().is_err();
         }
     }
 

@@ -110,7 +110,8 @@ impl Queued {
     }
 
     fn claim(&self) -> Claim {
-        Claim { record_bytes: self.bytes.into(), leaving_bytes: LEAVING_BYTES + u64::from(self.kept_bytes) }
+        let (record_bytes, payload_bytes) = (self.bytes.into(), self.large.as_ref().map_or(0, |key| key.len));
+        Claim { record_bytes, payload_bytes, leaving_bytes: LEAVING_BYTES + u64::from(self.kept_bytes) }
     }
 
     fn payload_entry(&self, seq: Seq) -> Option<(u64, Seq)> {
@@ -254,8 +255,6 @@ pub(crate) struct Outbox {
     put_off: VecDeque<(TreeId, Vec<Seq>)>,
     /// How many numbers each lane has given out.
     taken: [u64; 3],
-    /// How many changes have left for the index since the outbox was last nearly empty, and their bytes.
-    drained: (usize, usize),
     /// Of all its changes.
     pub claim: Claim,
     pub work: Work,
@@ -353,7 +352,6 @@ impl Outbox {
             doubted: _,
             discarded: _,
             taken: _,
-            drained: _,
             claim,
             work: _,
         } = other;

@@ -19,12 +19,8 @@ use crate::{
     space::Space,
 };
 
-/// Once this much has left the outbox, the rest of it is bulk.
-const BULK_BYTES: usize = 1 << 20;
 /// A commit takes three times the room of the content in it, so on a tight disk no more than this leaves in one.
 const TIGHT_SLICE_BYTES: usize = 512 << 10;
-/// A backlog counts as drained once this many changes have left for each that stays.
-const DRAINED_PER_QUEUED: usize = 8;
 
 /// How a queued change relates to its tree's held content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -257,7 +253,7 @@ impl Space {
 
     /// How much may leave the outbox in the next commit. On a tight disk a backlog must not outrun the flushes.
     fn slice_bytes(&self, core: &Core) -> usize {
-        match core.room.is_tight() && self.outbox.claim.record_bytes > TIGHT_SLICE_BYTES as u64 {
+        match core.room.is_tight() && core.room.backlog_bytes() > TIGHT_SLICE_BYTES as u64 {
             false => usize::MAX,
             true if core.store.is_flushing() => 0,
             true => TIGHT_SLICE_BYTES,
@@ -328,10 +324,10 @@ impl Space {
         for &seq in covered {
             self.mark_saved(core, seq);
             let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];
-            let (id, mut is_dropped, (drained, drained_bytes)) = (*id, *overlaid, &mut self.outbox.drained);
-            (*drained, *drained_bytes) = (*drained + 1, *drained_bytes + *bytes as usize);
+            let (id, mut is_dropped) = (*id, *overlaid);
+            let is_bulk = core.room.note_drained((*bytes).into());
             // Records give their room back only in a merge, which needs some. Content can be fetched after that.
-            let has_room = *drained_bytes < BULK_BYTES || large.is_some() || core.room.level() == Level::Content;
+            let has_room = !is_bulk || large.is_some() || core.room.level() == Level::Content;
             // An object with more than one change could be held in part, now or on its way back, and its next edit would
             // then not follow this one.
             let is_kept = has_room || stub.held.last.is_some() || self.outbox.of_tree(tree).nth(1).is_some();
@@ -354,14 +350,7 @@ impl Space {
             self.drain_stash(core, ty, &mut stub)?;
             self.update(core, ty, &stub)?;
         }
-        let (drained, drained_bytes) = self.outbox.drained;
-        if drained >= DRAINED_PER_QUEUED * self.outbox.changes.len() {
-            // Removals are too small to bring on the flush and the merge that give a backlog's room back.
-            if drained_bytes >= core.store.overlay_bytes() && core.room.is_tight() {
-                core.store.flush_next();
-            }
-            self.outbox.drained = (0, 0);
-        }
+        core.flush_if_drained(self.outbox.claim);
         self.meter.moved = true;
         Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))
     }

@@ -237,18 +237,146 @@ fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
     }
 }
 
-/// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
 #[test]
-#[should_panic(expected = "all is saved and present")]
 fn a_backlog_leaves_a_quota_that_the_commit_logs_take_half_of() {
-    fill_and_save(Limit::Quota, 16, (4000, 20), false);
+    [8, 16].into_iter().for_each(|mib| fill_and_save(Limit::Quota, mib, (4000, 20), false));
 }
 
-/// An open bug, as above.
 #[test]
-#[should_panic(expected = "all is saved and present")]
 fn a_backlog_that_has_no_reserve_leaves_a_full_disk() {
-    fill_and_save(Limit::Unreserved, 50, (4000, 20), false);
+    [50, 130].into_iter().for_each(|mib| fill_and_save(Limit::Unreserved, mib, (4000, 20), false));
+}
+
+#[test]
+fn a_backlog_that_has_no_reserve_outlasts_crashes_while_it_leaves() {
+    use instep_sim::Crash;
+    for (seed, how) in [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss].into_iter().enumerate() {
+        let (mut world, tablet) = fill(Limit::Unreserved, 50, (4000, 20), false);
+        let written = world.status(tablet).unsaved;
+        world.heal();
+        for round in 0..30 {
+            world.crash_after_writes(tablet, 20 + 7 * round + seed as u64, how, instep_sim::ms(100));
+            world.run_for(secs(1));
+        }
+        world.end_faults();
+        world.settle();
+        assert_eq!((world.status(tablet).counts.present, world.status(tablet).refused), (written, 0));
+        world.verify_disks();
+    }
+}
+
+/// Whether the records and their spares have given back all but a few mebibytes.
+fn are_records_gone(world: &World, tablet: Tablet) -> bool {
+    let runs = world.disk(tablet).files().into_iter().filter(|(path, _)| path.contains("meta-"));
+    runs.map(|(_, len)| len).sum::<u64>() < 4 << 20
+}
+
+/// Saves a backlog of tiny writes that has no reserve, from a disk that has so much free.
+fn save_unreserved(free_mib: u64) -> (World, Tablet) {
+    let (mut world, tablet) = fill(Limit::Unreserved, 130, (100, 500), false);
+    world.set_free_bytes(tablet, Some(free_mib << 20));
+    world.heal();
+    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    world.run_until(secs(120), |world| are_records_gone(world, tablet));
+    (world, tablet)
+}
+
+#[test]
+fn a_backlog_of_tiny_writes_that_has_no_reserve_needs_little_more_room_than_its_heads() {
+    let (world, tablet) = save_unreserved(8);
+    assert!(are_records_gone(&world, tablet));
+}
+
+/// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
+#[test]
+#[should_panic(expected = "saved records keep the disk full")]
+fn a_backlog_of_tiny_writes_that_has_no_reserve_leaves_a_disk_with_no_room_for_its_heads() {
+    let (world, tablet) = save_unreserved(0);
+    assert!(are_records_gone(&world, tablet) || !world.status(tablet).storage_full, "saved records keep the disk full");
+}
+
+/// A tablet that has taken photos offline until its disk was full, or until another program filled it.
+fn fill_with_photos(limit: Limit, bytes: usize) -> (World, Tablet) {
+    println!("{limit:?}, photos of {bytes} bytes");
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let tablet = world.join(space, &["photo", "order"]);
+    world.set_link(tablet, instep_sim::Link::LAN);
+    world.sync(tablet);
+    world.isolate(tablet);
+    match limit {
+        Limit::Quota => world.set_quota(tablet, 20 << 20),
+        Limit::Neighbour => {}
+        _ => world.set_free_bytes(tablet, Some(20 << 20)),
+    }
+    while world.disk(tablet).used_bytes() < 30 << 20 && world.try_create(tablet, "photo", Some(bytes)).is_ok() {
+        world.run_for(instep_sim::ms(20));
+    }
+    // The half of the reserve that a full disk frees is taken too.
+    for _ in 0..2 * u8::from(limit != Limit::Quota) {
+        world.set_free_bytes(tablet, Some(0));
+        world.run_for(secs(2));
+    }
+    (world, tablet)
+}
+
+#[test]
+fn photos_that_have_filled_the_disk_give_their_room_back_once_they_are_saved_and_deselected() {
+    for (limit, kb) in [(Limit::Disk, 300), (Limit::Disk, 30), (Limit::Quota, 300), (Limit::Neighbour, 300)] {
+        let (mut world, tablet) = fill_with_photos(limit, kb * 1000);
+        let office = world.join(tablet.space, &["order"]);
+        world.isolate(tablet);
+        let orders = Vec::from_iter((0..500).map(|_| world.create(office, "order").object));
+        world.heal();
+        world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+        world.select(tablet, &["order"]);
+        world.run_for(secs(60));
+        assert!(world.disk(tablet).used_bytes() < 6 << 20, "the photos keep their room");
+        assert_eq!(world.replica(tablet).entry(tablet.space, orders[499]).unwrap().state, State::Present);
+    }
+}
+
+#[test]
+fn photos_that_have_filled_the_disk_are_refused_if_their_author_is_revoked() {
+    for limit in [Limit::Disk, Limit::Neighbour] {
+        let (mut world, tablet) = fill_with_photos(limit, 200_000);
+        let change = world.grant(&[tablet], None);
+        world.wait_saved(change);
+        let written = world.status(tablet).unsaved;
+        world.heal();
+        world.wait_until("all is refused", secs(60), |world| world.status(tablet).refused == written);
+    }
+}
+
+#[test]
+fn a_backlog_that_is_spread_over_many_spaces_leaves_a_disk_that_it_has_filled() {
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let first = world.join(space, &["order"]);
+    let mut tablets = vec![first];
+    for _ in 1..20 {
+        let tablet = Tablet { space: world.create_space(), ..first };
+        let grant = world.grant(&[tablet], Some(Role::Writer));
+        world.wait_saved(grant);
+        world.select(tablet, &["order"]);
+        tablets.push(tablet);
+    }
+    world.set_link(first, instep_sim::Link::LAN);
+    tablets.iter().for_each(|tablet| _ = world.sync(*tablet));
+    world.isolate(first);
+    world.set_free_bytes(first, Some(60 << 20));
+    world.crash(first, instep_sim::Crash::Kill);
+    world.start(first);
+    let (batch, mut writers) =
+        (vec![(instep_replica::Target::Create(ty("order")), Some(4000)); 20], tablets.iter().cycle());
+    for _ in 0..40 {
+        while world.write_batch(*writers.next().unwrap(), batch.clone()).is_ok() {
+            world.run_for(instep_sim::ms(20));
+        }
+        world.run_for(secs(1));
+    }
+    world.heal();
+    world.wait_until("all is saved and present", secs(180), |world| tablets.iter().all(|it| world.status(*it).in_step));
 }
 
 #[test]
@@ -256,19 +384,31 @@ fn a_backlog_that_has_filled_the_disk_is_refused_if_its_author_may_no_longer_wri
     [None, Some(Role::Reader)].into_iter().for_each(|role| fill_and_be_refused(role, (100, 300)));
 }
 
-/// An open bug, as above: the refused list takes as much again as the outbox, and then no merge fits.
 #[test]
-#[should_panic(expected = "there is room again")]
 fn a_refused_backlog_of_long_writes_leaves_room() {
     fill_and_be_refused(None, (4000, 20));
 }
 
+/// An open bug, as above: refusing copies each record, and the copies outgrow the reserve before any run is half dead.
+#[test]
+#[should_panic(expected = "dead records keep the disk full")]
+fn a_refused_backlog_of_long_writes_that_is_much_longer_than_its_reserve_leaves_room() {
+    let (mut world, tablet) = refuse_all(130, None, (4000, 20));
+    world.run_for(secs(60));
+    assert!(!world.status(tablet).storage_full, "dead records keep the disk full");
+}
+
 fn fill_and_be_refused(role: Option<Role>, batch: (usize, usize)) {
-    let (mut world, tablet) = fill(Limit::Disk, 50, batch, false);
+    let (mut world, tablet) = refuse_all(50, role, batch);
+    world.wait_until("there is room again", secs(60), |world| !world.status(tablet).storage_full);
+}
+
+fn refuse_all(room_mib: u64, role: Option<Role>, batch: (usize, usize)) -> (World, Tablet) {
+    let (mut world, tablet) = fill(Limit::Disk, room_mib, batch, false);
     let change = world.grant(&[tablet], role);
     world.wait_saved(change);
     let written = world.status(tablet).unsaved;
     world.heal();
     world.wait_until("all is refused", secs(180), |world| world.status(tablet).refused == written);
-    world.wait_until("there is room again", secs(60), |world| !world.status(tablet).storage_full);
+    (world, tablet)
 }

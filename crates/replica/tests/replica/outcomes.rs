@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use instep_disk::Job;
+use instep_disk::{Job, SimDisk};
 use instep_replica::{Commit, Event, FSYNC_JOB, Now, Output, Replica};
 use serde_json::json;
 
@@ -112,18 +112,19 @@ fn a_failed_write_is_gone_even_if_nothing_can_be_read_as_it_fails_and_the_proces
     }
 }
 
-#[test]
-fn a_failed_write_is_gone_even_if_its_withdrawal_is_damaged_in_both_copies() {
-    let mut alone = Alone::new(1);
+/// Has a write fail, does what comes `meanwhile`, and then damages each commit in turn in both copies.
+fn fail_and_damage(mut alone: Alone, meanwhile: impl FnOnce(&SimDisk)) {
     let failed = alone.write_patch(note(), json!({})).unwrap();
     alone.disk.fail_syncs(1);
     assert!(has_failed(&alone.run()));
+    alone.run();
+    meanwhile(&alone.disk);
     (0..20).for_each(|_| drop(alone.run()));
     // Damage before a durable write cannot pass for a torn one.
     alone.write_text(10).unwrap();
     assert!(!has_failed(&alone.run()));
     let is_back = |disk| {
-        let unsaved = Alone::on(disk).replica.unsaved(SPACE, None, 9).unwrap().items;
+        let unsaved = Alone::on(disk).replica.unsaved(SPACE, None, 999).unwrap().items;
         unsaved.iter().any(|it| it.id == failed.change)
     };
     assert!(!is_back(alone.disk.snapshot()));
@@ -133,6 +134,33 @@ fn a_failed_write_is_gone_even_if_its_withdrawal_is_damaged_in_both_copies() {
         flip_both(&disk, &path, body);
         assert!(!is_back(disk), "the withdrawn write is back");
     }
+}
+
+#[test]
+fn a_failed_write_is_gone_even_if_its_withdrawal_is_damaged_in_both_copies() {
+    fail_and_damage(Alone::new(1), |_| ());
+}
+
+/// Its disk has room for small writes, and none for a flush.
+fn on_a_full_disk() -> Alone {
+    let mut alone = Alone::new(1);
+    (0..40).for_each(|_| _ = alone.write_text(16_000).unwrap());
+    alone.run();
+    alone.disk.set_capacity(Some(alone.disk.used_bytes()));
+    alone.run();
+    alone
+}
+
+#[test]
+fn a_write_that_failed_on_a_full_disk_is_safe_from_such_damage_once_there_is_room() {
+    fail_and_damage(on_a_full_disk(), |disk| disk.set_capacity(None));
+}
+
+/// An open bug: see journal/bugs/failed-write-is-saved.md.
+#[test]
+#[should_panic(expected = "the withdrawn write is back")]
+fn a_write_that_failed_is_safe_from_such_damage_while_the_disk_stays_full() {
+    fail_and_damage(on_a_full_disk(), |_| ());
 }
 
 #[test]

@@ -98,6 +98,9 @@ pub enum Cleanup {
 /// The content written since a flush, by type.
 type WrittenContent = BTreeMap<u64, (Arc<Segments>, Range<Offset>)>;
 
+/// The run that a merge has made, unless there was no room.
+type Merged = Option<(TableId, Run)>;
+
 /// Makes all commits up to a point unnecessary.
 #[derive(Debug, Clone)]
 struct Flush {
@@ -162,6 +165,8 @@ pub struct Jobs {
     /// The last flush begun, and the end of the commits that it covers.
     generation: u64,
     flushed: Offset,
+    /// The room of the commits before this has been given back.
+    freed: Offset,
     content: WrittenContent,
     /// What [`Flush::recopy`] will be.
     recopy: bool,
@@ -180,7 +185,7 @@ pub struct Jobs {
     /// The types at the last flush to succeed, or at opening. Keys of any other type in a run are dead for good.
     live: LiveTypes,
     runs_changed: bool,
-    merging: Option<Ticket<Result<(TableId, Run)>>>,
+    merging: Option<Ticket<Result<Merged>>>,
     merge_backoff: Backoff,
     /// While merges are put off, how many flushes have begun since.
     merges_put_off_for: Option<u64>,
@@ -319,6 +324,18 @@ impl Index {
         self.jobs.flush.is_some() && self.jobs.flush_error.is_none()
     }
 
+    /// Gives back the room of the commits that the checkpoint covers, and that share a file with later ones.
+    pub fn free_flushed_commits(&mut self) -> bool {
+        let covered = self.jobs.flush.as_ref().map_or(self.jobs.flushed, |flush| flush.commits.start);
+        let is_news = std::mem::replace(&mut self.jobs.freed, covered) < covered;
+        if is_news {
+            for files in [self.commits.segments()].into_iter().chain(self.commits.spare_segments()) {
+                files.free_before(covered).ok();
+            }
+        }
+        is_news
+    }
+
     /// Takes in the results of the jobs that have run.
     pub fn collect(&mut self) {
         let jobs = &mut self.jobs;
@@ -348,7 +365,9 @@ impl Index {
         }
         if let Some(result) = finished(&mut jobs.merging) {
             jobs.runs_changed = true;
-            new_runs.extend(jobs.merge_backoff.note(result, 4096, &mut jobs.error));
+            // A merge that is too long says nothing of the room for other writes.
+            let error = if matches!(result, Ok(None)) { &mut None } else { &mut jobs.error };
+            new_runs.extend(jobs.merge_backoff.note(result.and_then(|run| run.ok_or(Error::Full)), 4096, error));
         }
         for (table, run) in new_runs {
             self.era += u64::from(table == TableId::Stubs);
@@ -492,14 +511,16 @@ impl Index {
         })?;
         // The merge removes the trace of any damage, so what was done about it has to be durable first.
         let save = (self.table(id).holes() > 0).then(|| self.commits.saver());
+        let may_thin = id == TableId::Meta && !self.folder.is_node() && save.is_none();
         let (disk, dir) = (self.folder.disk.clone(), index_dir(self.edition));
         Some(start("merge", &self.folder, &mut self.jobs.merging, move || {
             save.map_or(Ok(()), |save| save())?;
-            let run = rewrite.run()?;
+            let merged = if may_thin { rewrite.run_if_it_fits()? } else { Some(rewrite.run()?) };
+            let Some(run) = merged else { return Ok(rewrite.thin()?.map(|run| (id, run))) };
             disk.sync_dir(&dir)?;
             // Opening deletes what this fails to.
             rewrite.replaced().for_each(|path| drop(disk.remove(&path)));
-            Ok((id, run))
+            Ok(Some((id, run)))
         }))
     }
 
@@ -510,7 +531,7 @@ impl Index {
         Some(start("merge", &self.folder, &mut self.jobs.merging, move || {
             let run = write_spare()?;
             disk.sync_dir(&dir)?;
-            Ok((TableId::Meta, run))
+            Ok(Some((TableId::Meta, run)))
         }))
     }
 }

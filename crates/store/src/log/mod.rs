@@ -167,7 +167,8 @@ impl Log {
             .max(synced.min(stored_end))
             .max(from);
         if end < stored_end {
-            segments.truncate(end)?;
+            // A device has to open on any disk, to read and offer what only it has.
+            if spare.is_some() { segments.truncate_or_owe(end) } else { segments.truncate(end) }?;
         }
         // What follows `synced` may be in the system's cache alone, so it counts as not yet written.
         let mut tail = vec![0; (end - synced) as usize];

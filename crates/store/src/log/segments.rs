@@ -30,6 +30,8 @@ pub struct Segments {
     floor: AtomicU64,
     /// Bytes, by offset, that could not be written and are read from here instead.
     owed: Mutex<BTreeMap<u64, Vec<u8>>>,
+    /// Where the files have yet to be cut off. Nothing is written beyond it before that.
+    owed_cut: Mutex<Option<u64>>,
     /// In order. The segments have a gap where each is.
     extents: RwLock<Vec<Extent>>,
     /// Where the last of them ends. Most reads lie beyond it, and take no lock.
@@ -61,8 +63,21 @@ fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<
 impl Segments {
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, dir: String, segment_bytes: u64) -> Arc<Self> {
-        let (files, named, floor, owed, extents, extents_end, parity, stand_in) = Default::default();
-        Arc::new(Self { disk, dir, segment_bytes, files, named, floor, owed, extents, extents_end, parity, stand_in })
+        let (files, named, floor, owed, owed_cut, extents, extents_end, parity, stand_in) = Default::default();
+        Arc::new(Self {
+            disk,
+            dir,
+            segment_bytes,
+            files,
+            named,
+            floor,
+            owed,
+            owed_cut,
+            extents,
+            extents_end,
+            parity,
+            stand_in,
+        })
     }
 
     /// Files of the same size in another folder.
@@ -267,6 +282,7 @@ impl Segments {
 
     /// Writes `bytes`, making files as needed.
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.cut_if_owed(offset + bytes.len() as u64)?;
         for (segment, within, piece) in self.pieces(offset, bytes.len()) {
             if let Some(file) = self.file(segment, true)? {
                 file.write_at(within, &bytes[piece])?;
@@ -340,6 +356,24 @@ impl Segments {
         self.disk.sync_dir(&self.dir)
     }
 
+    /// [`Segments::truncate`]. A quota can refuse even that, and it is then left to the first write beyond `end`.
+    pub fn truncate_or_owe(&self, end: u64) -> io::Result<()> {
+        match self.truncate(end) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => *locked(&self.owed_cut) = Some(end),
+            outcome => outcome?,
+        }
+        Ok(())
+    }
+
+    fn cut_if_owed(&self, write_end: u64) -> io::Result<()> {
+        let mut owed = locked(&self.owed_cut);
+        if let Some(end) = owed.filter(|end| *end < write_end) {
+            self.truncate(end)?;
+            *owed = None;
+        }
+        Ok(())
+    }
+
     /// Deletes the segments that end at or before `offset`.
     pub fn drop_before(&self, offset: u64) -> io::Result<()> {
         let first = offset / self.segment_bytes;
@@ -352,6 +386,12 @@ impl Segments {
         drop(closing);
         locked(&self.named).retain(|&segment| segment >= first);
         self.stored()?.range(..first).try_for_each(|&segment| self.disk.remove(&self.path(segment)))
+    }
+
+    /// Gives back the room of the whole pages before `offset` in its segment, if the file system can.
+    pub fn free_before(&self, offset: u64) -> io::Result<()> {
+        let len = offset % self.segment_bytes - offset % PAGE_BYTES;
+        self.file(offset / self.segment_bytes, false)?.filter(|_| len > 0).map_or(Ok(()), |file| file.free_start(len))
     }
 
     /// Where the segments begin that have not been dropped.

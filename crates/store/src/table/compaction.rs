@@ -45,18 +45,20 @@ pub struct Remains {
 /// The writing of one run, which any thread can do.
 #[derive(Debug, Clone)]
 pub struct Rewrite {
-    shape: Arc<Shape>,
-    overlay: Option<Arc<Shards>>,
+    pub(super) shape: Arc<Shape>,
+    pub(super) overlay: Option<Arc<Shards>>,
     /// The file that a flush has to seal first, and the run that it holds if it has any slab.
-    growing: Option<(Arc<GrowingFile>, Option<Arc<RunFile>>)>,
+    pub(super) growing: Option<(Arc<GrowingFile>, Option<Arc<RunFile>>)>,
     /// Newest first.
-    runs: Vec<((u64, u64), Arc<RunFile>)>,
-    generations: (u64, u64),
-    live: LiveTypes,
+    pub(super) runs: Vec<((u64, u64), Arc<RunFile>)>,
+    pub(super) generations: (u64, u64),
+    pub(super) live: LiveTypes,
     /// The damaged blocks among the inputs whose loss has been accounted for.
-    known_holes: usize,
+    pub(super) known_holes: usize,
     /// Keys that later commits have removed, so that their values need no room.
-    removed: Arc<BTreeSet<Key>>,
+    pub(super) removed: Arc<BTreeSet<Key>>,
+    /// Whether it writes a spare, if that fits.
+    pub(super) has_spare: bool,
 }
 
 impl Rewrite {
@@ -70,7 +72,7 @@ impl Rewrite {
             disk.remove(&draft).ok();
         }
         written?;
-        if self.shape.spares.is_some() {
+        if self.has_spare {
             // A full disk needs its flushes and merges most, so there the run goes without a spare until there is room.
             match write_spare(&self.shape, &path) {
                 Err(Error::Full) => disk.remove(&spare_path(&path))?,
@@ -182,6 +184,7 @@ impl Table {
             live,
             known_holes: 0,
             removed: Arc::default(),
+            has_spare: self.shape.spares.is_some(),
         }
     }
 
@@ -256,7 +259,7 @@ impl Table {
         };
         let runs: Vec<_> = runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
         let generations = (runs.last()?.0.0, runs.first()?.0.1);
-        let (shape, removed) = (self.shape.clone(), Arc::default());
-        Some(Rewrite { shape, overlay: None, growing: None, runs, generations, live, known_holes, removed })
+        let (shape, removed, has_spare) = (self.shape.clone(), Arc::default(), self.shape.spares.is_some());
+        Some(Rewrite { shape, overlay: None, growing: None, runs, generations, live, known_holes, removed, has_spare })
     }
 }

@@ -16,6 +16,7 @@ mod salvage;
 mod shards;
 mod sieve;
 mod snapshot;
+mod thinning;
 mod writer;
 
 use std::{

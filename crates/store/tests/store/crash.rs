@@ -278,3 +278,24 @@ fn commits_written_ahead_of_an_fsync_that_fails_are_written_again() {
         assert_eq!(Model::read(&device(&disk, 1 << 20)), model);
     }
 }
+
+#[test]
+fn a_torn_commit_that_a_quota_does_not_let_be_cut_off_keeps_no_device_from_opening() {
+    let disk = SimDisk::new(0);
+    let put = |store: &mut Store, key: &[u8]| store.put_meta(key, b"").and_then(|()| store.commit_written());
+    let keys = |store: &Store| Vec::from_iter(Model::read(store).meta.into_keys());
+    let mut store = device(&disk, 1 << 20);
+    put(&mut store, b"kept").and_then(|()| store.sync()).unwrap();
+    [&b"torn"[..], b"later"].into_iter().for_each(|key| put(&mut store, key).unwrap());
+    disk.kill();
+    assert_eq!(flip(&disk, "store/index-1/commits", b"torn"), 1);
+    disk.refuse_truncation(true);
+    let mut store = device(&disk, 1 << 20);
+    assert!(keys(&store) == [b"kept"] && store.synced() == store.committed());
+    // It is as long as the torn one, and would bring the later one back.
+    assert!(matches!(put(&mut store, b"next"), Err(instep_store::Error::Full)));
+    disk.refuse_truncation(false);
+    put(&mut store, b"next").and_then(|()| store.sync()).unwrap();
+    disk.power_loss();
+    assert_eq!(keys(&device(&disk, 1 << 20)), [b"kept", b"next"]);
+}

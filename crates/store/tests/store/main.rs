@@ -13,4 +13,5 @@ mod node;
 mod parity;
 mod shards;
 mod spares;
+mod thinning;
 mod world;

@@ -34,7 +34,10 @@ impl Space {
     /// Stores a slice of the new verdicts, in a commit of its own: a disk that is full must not hold up saving.
     pub fn store_verdicts(&mut self, core: &mut Core) {
         let Unstored { seqs, paused_until } = &self.offers.unstored;
-        if seqs.is_empty() || self.must_reload || !core.clock.due(*paused_until) {
+        // They would take about as much as the heads, without which no change leaves. One with a large payload cannot wait:
+        // if that is damaged after a restart, only its verdict keeps it from being refused.
+        let lacks_room = core.room.is_short_for_backlog() && self.outbox.payloads.is_empty();
+        if seqs.is_empty() || self.must_reload || lacks_room || !core.clock.due(*paused_until) {
             return;
         }
         match self.store_verdict_slice(core) {
