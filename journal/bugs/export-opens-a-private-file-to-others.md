@@ -8,6 +8,6 @@
 
 **Fix.** A draft that replaces a file is private while it is filled, and then takes that file's group, mode and owner. If the group cannot be kept, the group and others get only what both had.
 
-**Left.** Access control lists are not copied.
+**Left by that fix.** Beside an access control list, the mode's bits for the group are only a bound, so copying the mode alone opened the file to its whole group. The list is now copied too (`a_replaced_file_keeps_its_access_control_list`).
 
 **Test.** `whole_or_error::a_file_that_is_replaced_keeps_its_permissions`. Only as root does it check the owner and the group.

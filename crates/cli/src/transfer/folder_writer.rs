@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use cap_std::{
     ambient_authority,
-    fs::{Dir, MetadataExt, OpenOptions, OpenOptionsExt},
+    fs::{Dir, OpenOptions, OpenOptionsExt},
 };
 use instep_api::Code;
 use instep_device::{
@@ -111,13 +111,13 @@ impl FolderWriter {
     fn draft(&mut self, id: TreeId, wanted: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<PathBuf> {
         let path = self.names.pick(id, wanted)?;
         let name = self.names.draft(id, &path, self.drafts.len());
-        let old = self.root.metadata(&path).ok().filter(|old| old.is_file());
-        let mode = if old.is_some() { PRIVATE } else { ORDINARY };
+        let is_replacing = self.root.is_file(&path);
+        let mode = if is_replacing { PRIVATE } else { ORDINARY };
         let mut file =
             self.root.open_with(&name, OpenOptions::new().write(true).create_new(true).mode(mode))?.into_std();
         fill(&mut file).inspect_err(|_| drop(self.root.remove_file(&name)))?;
-        if let Some(old) = old {
-            inherit_access(&file, old.uid(), old.gid(), old.mode());
+        if is_replacing && let Ok(old) = self.root.open(&path) {
+            inherit_access(&file, &old.into_std());
         }
         self.drafts.push(Draft { file, name, path: path.clone() });
         Ok(path)
