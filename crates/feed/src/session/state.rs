@@ -290,9 +290,12 @@ impl Session {
     /// heads are few enough to go ahead of all else on the link.
     pub fn has_heads_overdue(&self, spaces: &Spaces, config: &Config, now: Now) -> bool {
         let since = self.content_owed_since.or(self.round.as_ref().map(|round| round.began));
+        // Until its writes count as stopped, such a round would spend its precedence on content.
+        let keeps_to_content = self.round.as_ref().is_some_and(|it| it.is_awaited && it.walk.aim == Aim::Content);
+        let quiet_at = |space| if keeps_to_content { stopped_at(space, config) } else { space.changed_at + QUIET };
         since.is_some_and(|since| now >= since + config.content_patience)
             && self.has_round_due(now)
-            && spaces.peek(self.space).is_some_and(|space| now >= space.changed_at + QUIET)
+            && spaces.peek(self.space).is_some_and(|space| now >= quiet_at(space))
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {

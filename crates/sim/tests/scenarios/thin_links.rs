@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use instep_model::Role;
-use instep_sim::{Options, secs};
+use instep_sim::{Options, Tablet, secs};
 use instep_wire::{End, ToDevice};
 
 use crate::{cluster, fill, link};
@@ -25,6 +25,34 @@ fn heads_do_not_wait_behind_content_that_was_asked_for_before_the_link_was_measu
         fill(&mut world, writer, "log", 1, None);
         world.wait_until("a new head is here", secs(20), |world| world.status(reader).counts.skipped == heads);
     }
+    world.settle();
+}
+
+/// Overdue heads go ahead of all else. But while a `sync` waits, its round goes on with content for another half minute.
+#[test]
+fn the_content_of_a_waiting_sync_does_not_keep_another_space_from_its_heads() {
+    let (mut world, busy, [owner, ..]) = cluster(Options::large(1));
+    let other = world.create_space();
+    let [writer, reader] = [(); 2].map(|()| world.join(busy, &["order"]));
+    world.set_link(reader, link(0.02, 600));
+    let (other_writer, late) = (world.join(other, &["order"]), Tablet { space: other, ..reader });
+    [writer, other_writer].into_iter().for_each(|it| drop(fill(&mut world, it, "order", 5, None)));
+    let grant = world.grant(&[late], Some(Role::Reader));
+    world.wait_saved(grant);
+    world.settle();
+    world.isolate(reader);
+    world.drop_connections(reader, None);
+    fill(&mut world, writer, "order", 60, Some(4000));
+    world.reach_only(reader, owner);
+    world.start_sync(reader).unwrap();
+    for _ in 0..35 {
+        world.create(writer, "order");
+        world.run_for(secs(1));
+    }
+    world.run_for(secs(2));
+    world.select(late, &[]);
+    world.wait_until("the other space has its heads", secs(20), |world| world.status(late).counts.skipped == 5);
+    assert!(world.status(reader).counts.present < 60);
     world.settle();
 }
 
