@@ -10,15 +10,19 @@ use super::{Fault, Run};
 use crate::{Crash, Tablet, World, secs};
 
 impl World {
-    /// The unsaved writes that a tablet lists as refused.
-    fn refused_of(&self, tablet: Tablet) -> Vec<ChangeId> {
-        let listed = self.replica(tablet).refused(tablet.space, None, usize::MAX);
-        assert!(listed.is_ok() || self.machines[tablet.host.0].corrupted, "the refused list cannot be read");
-        listed.into_iter().flat_map(|page| page.items).map(|it| it.id).filter(|id| !self.is_saved(*id)).collect()
+    /// The unsaved writes that a tablet lists as refused. None if damage keeps the list from being read, or has put a
+    /// write on it that was never finished, and which the record therefore lacks.
+    fn refused_of(&self, tablet: Tablet) -> Option<Vec<ChangeId>> {
+        let listed = self.replica(tablet).refused(tablet.space, None, usize::MAX).ok();
+        let ids = listed.map(|page| Vec::from_iter(page.items.iter().map(|refused| refused.id)));
+        let known = ids.filter(|ids| ids.iter().all(|id| self.record.changes.contains_key(id)));
+        assert!(known.is_some() || self.machines[tablet.host.0].corrupted, "a sound disk has a wrong refused list");
+        Some(known?.into_iter().filter(|id| !self.is_saved(*id)).collect())
     }
 
     fn retry_refused(&mut self, tablet: Tablet) {
-        self.release_syncs_from(tablet, &self.refused_of(tablet));
+        let Some(refused) = self.refused_of(tablet) else { return };
+        self.release_syncs_from(tablet, &refused);
         let outcome = self.call(tablet, |replica, now| replica.retry_refused(tablet.space, now));
         self.trace(tablet.host, format_args!("RETRY: {outcome:?}"));
     }
@@ -62,7 +66,7 @@ impl Run {
         self.work_among_faults(tablet, 15);
         self.rest();
 
-        let refused = self.world.refused_of(tablet);
+        let Some(refused) = self.world.refused_of(tablet) else { return };
         let percent = self.pick(&[0, 3, 20]);
         let discarded = Vec::from_iter(refused.iter().copied().filter(|_| self.chance(percent)));
         if !self.discard(tablet, &discarded) {
