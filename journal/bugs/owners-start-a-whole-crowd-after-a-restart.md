@@ -13,4 +13,4 @@ the relays are often still starting.
 
 **Cost.** If an owner restarts while a relay of its choice is dead, the part of a crowd that is beyond the owner's share starts slowly for up to 10 s.
 
-**Test.** `relays::after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_take_the_rest`, unchanged from before it was dropped.
+**Test.** `relays::crowds::after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_take_the_rest`, unchanged from before it was dropped.

@@ -8,6 +8,6 @@
 
 **Fix.** A relay that passes on such an answer tells all owners to keep that device, which then goes round them as any other does.
 
-**Test.** `relays::a_device_on_a_relay_gets_a_photo…` in the simulator's scenarios.
+**Test.** `relays::serving::a_device_on_a_relay_gets_a_photo…` in the simulator's scenarios.
 
 **Cost.** Those devices wait 5 s or more, and are served by the owners for a while.

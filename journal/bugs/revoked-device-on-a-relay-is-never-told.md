@@ -13,4 +13,4 @@ It made this appeal to the node that had denied it. A relay takes no offers, and
 
 **Cost.** A device that is revoked on a relay makes one more dial before it knows.
 
-**Test.** `relays::a_revoked_device_that_is_sent_to_a_relay…` in the simulator. The older scenario of a revocation on a relay checked only that nothing more was sent.
+**Test.** `relays::serving::a_revoked_device_that_is_sent_to_a_relay…` in the simulator. The older scenario of a revocation on a relay checked only that nothing more was sent.

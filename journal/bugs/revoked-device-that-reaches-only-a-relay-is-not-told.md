@@ -14,4 +14,4 @@ A device that has tried all owners in vain tries its last relay first, and a rel
 
 **Cost.** After a restore that has lost its grant, a device that reaches only a relay is called revoked until it reaches an owner. It is no member of that cluster meanwhile.
 
-**Test.** `relays::a_revoked_device_that_reaches_only_its_relay…` in the simulator.
+**Test.** `relays::serving::a_revoked_device_that_reaches_only_its_relay…` in the simulator.

@@ -20,4 +20,4 @@ none of those, and with three it keeps the device. The session remembers the lis
 
 **Cost.** One byte in a subscription. Each such tablet still makes up to three vain trips, of about a second each.
 
-**Tests.** `relays::devices_that_reach_only_the_owners_stay_with_them`, which leaves 8 of 16 unserved without the fix, and two cases in `checks/bugs/cases/relays.py`.
+**Tests.** `relays::spreading::devices_that_reach_only_the_owners_stay_with_them`, which leaves 8 of 16 unserved without the fix, and two cases in `checks/bugs/cases/relays.py`.

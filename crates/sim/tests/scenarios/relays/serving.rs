@@ -1,0 +1,148 @@
+//! A device on a relay gets all that it would get from an owner.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use instep_model::Role;
+use instep_node::FeedConfig;
+use instep_sim::{Crash, World, secs};
+use instep_wire::ToDevice;
+
+use super::HotSpace;
+
+#[test]
+fn a_device_on_a_relay_writes_syncs_and_widens_and_is_cut_off_when_revoked() {
+    let mut hot = HotSpace::new();
+    let [(busy, _), (revoked, _), ..] = hot.relayed()[..] else { unreachable!() };
+    let made = hot.world.create(busy, "order");
+    hot.world.wait_saved(made.change);
+    hot.world.select(busy, &["order", "photo"]);
+    hot.world.sync(busy);
+    assert_eq!(hot.world.status(busy).counts.present, 42);
+    assert!(hot.relayed().iter().any(|(reader, _)| *reader == busy));
+
+    let revocation = hot.world.grant(&[revoked], None::<Role>);
+    hot.world.wait_saved(revocation);
+    let secret = hot.world.create(hot.writer, "order");
+    hot.write_for(3);
+    assert!(hot.world.list(revoked).unwrap().iter().all(|entry| entry.id != secret.object));
+    hot.world.settle();
+}
+
+#[test]
+fn a_revoked_device_that_is_sent_to_a_relay_is_told_so_and_has_its_writes_refused() {
+    let mut hot = HotSpace::new();
+    for (revoked, _) in hot.relayed().into_iter().take(3) {
+        hot.world.isolate(revoked);
+        hot.world.drop_connections(revoked, None);
+        let revocation = hot.world.grant(&[revoked], None::<Role>);
+        hot.world.wait_saved(revocation);
+        hot.world.create(revoked, "order");
+        hot.world.reconnect(revoked);
+        hot.write_for(10);
+        let status = hot.world.status(revoked);
+        assert!(matches!(status.link, instep_replica::Link::Denied(_)) && status.refused == 1, "{status:?}");
+    }
+}
+
+#[test]
+fn a_revoked_device_that_reaches_only_its_relay_is_told_so_and_goes_on_after_a_grant() {
+    // Among so many, a device that looked for its relay by chance would take minutes.
+    let mut hot = HotSpace::quiet(24, 12, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+    hot.write_for(15);
+    let is_denied = |world: &World, it| matches!(world.status(it).link, instep_replica::Link::Denied(_));
+    let relayed = Vec::from_iter(hot.relayed().into_iter().take(3));
+    let revoked = Vec::from_iter(relayed.iter().map(|(reader, _)| *reader));
+    relayed.iter().for_each(|(reader, relay)| hot.world.reach_only(*reader, hot.world.nodes()[*relay]));
+    let revocation = hot.world.grant(&revoked, None::<Role>);
+    hot.world.wait_saved(revocation);
+    hot.write_for(10);
+    assert!(revoked.len() == 3 && revoked.iter().all(|reader| is_denied(&hot.world, *reader)));
+    hot.world.grant(&revoked, Some(Role::Reader));
+    hot.write_for(50);
+    assert!(revoked.iter().all(|reader| hot.node_of(*reader).is_some()));
+}
+
+#[test]
+fn a_device_that_must_compare_is_not_passed_to_and_fro() {
+    let mut hot = HotSpace::new();
+    for (reader, _) in hot.relayed() {
+        let (before, mut is_spoilt, ends) = (hot.comparisons(), false, Rc::new(Cell::new(0)));
+        let counted = ends.clone();
+        hot.world.intercept(reader, move |message| match message {
+            ToDevice::Feed { state: Some(state), .. } if !is_spoilt => {
+                (state.digest.0[0], is_spoilt) = (!state.digest.0[0], true)
+            }
+            ToDevice::Ended { .. } => counted.set(counted.get() + 1),
+            _ => {}
+        });
+        hot.write_for(3);
+        hot.world.sync(reader);
+        assert!(hot.comparisons() > before && ends.get() == 1, "it was sent on {} times", ends.get());
+    }
+    hot.world.settle();
+}
+
+#[test]
+fn a_device_on_a_relay_brings_back_a_payload_that_all_owners_have_lost() {
+    let mut hot = HotSpace::new();
+    let (holder, _) = hot.relayed()[0];
+    let camera = hot.world.join(hot.space, &["scan"]);
+    let scan = hot.world.try_create(camera, "scan", Some(100_000)).unwrap().change;
+    hot.world.select(holder, &["order", "scan"]);
+    hot.write_for(5);
+    assert!(hot.world.is_saved(scan) && hot.world.status(holder).counts.present == hot.orders + 1);
+    hot.world.wipe(camera);
+    let owners = hot.world.map().owners(&hot.space).map(|owner| hot.world.nodes()[usize::from(owner)]);
+    for owner in owners {
+        hot.world.crash(owner, Crash::Kill);
+        let disk = hot.world.disk(owner);
+        let payloads = disk.files().into_iter().filter(|(path, _)| path.starts_with("payloads/"));
+        payloads.for_each(|(path, _)| instep_disk::Disk::remove(disk, &path).unwrap());
+    }
+    owners.into_iter().for_each(|owner| hot.world.start(owner));
+    hot.world.keep_opening();
+    hot.write_for(60);
+    let is_back = owners.iter().all(|owner| hot.world.is_durable_on(scan, *owner));
+    assert!(is_back || hot.relayed().iter().any(|(reader, _)| *reader == holder));
+    assert!(is_back, "the device on a relay is not asked");
+}
+
+#[test]
+fn a_device_on_a_relay_gets_a_photo_that_the_relays_owner_has_no_room_for() {
+    for full in 0..3 {
+        let mut hot = HotSpace::quiet(4, 24, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
+        hot.readers.iter().for_each(|reader| hot.world.select(*reader, &["order", "photo"]));
+        hot.write_for(10);
+        assert!(hot.relayed().len() >= 4, "{:?}", hot.spread());
+        let owner = hot.world.nodes()[usize::from(hot.world.map().owners(&hot.space)[full])];
+        hot.world.leave_no_room_for_payloads(owner);
+        hot.world.try_create(hot.writer, "photo", Some(5 << 20)).unwrap();
+        hot.write_for(20);
+        let lacking = hot.readers.iter().filter(|reader| hot.world.status(**reader).counts.present < 42).count();
+        assert_eq!(lacking, 0);
+    }
+}
+
+#[test]
+fn a_device_on_a_relay_asks_an_owner_whether_new_heads_cover_its_edit() {
+    let mut hot = HotSpace::new();
+    let ((reader, _), object) = (hot.relayed()[0], hot.objects[0]);
+    let (writer, answers) = (hot.writer, Rc::new(RefCell::new(Vec::new())));
+    let noted = answers.clone();
+    hot.world.sync(reader);
+    hot.world.intercept(reader, move |message| match message {
+        ToDevice::Verdicts { verdicts, .. } => verdicts.clear(),
+        ToDevice::Located { places, .. } => noted.borrow_mut().push(places.is_ok()),
+        _ => {}
+    });
+    let own = hot.world.edit(reader, object);
+    hot.world.select(reader, &[]);
+    hot.world.wait_until("the edit is saved", secs(1), |world| world.heads(writer, object).has(&own));
+    let child = hot.world.edit(writer, object);
+    hot.world.wait_until("the child has come", secs(5), |world| world.heads(reader, object).has(&child));
+    assert_eq!(hot.world.heads(reader, object).len(), 1, "an edit is a head beside its own child");
+    assert_eq!(answers.take(), [false, true]);
+}
