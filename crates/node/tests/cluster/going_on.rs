@@ -19,6 +19,15 @@ fn assert_saves(cluster: &mut Cluster, node: usize, space: SpaceId) {
     cluster.write(node, space, 1, 100_000);
 }
 
+#[track_caller]
+fn assert_saves_after_a_clean_restart(cluster: &mut Cluster, space: SpaceId) {
+    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+    cluster.until("it may stop", seconds(4), |it| it.node(0).may_stop());
+    cluster.stop(0);
+    cluster.start(0);
+    assert_saves(cluster, 0, space);
+}
+
 #[test]
 fn a_clean_stop_finds_out_that_a_peer_has_died_silently() {
     // The partner may lose sight of the third later than the node that stops, or sooner.
@@ -28,11 +37,7 @@ fn a_clean_stop_finds_out_that_a_peer_has_died_silently() {
         cluster.run(seconds(partners_lag_ms) / 1000);
         cluster.isolate(2);
         cluster.run(seconds(pause_ms - partners_lag_ms) / 1000);
-        cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
-        cluster.until("it may stop", seconds(4), |it| it.node(0).may_stop());
-        cluster.stop(0);
-        cluster.start(0);
-        assert_saves(&mut cluster, 0, space);
+        assert_saves_after_a_clean_restart(&mut cluster, space);
     }
 }
 
@@ -62,11 +67,7 @@ fn a_clean_stop_beside_a_dead_node_tries_once_more_to_reach_a_partner_that_was_c
         cluster.freeze(1);
         cluster.run(seconds(cut_ms) / 1000);
         cluster.thaw(1);
-        cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
-        cluster.until("it may stop", seconds(4), |it| it.node(0).may_stop());
-        cluster.stop(0);
-        cluster.start(0);
-        assert_saves(&mut cluster, 0, space);
+        assert_saves_after_a_clean_restart(&mut cluster, space);
     }
 }
 
