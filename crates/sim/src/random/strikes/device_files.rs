@@ -32,8 +32,9 @@ impl Run {
         if is_unfit || !self.world.is_up(host) || self.world.disk(host).has_crashed() {
             return false;
         }
-        // Like a power cut, damage may take back what was received since the last fsync.
-        if self.world.call(host, |replica, _| replica.flush()).is_err() {
+        // Like a power cut, damage may take back what was received since the last fsync. A planned crash can come
+        // between that fsync and the second copy, which the flush does not report.
+        if self.world.call(host, |replica, _| replica.flush()).is_err() || self.world.disk(host).has_crashed() {
             return false;
         }
         self.world.crash(host, Crash::Kill);
