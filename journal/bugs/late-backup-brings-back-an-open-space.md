@@ -16,6 +16,6 @@ A closure can thus have a loss for each space, and only 400 opened ones were rem
 | close all that a backup from before the last closure has | restoring one node from an old backup would stop its spaces |
 | close when a creation arrives from a restored peer | it also passes on what it has just read, and copies go another way |
 
-**Cost.** In a cluster that has once been closed, a space also closes if one owner is restored while another has been away since before that space was created.
+**Cost.** A space also closes if one owner is restored from a [late](../late-backups.md) backup while another has been away since before that space was created.
 
 **Test.** `the_spaces_that_a_late_backup_brings_back…` and `a_cluster_opens_although_hundreds…` in `crates/node/tests/cluster/recovery/closures.rs`.

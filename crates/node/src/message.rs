@@ -15,7 +15,7 @@ use crate::{
     audit, copying,
     layout::{Lane, Layout, Placement},
     peers::{Floors, Intent, Intents, Stamp, Words},
-    restore::{self, Losses, Parcel},
+    restore::{self, Answer, Losses, Parcel},
     standing::Standing,
 };
 
@@ -94,7 +94,7 @@ pub(crate) enum Message {
     /// Shipper: changes of a closed space that it no longer owns, and the follower does.
     HandOver(Box<Parcel>),
     /// Follower: whether those are saved, with their payloads here. If not, they are to be offered again.
-    HandedOver { name: Offset, is_saved: bool },
+    HandedOver(Answer),
     /// Both, last: another process has followed the one with this boot under its key. So this one has to start again if
     /// it is at the node's address, and else to stop.
     Twin { boot: BootId, is_at_address: bool },

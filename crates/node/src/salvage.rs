@@ -76,6 +76,8 @@ struct Leftovers {
 struct Pass {
     /// Where the node's log ended when it began.
     began_at: Offset,
+    /// How many changes had been salvaged by then.
+    salvaged: u64,
     reading: Reading,
     ready: VecDeque<Unit>,
 }
@@ -138,11 +140,15 @@ impl Salvage {
             self.discard_spent_logs(shared, peers);
             self.pass = self.is_due(shared, peers).then(|| Pass {
                 began_at: shared.log.end(),
+                salvaged: shared.counters.salvaged,
                 reading: Reading::Idle(std::mem::take(&mut self.left).spans),
                 ready: VecDeque::new(),
             });
         }
         let Some(pass) = self.pass.take_if(|pass| pass.advance(shared, peers, &mut self.left)) else { return };
+        if shared.counters.salvaged > pass.salvaged {
+            shared.note_addition();
+        }
         let Leftovers { bytes: left_bytes, unreadable_bytes, .. } = self.left;
         let since = self.retries.map_or(shared.now, |(since, _)| since);
         self.retries =

@@ -349,7 +349,7 @@ impl Saver {
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
             }
-            Message::HandedOver { name, is_saved } => self.handover.hear(shared, conn, name, is_saved),
+            Message::HandedOver(answer) => self.handover.hear(shared, conn, answer),
             Message::WantHistory { request, tree, held } => {
                 let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
                 shared.send(conn, &Message::History { request, batch, more: more == Some(true) });

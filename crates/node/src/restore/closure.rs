@@ -38,6 +38,8 @@ pub struct Closure {
     spaces: BTreeMap<LossId, SpaceId>,
     /// The keys of the restored nodes that have left the map, and whose backups an operator is having taken in.
     trusted: BTreeMap<LossId, DeviceId>,
+    /// Names each pass over a backup that has added something, which may be the parents that a damaged one lacks.
+    additions: BTreeSet<LossId>,
 }
 
 impl Closure {
@@ -61,14 +63,26 @@ impl Closure {
         self.trusted.values().any(|trusted| trusted == id)
     }
 
-    /// Whether the two differ at most in the spaces that they close by name.
+    /// It grows with each [addition](Losses::note_addition).
+    pub(crate) fn additions(&self) -> usize {
+        self.additions.len()
+    }
+
+    /// Whether the two differ at most in their additions.
+    pub(crate) fn has_losses_of(&self, other: &Self) -> bool {
+        self.has_nodes_of(other) && self.maps == other.maps && self.spaces == other.spaces
+    }
+
+    /// Whether they differ at most in those, and in the spaces that they close by name.
     pub(crate) fn has_nodes_of(&self, other: &Self) -> bool {
         self.nodes == other.nodes && self.trusted == other.trusted
     }
 
     /// Names a former node's handover for this very closure. A larger one may need more, or need it again.
     pub(crate) fn receipt(&self, id: &DeviceId) -> u64 {
-        self.losses().fold(0, |receipt, loss| xxh3_64_with_seed(&id.0, receipt ^ loss.0))
+        self.losses()
+            .chain(self.additions.iter().copied())
+            .fold(0, |receipt, loss| xxh3_64_with_seed(&id.0, receipt ^ loss.0))
     }
 
     /// The nodes that have lost data.
@@ -104,6 +118,7 @@ impl Closure {
         self.nodes.extend(&other.nodes);
         self.spaces.extend(&other.spaces);
         self.trusted.extend(&other.trusted);
+        self.additions.extend(&other.additions);
         for map in &other.maps {
             if !self.maps.contains(map) {
                 self.maps.push(map.clone());
@@ -234,6 +249,11 @@ impl Losses {
         !self.closure.is_empty() || !self.opened.is_empty()
     }
 
+    /// Whether the disk of a peer with a loss may have spaces that the cluster has lost.
+    pub fn may_lack_spaces_of(&self, theirs: &Self) -> bool {
+        !self.closure.is_empty() || theirs.missed.is_some() || theirs.unseen_opening(self, None).is_some()
+    }
+
     /// Names a loss of all disks that nobody has noticed, if a restored node remembers others from before what `me` has taken
     /// for their first start. One other node is too few, since `me` may have been away when that was wiped.
     fn unnoticed_loss(&self, me: NodeIndex, (node, restored): (NodeIndex, &Self)) -> Option<LossId> {
@@ -302,6 +322,13 @@ impl Losses {
     /// Closes a space that the cluster has lost altogether.
     pub fn close_space(&mut self, id: LossId, space: SpaceId) {
         self.close(&Closure { spaces: [(id, space)].into(), ..Closure::default() });
+    }
+
+    /// Has every damaged backup offered once more before the closure can end.
+    pub fn note_addition(&mut self, id: LossId) {
+        if !self.closure.is_empty() {
+            self.closure.additions.insert(id);
+        }
     }
 
     /// Takes in what a peer knows of births and closures.

@@ -209,7 +209,7 @@ impl Saver {
                     self.peers.change_losses(&mut self.shared, |own| own.merge_as_former(&losses, &id));
                 }
             }
-            Message::HandedOver { name, is_saved } => self.handover.hear(&mut self.shared, conn, name, is_saved),
+            Message::HandedOver(answer) => self.handover.hear(&mut self.shared, conn, answer),
             Message::Payload(PayloadMessage::Want { request, key, part }) => call.parts.want(request, key, part),
             Message::Held(_) | Message::NoRoomFor(_) => {}
             _ => return false,

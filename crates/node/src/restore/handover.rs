@@ -8,7 +8,7 @@
 //! The salvage takes back only the spaces that the node owns. So the others are offered straight from a log that was set apart.
 //!
 //! A node offers the closed spaces, or all if its backup is [late](super::Losses::missed). An owner closes any space to which a
-//! parcel adds something.
+//! parcel adds something. That may be what a damaged log lacks, so those are offered again until no pass adds anything.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -57,6 +57,15 @@ pub(crate) struct Parcel {
     is_salvaged: bool,
 }
 
+/// An owner's word on a parcel.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    name: Offset,
+    is_saved: bool,
+    /// Whether this offer has added to the owner's log.
+    has_added: bool,
+}
+
 struct Unsaved {
     parcel: Parcel,
     /// The link on which an answer is due.
@@ -73,11 +82,14 @@ struct Purpose {
     closure: Closure,
     missed: Option<LossId>,
     stage: (u64, u8),
+    has_old_logs: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Handover {
     begun_for: Option<Purpose>,
+    /// Whether parcels may have added something that the closure does not tell of yet.
+    has_added: bool,
     /// Each space, and where its records are.
     spaces: BTreeMap<SpaceId, Range<Offset>>,
     /// The logs that were set apart, which follow those from the last to the first.
@@ -100,11 +112,17 @@ impl Handover {
 
     fn is_current(&self, Shared { ledger, .. }: &Shared) -> bool {
         let now = ledger.losses.closure();
-        self.begun_for.as_ref().is_some_and(|Purpose { closure, missed, stage }| {
+        self.begun_for.as_ref().is_some_and(|Purpose { closure, missed, stage, has_old_logs }| {
+            let is_due_again = *has_old_logs && self.is_through() && closure.additions() != now.additions();
             // A late backup's own parcels close spaces, which must not have it read again and again.
             (*missed, *stage) == (ledger.losses.missed, ledger.layout.stage())
-                && (closure == now || missed.is_some() && closure.has_nodes_of(now))
+                && (closure.has_losses_of(now) || missed.is_some() && closure.has_nodes_of(now))
+                && !is_due_again
         })
+    }
+
+    fn is_through(&self) -> bool {
+        self.spaces.is_empty() && self.old_logs.is_empty()
     }
 
     /// Takes a turn's steps, on the `link` that there is to each owner.
@@ -125,9 +143,15 @@ impl Handover {
             }
             let next = spaces.values().map(|records| records.start).min().unwrap_or(0);
             let (losses, stage) = (&shared.ledger.losses, shared.ledger.layout.stage());
-            let begun_for = Some(Purpose { closure: losses.closure().clone(), missed: losses.missed, stage });
             let old_logs = if losses.asks_for_handover() { old_logs.to_vec() } else { Vec::new() };
-            *self = Self { begun_for, spaces, old_logs, next, ..Self::default() };
+            let has_old_logs = !old_logs.is_empty();
+            let begun_for =
+                Some(Purpose { closure: losses.closure().clone(), missed: losses.missed, stage, has_old_logs });
+            // The last process may have stopped before it could tell.
+            let is_resumed =
+                self.begun_for.is_none() && losses.is_handing_over && !losses.has_taken_in(&shared.ledger.id);
+            *self =
+                Self { begun_for, has_added: self.has_added || is_resumed, spaces, old_logs, next, ..Self::default() };
         }
         if self.unsaved.is_empty() && !self.spaces.is_empty() {
             self.read_on(shared);
@@ -135,6 +159,9 @@ impl Handover {
             self.read_old_log(shared);
         }
         self.offer(shared, &link, files);
+        if self.is_through() && std::mem::take(&mut self.has_added) {
+            shared.note_addition();
+        }
         // Until the node has passed on the spaces that it owns, a change of map may make those due too.
         let has_passed_on = shared.ledger.losses.own.is_none()
             && shared.salvaged != Salvaged::NotYet
@@ -228,7 +255,8 @@ impl Handover {
     }
 
     /// Takes an owner's answer.
-    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, name: Offset, is_saved: bool) {
+    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, Answer { name, is_saved, has_added }: Answer) {
+        self.has_added |= has_added;
         let Some(at) = self.unsaved.iter().position(|it| it.parcel.name == name && it.asked == Some(conn)) else {
             return;
         };
@@ -244,6 +272,15 @@ impl Handover {
     /// When a parcel is next due, if the last turn was at `now`.
     pub fn next_wake(&self, now: Now) -> Option<Now> {
         self.unsaved.iter().map(|unsaved| unsaved.due).filter(|due| *due > now).min()
+    }
+}
+
+impl Shared {
+    /// See [`super::Losses::note_addition`]. The peers hear of it from [`Saver::enforce_closure`].
+    pub fn note_addition(&mut self) {
+        let id =
+            LossId(self.boot().0).beside(&instep_wire::encode(&(self.now, self.ledger.losses.closure().additions())));
+        self.ledger.losses.note_addition(id);
     }
 }
 
@@ -316,7 +353,7 @@ impl Saver {
     pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads, is_salvaged }: Parcel) -> bool {
         let (shared, space) = (&mut self.shared, batch.space);
         let Ok(Offered { records, .. }) = Offered::decode(&batch.records, space, TURN_CHANGES) else { return false };
-        let is_closed = shared.is_closed(space);
+        let (is_closed, log_end) = (shared.is_closed(space), shared.log.end());
         let is_clear = Clearance::of(&self.peers, shared, space).is_some();
         // Devices must see neither unchecked members nor half a batch, and a parcel may end in the middle of one.
         let is_idle = |record| matches!(shared.log.place(space, record, None), Ok(Placed::Held | Placed::Orphan));
@@ -337,7 +374,7 @@ impl Saver {
             lacking.into_iter().for_each(|key| self.payloads.hold(shared, conn, key));
             false
         };
-        shared.send(conn, &Message::HandedOver { name, is_saved });
+        shared.send(conn, &Message::HandedOver(Answer { name, is_saved, has_added: shared.log.end() > log_end }));
         true
     }
 }

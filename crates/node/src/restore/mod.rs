@@ -16,5 +16,5 @@ pub(crate) use birthmark::Birthmark;
 pub use closure::{Closure, LossId};
 pub(crate) use closure::{Losses, OwnLoss};
 pub(crate) use former::{Former, Note};
-pub(crate) use handover::{Handover, Parcel};
+pub(crate) use handover::{Answer, Handover, Parcel};
 pub(crate) use watch::Heard;

@@ -54,10 +54,10 @@ impl Shared {
     }
 
     /// Closes those of a restored peer's spaces that this owner lacks. A node that has itself lost data lacks them anyway,
-    /// and the two losses close them. In a cluster that has never lost any, it is only behind.
+    /// and the two losses close them. If the backup is from after the cluster's last loss, the owner is only behind.
     pub(super) fn close_spaces_of_a_late_backup(&mut self, theirs: &Losses) {
         let losses = &self.ledger.losses;
-        if losses.own.is_some() || !losses.has_ever_closed() {
+        if losses.own.is_some() || theirs.creations.is_empty() || !losses.may_lack_spaces_of(theirs) {
             return;
         }
         let closed = BTreeSet::from_iter(losses.closure().returned());

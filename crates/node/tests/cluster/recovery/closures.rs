@@ -395,6 +395,24 @@ fn a_backup_that_has_seen_the_opening_or_adds_nothing_closes_nothing() {
 }
 
 #[test]
+fn one_restored_node_beside_one_that_is_behind_closes_nothing_in_a_cluster_that_was_once_restored() {
+    let mut cluster = Cluster::new(3);
+    let backups = cluster.back_up();
+    restore_and_open(&mut cluster, Some(&backups));
+    cluster.stop(2);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    cluster.restore(&[1], &backups);
+    cluster.cut(0, 2);
+    cluster.start(2);
+    cluster.run(seconds(2));
+    cluster.blocked.clear();
+    cluster.until_ready();
+    assert!(cluster.status(2).closure.is_empty());
+    cluster.write(2, space, 1, 10);
+}
+
+#[test]
 fn a_cluster_opens_although_hundreds_of_spaces_have_come_back() {
     let mut cluster = Cluster::new(3);
     let early = cluster.back_up();

@@ -248,6 +248,38 @@ fn a_damaged_backup_hands_over_a_history_that_takes_several_parcels() {
 }
 
 #[test]
+fn damaged_backups_that_have_a_history_between_them_bring_all_of_it_back() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let mut history = vec![cluster.client.create(&writer(), space, 1000)];
+    (0..100).for_each(|_| history.push(cluster.client.edit(history.last().unwrap(), 1000)));
+    history.iter().for_each(|change| cluster.save(0, space, std::slice::from_ref(change)));
+    let (backups, digest) = (cluster.back_up(), cluster.node(0).space(space).unwrap().digest);
+    (1..8).for_each(|eighths| damage_log(&backups[eighths as usize % 2], eighths));
+    cluster.grow_to(7);
+    for first in 1..4 {
+        cluster.propose(3, &Vec::from_iter(first..7));
+        cluster.until_changed();
+    }
+    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    (0..3).for_each(|node| cluster.stop(node));
+    cluster.restore(&PRESENT, &[]);
+    cluster.until_ready();
+    cluster.restore(&[0, 1], &backups);
+    cluster.until_former_nodes(2);
+    cluster.run(seconds(3));
+    cluster.machines[1].held_label = Some("read to hand over");
+    (0..2).for_each(|node| _ = cluster.ask(3, &admin(), &AdminRequest::Trust(info(node).id)));
+    cluster.until_former_nodes(1);
+    cluster.machines[1].held_label = None;
+    cluster.until_former_nodes(0);
+    cluster.open();
+    cluster.until("they may be switched off", seconds(2), |it| (0..2).all(|node| !it.status(node).offers_backup));
+    assert_eq!(cluster.agree(space), 1);
+    assert_eq!(cluster.node(cluster.owners(space)[0]).space(space).unwrap().digest, digest);
+}
+
+#[test]
 fn a_backup_from_the_last_step_of_a_nodes_removal_is_offered() {
     let mut cluster = Cluster::new(4);
     cluster.fill(16, 5);
