@@ -21,3 +21,8 @@ up to 25 s later. `cluster up` and the demo had the same gap. All now use `Local
 
 `meanwhile::a_sync_that_is_slow_to_exit…` hung one run of CI. It took a warning about an unknown type as the sign that the sync had ended. That one is given only if the index was incomplete when the command first looked,
 and on a loaded machine the device had been quicker than the command. The stack of the hung test showed it. It now uses a name that is much like an unselected type, of which every sync warns.
+
+## A test that held for fewer than half of its seeds
+
+`fetching::a_sync_ends_although_something_is_always_pending` failed after a change to the messages. It wanted more than five photos pending 100 ms after the `sync`, which depends on how soon the writer's next ones are saved.
+A review ran 16 seeds at both commits: that held for 6 before the change and 8 after it, so the product had got no worse. The test now runs all 16. Each has the old limit for the `sync`, and must have those photos pending within 0.5 s, and one within 100 ms.

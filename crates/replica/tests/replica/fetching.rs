@@ -218,7 +218,9 @@ fn pending_after_a_sync_amid_photos(seed: u64) -> u64 {
     // A sync ends with nothing pending, and holds the feed back for a moment.
     world.run_for(instep_sim::ms(100));
     assert!((6..50).contains(&present), "the first six are here, and most later ones are not: {present}");
-    world.status(crew).counts.pending
+    let pending = world.status(crew).counts.pending;
+    world.wait_until("later ones are pending", instep_sim::ms(400), |world| world.status(crew).counts.pending > 5);
+    pending
 }
 
 #[test]
