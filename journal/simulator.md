@@ -173,6 +173,8 @@ The named tests caught their 55. Of the 42 that were left to the seeds, 37 were 
 The last takes a job that is slower than a beat, on the one step whose answer has entries, and an edit to one of those. Its scenario holds each step in turn. The first form of that caught the bug only by luck: it let two steps
 through at once, and checked the device too late, when the comparison had already mended the heads. So it was tried with five seeds.
 
+A second run, after further fixes, missed one that the first had caught: a session that leaves a ring takes over the tracks of other selections. Its scenario had been about something else, and met it by chance. It now has its own.
+
 One kind was still out of reach: no seed's app ever discarded or retried a refused write. One seed in seven now ends so, which leaves every seed's earlier course as it was. A retry that offers a part of a batch is caught at seed 115.
 In 1,500 such seeds the product was never wrong, and the new check twice: it took a failed write for a listed one, and held a waiting `sync` to a change that had been refused and was then retried.
 

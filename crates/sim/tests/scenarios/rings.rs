@@ -191,6 +191,25 @@ fn a_tablet_that_leaves_its_seat_for_a_sync_is_sent_nothing_twice() {
     assert_eq!(frames.get(), 0);
 }
 
+/// The photos' content goes round at each flush, and their heads only at the beat.
+#[test]
+fn a_tablet_that_leaves_its_seat_is_still_sent_the_heads_of_what_others_have_had_in_full() {
+    let mut story = Story::new(5);
+    let other = story.world.join(story.tablet.space, &["order", "photo"]);
+    story.world.reach_only(other, story.node);
+    story.world.drop_connections(other, None);
+    story.world.sync(other);
+    let comparisons = story.world.traffic(story.tablet).comparisons;
+    for _ in 0..5 {
+        story.wait_for_seats(2);
+        story.edit(10);
+        story.world.run_for(ms(200));
+        story.world.sync(story.tablet);
+    }
+    assert_eq!(story.world.traffic(story.tablet).comparisons, comparisons);
+    story.world.settle();
+}
+
 /// A story whose tablet has just begun to widen by several seconds' worth of pages.
 fn widening(seed: u64) -> Story {
     let mut story = Story::new(seed);
