@@ -44,7 +44,7 @@ So `rings::live_changes_do_not_wait_behind_a_crowd…` has the simulator charge 
 | content waiting for turns of bulk | 1.1 s | 1.9 s | 35 s |
 | all three | 2.4 s | 13 s | over 120 s |
 
-At 30 ms a turn, an edit waits 2 s with the fix and 29 s without, but a `sync` 24 s even with it. No run showed a gain from content waiting for turns of bulk. The model has no sockets' threads.
+At 30 ms a turn, an edit waits 2 s with the fix and 29 s without, but a `sync` 24 s even with it, against 0.07 s if nobody widens. `rings::nor_does_a_sync…` is expected to fail for that. No cost up to 50 ms made an edit wait over 2 s. No run showed a gain from content waiting for turns of bulk. The model has no sockets' threads.
 Its first form let the feed visit the saver only when it had no frame to make, unlike the serving thread, and showed 7 s of lag that was its own.
 
 **Cost.** A widening tablet that has fallen behind shares its queue with that crowd, so on saturated nodes its own rounds can take seconds.

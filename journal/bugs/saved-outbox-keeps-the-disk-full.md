@@ -51,6 +51,6 @@ After a kill, a change whose verdict waited in memory is unsaved until it has be
 - A backlog without its reserve needs about 100 bytes for each change that leaves before its longest run is half dead, and an edit needs its own length. With less than that free, nothing can be freed without dropping a second copy or setting objects back.
 - Refusing copies each record, and the longest run is freed only once half of it is copied. A refused backlog of long writes that is several times its reserve keeps the disk full.
 
-A file system that cannot punch holes, such as exFAT, or a system other than Linux and Android, keeps the flushed commits. A quota there has to be 24 MiB.
+A file system that cannot punch holes, such as exFAT, or a system other than Linux and Android, keeps the flushed commits. A quota there has to be 24 MiB, and the test of one of 8 MiB is expected to fail.
 
 **Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `thinning` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

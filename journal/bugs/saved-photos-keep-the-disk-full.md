@@ -12,4 +12,4 @@
 
 **Cost.** A write that brings the unsaved payloads to 1 MiB is followed by 4 MiB of noise, which is not fsynced. A folder that 0.7.0 has filled gets no reserve, and missed heads that take more than it still do not fit.
 
-**Test.** `full_disk::photos_that_have_filled_the_disk_…` in `crates/replica`.
+**Test.** `full_disk::photos_that_have_filled_the_disk_…` in `crates/replica`. `photos_give_their_room_back_although…` is expected to fail: the reserve takes about 29,000 of its 50,000 heads.

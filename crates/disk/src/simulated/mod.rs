@@ -51,6 +51,7 @@ struct State {
     crashed: bool,
     syncs_to_fail: u32,
     refuses_truncation: bool,
+    makes_holes: bool,
     capacity_bytes: Option<u64>,
     /// Whether the capacity does not show in [`Disk::room`].
     is_quota: bool,
@@ -73,6 +74,7 @@ impl SimDisk {
             crashed: false,
             syncs_to_fail: 0,
             refuses_truncation: false,
+            makes_holes: true,
             capacity_bytes: None,
             is_quota: false,
         })))
@@ -156,6 +158,11 @@ impl SimDisk {
     /// Has every truncation find the disk full, as btrfs does at a quota, or ends that.
     pub fn refuse_truncation(&self, refuses: bool) {
         locked(&self.0).refuses_truncation = refuses;
+    }
+
+    /// Has [`File::free_start`] free nothing from now on, as on exFAT.
+    pub fn make_no_holes(&self) {
+        locked(&self.0).makes_holes = false;
     }
 
     /// Limits the sum of the files' lengths, or lifts the limit.
@@ -461,7 +468,9 @@ impl File for SimFile {
     fn free_start(&self, len: u64) -> io::Result<()> {
         let mut state = self.state()?;
         state.count_write()?;
-        locked(&self.inode).free_start(len as usize);
+        if state.makes_holes {
+            locked(&self.inode).free_start(len as usize);
+        }
         Ok(())
     }
 

@@ -130,6 +130,8 @@ fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
 enum Limit {
     Disk,
     Quota,
+    /// On a file system that cannot free the start of a file.
+    QuotaWithoutHoles,
     /// Another program takes all that is free, once the backlog has a third of the disk.
     Neighbour,
     /// As the disk, and 0.7.0 has written the backlog, so the room of its reserve is taken too.
@@ -151,8 +153,11 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
     world.sync(tablet);
     world.isolate(tablet);
     let disk = world.disk(tablet).clone();
+    if limit == Limit::QuotaWithoutHoles {
+        disk.make_no_holes();
+    }
     match limit {
-        Limit::Quota => world.set_quota(tablet, room_bytes),
+        Limit::Quota | Limit::QuotaWithoutHoles => world.set_quota(tablet, room_bytes),
         Limit::Disk | Limit::Unreserved => world.set_free_bytes(tablet, Some(room_bytes)),
         Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * room_bytes)),
     }
@@ -240,6 +245,18 @@ fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
 #[test]
 fn a_backlog_leaves_a_quota_that_the_commit_logs_take_half_of() {
     [8, 16].into_iter().for_each(|mib| fill_and_save(Limit::Quota, mib, (4000, 20), false));
+}
+
+#[test]
+fn a_backlog_leaves_a_quota_of_24_mib_where_files_cannot_have_holes() {
+    fill_and_save(Limit::QuotaWithoutHoles, 24, (4000, 20), false);
+}
+
+/// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
+#[test]
+#[should_panic(expected = "all is saved and present")]
+fn a_backlog_leaves_a_smaller_quota_where_files_cannot_have_holes() {
+    fill_and_save(Limit::QuotaWithoutHoles, 8, (4000, 20), false);
 }
 
 #[test]
@@ -334,6 +351,25 @@ fn photos_that_have_filled_the_disk_give_their_room_back_once_they_are_saved_and
         assert!(world.disk(tablet).used_bytes() < 6 << 20, "the photos keep their room");
         assert_eq!(world.replica(tablet).entry(tablet.space, orders[499]).unwrap().state, State::Present);
     }
+}
+
+/// An open bug: see journal/bugs/saved-photos-keep-the-disk-full.md. Without the photos there is room for all these heads.
+#[test]
+#[should_panic(expected = "the photos keep their room")]
+fn photos_give_their_room_back_although_the_missed_heads_take_more_than_the_reserve() {
+    let (mut world, tablet) = fill_with_photos(Limit::Disk, 300_000);
+    let office = world.join(tablet.space, &["log"]);
+    world.isolate(tablet);
+    for _ in 0..5 {
+        world.write_batch(office, vec![(instep_replica::Target::Create(ty("log")), None); 10_000]).unwrap();
+        world.sync(office);
+    }
+    world.heal();
+    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    world.select(tablet, &["order"]);
+    world.run_for(secs(60));
+    let has_photos = world.disk(tablet).files().iter().any(|(path, _)| path.starts_with("payloads/"));
+    assert!(!has_photos, "the photos keep their room");
 }
 
 #[test]

@@ -235,6 +235,18 @@ fn a_tablet_keeps_its_seat_while_it_widens() {
 
 #[test]
 fn live_changes_do_not_wait_behind_a_crowd_that_widens_on_saturated_nodes() {
+    stand_by_a_widening_crowd(10);
+}
+
+/// An open bug: see journal/bugs/live-changes-wait-behind-a-widening-crowd.md.
+#[test]
+#[should_panic(expected = "the bystander has waited")]
+fn nor_does_a_sync_on_nodes_that_are_three_times_as_slow() {
+    stand_by_a_widening_crowd(30);
+}
+
+/// A node takes `turn_ms` to make the frames of one connection.
+fn stand_by_a_widening_crowd(turn_ms: u64) {
     let (mut world, space, owners) = cluster(Options::large(4));
     let (writer, bystander) = (world.join(space, &["order", "cad"]), world.join(space, &["order"]));
     fill(&mut world, writer, "cad", 600, Some(1000));
@@ -247,7 +259,9 @@ fn live_changes_do_not_wait_behind_a_crowd_that_widens_on_saturated_nodes() {
     }
     let order = world.create(writer, "order").object;
     world.settle();
-    owners.into_iter().for_each(|node| world.set_serving_cost(node, ServingCost { turn: ms(10), kilobyte: ms(1) / 2 }));
+    owners
+        .into_iter()
+        .for_each(|node| world.set_serving_cost(node, ServingCost { turn: ms(turn_ms), kilobyte: ms(1) / 2 }));
 
     crowd.iter().for_each(|tablet| world.select(*tablet, &["order", "cad"]));
     let (start, mut longest) = (world.now(), ms(0));
