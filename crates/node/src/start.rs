@@ -1,6 +1,6 @@
 //! Opening a node's folder: noting any sign that it has lost data, and bringing the index up to the log.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::Disk;
 use instep_store::{Damage, Store};
@@ -41,6 +41,10 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         (None, None) => return Err(Error::NotInMap),
     };
     ledger.forget_outlived_restore(store.spaces());
+    // Up to 0.7.0 a node that had left kept no map with itself in it, which it has to show to hand over.
+    if ledger.last_own_map().is_none() && config.map.node_with_id(&config.id).is_some() {
+        ledger.left_map = Some(config.map.clone());
+    }
     if is_index_foreign {
         // It may be the log that has been swapped, and then the ledger describes another one too.
         tracing::warn!("the log lacks the last change of the index");
@@ -131,7 +135,7 @@ pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<(), Erro
 }
 
 fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
-    let Shared { log, ledger, places, .. } = shared;
+    let Shared { log, ledger, ledger_file, places, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
         log.store.rollback();
@@ -143,8 +147,19 @@ fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
             log.store.commit()?;
         }
     }
-    let mut replay = log.begin_replay(ledger.saved)?;
-    while log.read_part(&mut replay, |space, end| ledger.is_live(places, space, end))? {
+    let (mut replay, mut left, mut noted) = (log.begin_replay(ledger.saved)?, BTreeSet::new(), 0);
+    while log.read_part(&mut replay, |space, end| {
+        let is_live = ledger.is_live(places, space, end);
+        left.extend((!is_live && !ledger.is_dropped(space, end)).then_some(space));
+        is_live
+    })? {
+        // Once the index is past the spaces that have moved away, nothing else shows the handover that they are here.
+        if left.len() > noted && ledger.losses.may_hold_last_copies() {
+            left.iter().for_each(|space| ledger.keep_leftovers(*space, log.end()));
+            ledger.synced = log.synced();
+            ledger_file.save(ledger).map_err(Error::Ledger)?;
+            noted = left.len();
+        }
         log.index_part(&replay);
     }
     Ok(())

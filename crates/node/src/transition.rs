@@ -239,7 +239,7 @@ impl Saver {
         let may_drop = layout.phase == Phase::Steady { complete: true } && finishes && !ledger.is_removed();
         // The nodes that were given a space may have lost it again, and be back on older disks than this one.
         let keeps_all = ledger.losses.may_hold_last_copies();
-        let (may_drop, mut dropped) = (may_drop && !keeps_all, BTreeSet::new());
+        let (may_drop, mut dropped, mut kept) = (may_drop && !keeps_all, BTreeSet::new(), Vec::new());
         for space in shared.log.spaces() {
             let (place, held) = (layout.place(&space), before.place(&space).is_holder(me));
             // A node that has missed some stages may have lost the space in one of them.
@@ -248,17 +248,15 @@ impl Saver {
                 shared.log.discard(space);
             }
             if keeps_all && !(holds && held) {
-                ledger
-                    .leftovers
-                    .entry(space)
-                    .or_insert(ledger.dropped.get(&space).copied().unwrap_or(0)..log_end)
-                    .end = log_end;
+                kept.push(space);
             }
             // What is left over from an earlier time as an owner cannot be part of a fresh copy.
             if if holds { !held } else { may_drop } {
                 dropped.insert(space);
             }
         }
+        kept.into_iter().for_each(|space| ledger.keep_leftovers(space, log_end));
+        let layout = &ledger.layout;
         if departs {
             let loss = LossId(ledger.boots.current().0).beside(b"left");
             // That it had finished may be a backup's word, and the nodes that it gave its spaces to be lost.

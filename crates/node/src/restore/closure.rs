@@ -15,6 +15,8 @@ use crate::{
 /// How many opened losses are remembered. A node that has slept through more closes the spaces again, which is safe.
 /// One closure has to fit, and that can have a loss for each space.
 const OPENED: usize = 1 << 16;
+/// How many empty starts are. All nodes keep the lowest ids, so they go on having some in common.
+const EMPTY_STARTS: usize = 256;
 
 /// Names one loss of data. It is random, since the same backup can be restored twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -144,6 +146,8 @@ pub(crate) struct Losses {
     opened: VecDeque<LossId>,
     /// The loss with which each node began on an empty disk, or `None` if it is known to have run before that.
     births: BTreeMap<NodeIndex, Option<LossId>>,
+    /// All such losses, whether or not they were first starts. Disks that have ever been in one cluster share some.
+    empty_starts: BTreeSet<LossId>,
     /// Set while this disk is a *late* backup, to a loss that the cluster was opened with in its absence. Nobody
     /// remembers which spaces that was for, so the node offers all that it no longer owns.
     pub missed: Option<LossId>,
@@ -242,6 +246,7 @@ impl Losses {
     /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.
     pub fn note_birth(&mut self, node: NodeIndex, birth: Option<LossId>) {
         self.births.entry(node).or_insert(birth).take_if(|known| Some(*known) != birth);
+        self.empty_starts.extend(birth);
     }
 
     /// Whether the cluster may lack whole spaces.
@@ -254,17 +259,16 @@ impl Losses {
         !self.closure.is_empty() || theirs.missed.is_some() || theirs.unseen_opening(self, None).is_some()
     }
 
-    /// Names a loss of all disks that nobody has noticed, if a restored node remembers others from before what `me` has taken
-    /// for their first start. One other node is too few, since `me` may have been away when that was wiped.
+    /// Names a loss of all disks that nobody has noticed: `me` and a restored node have both heard of others, and yet know of
+    /// no empty start in common.
     fn unnoticed_loss(&self, me: NodeIndex, (node, restored): (NodeIndex, &Self)) -> Option<LossId> {
-        let births = self.births.iter().filter_map(|(other, birth)| Some((*other, (*birth)?)));
-        let is_belied = |(other, birth): &(NodeIndex, LossId)| {
-            *other != node && restored.births.get(other).is_some_and(|remembered| *remembered != Some(*birth))
-        };
-        let belied = BTreeMap::from_iter(births.filter(is_belied));
-        let is_shown =
-            self.own.is_none() && restored.own.is_some() && (belied.contains_key(&me) || belied.len() >= QUORUM);
-        belied.values().next().filter(|_| is_shown).map(|birth| birth.beside(b"unnoticed"))
+        let has_met = |losses: &Self, own| losses.births.keys().any(|other| *other != own);
+        let is_shown = self.own.is_none()
+            && restored.own.is_some_and(|own| own.is_certain)
+            && has_met(self, me)
+            && has_met(restored, node)
+            && self.empty_starts.is_disjoint(&restored.empty_starts);
+        self.empty_starts.first().filter(|_| is_shown).map(|start| start.beside(b"unnoticed"))
     }
 
     /// Compares the past with a `peer`'s, before a [`Losses::merge`] evens that out. A loss that nobody had noticed counts as
@@ -286,7 +290,7 @@ impl Losses {
 
     /// Whether the other knows of the same first starts.
     pub fn has_births_of(&self, other: &Self) -> bool {
-        self.births == other.births
+        self.births == other.births && self.empty_starts == other.empty_starts
     }
 
     /// Whether a node's loss may be more than its first start. Whoever has a space has heard of its co-owners' births, and
@@ -334,6 +338,7 @@ impl Losses {
     /// Takes in what a peer knows of births and closures.
     pub fn merge(&mut self, theirs: &Self) {
         theirs.births.iter().for_each(|(node, birth)| self.note_birth(*node, *birth));
+        self.empty_starts = self.empty_starts.union(&theirs.empty_starts).copied().take(EMPTY_STARTS).collect();
         self.open(theirs.opened.iter().copied());
         if self.close(&theirs.closure) {
             self.callers.extend(&theirs.callers);

@@ -29,6 +29,7 @@ use crate::{
     Output, Saver,
     clearance::Clearance,
     damage::is_damage,
+    ledger::Ledger,
     log::{BATCH_BYTES, Placed, record_of},
     message::{Batch, Message},
     peers::log_record,
@@ -272,6 +273,13 @@ impl Handover {
     /// When a parcel is next due, if the last turn was at `now`.
     pub fn next_wake(&self, now: Now) -> Option<Now> {
         self.unsaved.iter().map(|unsaved| unsaved.due).filter(|due| *due > now).min()
+    }
+}
+
+impl Ledger {
+    /// Notes that the log has a space before `log_end`, which the index may not show.
+    pub fn keep_leftovers(&mut self, space: SpaceId, log_end: Offset) {
+        self.leftovers.entry(space).or_insert(self.dropped.get(&space).copied().unwrap_or(0)..log_end).end = log_end;
     }
 }
 

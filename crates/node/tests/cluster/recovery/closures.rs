@@ -413,6 +413,23 @@ fn one_restored_node_beside_one_that_is_behind_closes_nothing_in_a_cluster_that_
 }
 
 #[test]
+fn a_backup_shows_an_empty_start_of_all_nodes_even_if_they_have_been_wiped_again_in_turn() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    restore_and_open(&mut cluster, None);
+    for node in [0, 2] {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.until_ready();
+        cluster.run(seconds(2));
+    }
+    cluster.restore(&[1], &backups);
+    cluster.until_ready();
+    cluster.assert_closed(space);
+}
+
+#[test]
 fn a_cluster_opens_although_hundreds_of_spaces_have_come_back() {
     let mut cluster = Cluster::new(3);
     let early = cluster.back_up();

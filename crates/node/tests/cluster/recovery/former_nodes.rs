@@ -280,6 +280,25 @@ fn damaged_backups_that_have_a_history_between_them_bring_all_of_it_back() {
 }
 
 #[test]
+fn the_folder_of_a_removed_node_is_handed_over_although_its_index_is_built_again() {
+    let mut cluster = Cluster::new(4);
+    let spaces = cluster.fill(16, 5);
+    let its = Vec::from_iter(spaces.into_iter().filter(|space| cluster.owners(*space).contains(&1)));
+    cluster.propose(0, &[0, 2, 3]);
+    cluster.until_changed();
+    let backups = [SimDisk::new(0), cluster.back_up().remove(1)];
+    assert!(cluster.status(1).removed);
+    backups[1].shared().remove("store/index-1/checkpoint").unwrap();
+    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.restore(&[0, 1, 2, 3], &backups);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    cluster.ask(3, &admin(), &AdminRequest::Trust(info(1).id));
+    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.is_empty());
+    cluster.assert_placed(&its, 5);
+}
+
+#[test]
 fn a_backup_from_the_last_step_of_a_nodes_removal_is_offered() {
     let mut cluster = Cluster::new(4);
     cluster.fill(16, 5);
