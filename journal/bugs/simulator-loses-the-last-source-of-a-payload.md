@@ -9,5 +9,5 @@
 **Cause.** The run was outside the guarantees. A change was logged by one owner, its second copy left with a change of map, that owner was wiped, and then its author was put back to an old folder. Nobody had been told that it was saved.
 The guarantees say that such an object can stay pending, and no fix exists: the bytes are nowhere.
 
-**Fix.** A device is not put back while a change that lost a copy on its way has fewer than two on its owners (`is_last_source` in `sim/src/payloads.rs`).
+**Fix.** A device is not put back while a change that a node has logged, and that lost a copy on its way, has fewer than two on its owners. One is too few, since that owner may still be wiped (`is_last_source` in `sim/src/payloads.rs`).
 Excusing the pending object instead would have taken an exception in each check of progress and of the end, where it could hide a real loss.

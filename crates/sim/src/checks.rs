@@ -30,7 +30,7 @@ impl World {
         self.has_record(change, host.into()) && self.has_large_payload(change, host.into())
     }
 
-    fn has_record(&self, change: ChangeId, host: Host) -> bool {
+    pub(crate) fn has_record(&self, change: ChangeId, host: Host) -> bool {
         let Some(signature) = self.record.changes[&change].signature else { return false };
         let is_in_use = |path: &str| !path.starts_with("payloads/") && !path.starts_with(SET_APART);
         let (reach, signature) = (signature.0.len() - 1, memmem::Finder::new(&signature.0));

@@ -76,6 +76,7 @@ impl World {
             written.author.host == device
                 && written.required
                 && self.is_left_to_its_author(*id)
+                && self.nodes.iter().any(|node| self.has_record(*id, *node))
                 && holders().count() < 2
         })
     }

@@ -77,7 +77,7 @@ impl Budget {
     /// Notes that a write has found no room after so many `bytes` of one payload. Call it before any room is made.
     /// If the disk does not show why, half of what it and its batch have taken is left to other writes.
     pub fn note_full(&mut self, files: &Files, key: &PayloadKey, bytes: u64, now: Now) {
-        let bytes = bytes.saturating_add(self.claims.give_up(key, now));
+        let bytes = bytes.saturating_add(self.claims.give_up(key));
         if files.spare_bytes() == 0 {
             self.full_until = now + FULLNESS_KEPT;
         }
@@ -169,4 +169,22 @@ impl Budget {
         let short_by = self.waiting.values().min().map_or(0, |bytes| bytes.saturating_sub(spare));
         Some(Look { fitting, short_by, is_cramped: room.spare_bytes() == 0 })
     }
+}
+
+#[test]
+fn payloads_that_meet_a_quota_together_leave_the_limit_of_their_batch() {
+    use instep_model::{PayloadHash, SpaceId, TreeId};
+    let (files, now) = (Files::open(instep_disk::SimDisk::new(1).shared()).unwrap(), Now::ZERO);
+    let keys = Vec::from_iter((0..40).map(|at| PayloadKey {
+        space: SpaceId::default(),
+        ty: "photo".parse().unwrap(),
+        tree: TreeId::default(),
+        hash: PayloadHash([at; 32]),
+        len: 1 << 20,
+    }));
+    let mut budget = Budget::default();
+    budget.claim(keys.iter());
+    keys[..21].iter().for_each(|key| budget.note_arriving(key));
+    keys[19..21].iter().for_each(|key| budget.note_full(&files, key, 0, now));
+    assert_eq!(budget.spare_bytes_for(&files, &[]), 10 << 20);
 }

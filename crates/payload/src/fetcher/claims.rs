@@ -27,7 +27,7 @@ struct Batch {
 #[derive(Debug)]
 struct Claim {
     batch: u64,
-    /// 0 once the payload has begun, since its fetch then has the room.
+    /// 0 once the payload has begun, since its fetch then has the room, or once its batch is given up.
     bytes: u64,
 }
 
@@ -51,11 +51,8 @@ impl Claims {
             self.serial += 1;
             self.batches.insert(self.serial, Batch { lapses_at: now + KEPT, begun_bytes: 0 });
             for key in keys {
-                let claim = self.payloads.entry(key.clone()).or_insert_with(|| {
-                    self.bytes = self.bytes.saturating_add(room_for(key));
-                    Claim { batch: self.serial, bytes: room_for(key) }
-                });
-                claim.batch = self.serial;
+                let old = self.payloads.insert(key.clone(), Claim { batch: self.serial, bytes: room_for(key) });
+                self.bytes = self.bytes.saturating_sub(old.map_or(0, |old| old.bytes)).saturating_add(room_for(key));
             }
         }
     }
@@ -77,13 +74,14 @@ impl Claims {
         self.payloads.remove(key);
     }
 
-    /// Ends the claim of a payload's batch, which cannot end. Gives the room that its other payloads have taken.
-    pub fn give_up(&mut self, key: &PayloadKey, now: Now) -> u64 {
-        let Some(batch) = self.payloads.get(key).and_then(|claim| self.batches.get_mut(&claim.batch)) else { return 0 };
-        let others = batch.begun_bytes.saturating_sub(room_for(key));
-        batch.lapses_at = now;
-        self.keep_time(now);
-        others
+    /// Gives up the room that is kept for a payload's batch, which cannot end, and says how much the others of it have
+    /// taken. The batch stays known, since several of its payloads may fail together.
+    pub fn give_up(&mut self, key: &PayloadKey) -> u64 {
+        let Some(number) = self.payloads.get(key).map(|claim| claim.batch) else { return 0 };
+        for claim in self.payloads.values_mut().filter(|claim| claim.batch == number) {
+            self.bytes = self.bytes.saturating_sub(std::mem::take(&mut claim.bytes));
+        }
+        self.batches.get(&number).map_or(0, |batch| batch.begun_bytes.saturating_sub(room_for(key)))
     }
 
     pub fn keep_time(&mut self, now: Now) {
