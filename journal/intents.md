@@ -39,4 +39,10 @@ Past 524,288 names of one node, or if a full disk has no room for them in the le
 
 ## The verdict
 
-`Unavailable` would send the device from owner to owner, and each would name the batch to the next for a heartbeat. So `Undecided` is new: the device stays, and rests the batch as it does one that lacks a parent.
+`Unavailable` would send the device from owner to owner, and each would name the batch to the next for a heartbeat. So `Undecided` is new: the device rests the batch as it does one that lacks a parent.
+At first it also stayed with that owner. A model testing the fix cut two owners apart, and the one that missed the other could never decide, though the third could. So after the rest, the batch goes to the next owner (`refusals::a_device_leaves_an_owner_that_cannot_decide…`).
+
+## What is left
+
+The same model found that handing intents down makes a refusal wait for a dead node that never heard of the write, if its owner has restarted during the upload (`an_upload_is_refused_beside_a_dead_node…`, which is expected to fail).
+Handing down only after a known loss would be wrong: a power cut can take a record that was shipped, and the partner cannot tell a dead third from one that only it cannot reach. A clean stop could say that it has logged none of them, which is not built.

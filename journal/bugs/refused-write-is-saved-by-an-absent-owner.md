@@ -11,5 +11,8 @@ and the device offers the batch again later. That covers the limit on types too.
 
 **Tests.** `refusals::…` in the simulator: with each witness, with a large payload, after both other owners have restarted or lost their disks, and after the absent one is replaced.
 
+**Open,** found by a model testing the fix. If the absent owner comes back on an empty folder, the write is refused. If its old folder is put back after that, the write is saved (`it_stays_refused_if_that_owner_then_gets_its_old_folder_back`, which is expected to fail).
+Waiting cannot help, since a lost disk may never return. Nor can the others drop what only an old folder has: after a restore, that is how saved changes come back, and no record says which were never saved.
+
 **Cost.** 8 bytes for each batch to each co-owner, and a round trip between owners for each refusal. A write that an owner had in hand when it went away, and that would now be refused, stays unsaved until that owner is back or replaced.
 No answer could be right before then, since the others cannot tell whether it was logged.

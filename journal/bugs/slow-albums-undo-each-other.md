@@ -13,4 +13,6 @@ Never letting a claim lapse while its batch waits would need a message for a bat
 
 **Test.** `dead_ends::of_slow_albums_that_each_fit…`.
 
+**Open,** found by a model testing the fix. Links that fail for 20 s in every 50 still let each claim lapse (`so_does_one_on_links_that_fail…`, which is expected to fail). A longer time only moves that limit, and keeps room for devices that have gone.
+
 **Cost.** On a nearly full disk, a slow batch keeps its room for as long as it takes, as one slow payload already did.

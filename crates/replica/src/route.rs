@@ -298,6 +298,7 @@ impl Route {
         // A scout has no news. Drawing an owner each time could pass over the one that works, again and again.
         if self.has_tried_all() && is_no_relay {
             self.detour.clear();
+            self.has_asked_in_vain = true;
             return self.count_attempt(core);
         }
         let first = core.rng.random_range(0..detour.len());

@@ -305,7 +305,7 @@ pub enum Verdict {
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
-    /// This node would refuse it, but another owner may have logged it. Offer it again later. No other owner knows better.
+    /// This node would refuse it, but another owner may have logged it. Offer it again later, to the next owner.
     Undecided,
 }
 

@@ -48,6 +48,19 @@ fn a_tablet_offers_little_to_a_cluster_that_cannot_save_and_everything_once_it_c
 }
 
 #[test]
+fn a_device_that_reaches_other_nodes_but_no_owner_says_that_it_is_not_served() {
+    let (mut world, space, owners) = cluster(Options { nodes: 6, ..Options::large(3) });
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    world.separate(tablet, &owners);
+    world.run_for(secs(30));
+    for _ in 0..30 {
+        world.run_for(secs(1));
+        assert!(world.status(tablet).problem.is_some(), "it is not connected, and does not say why");
+    }
+}
+
+#[test]
 fn nodes_that_close_each_connection_under_an_offer_are_dialled_with_pauses() {
     for (hung, full) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
         let (mut world, space, owners) = cluster(Options::large(1));
@@ -170,19 +183,38 @@ fn of_albums_that_each_fit_and_begin_together_one_is_saved_and_the_others_take_n
 #[test]
 fn of_slow_albums_that_each_fit_one_keeps_its_room_and_is_saved() {
     for seed in 1..=3 {
-        let (mut world, space, owners) = cluster(Options::large(seed));
-        let tablets = [(); 6].map(|()| world.join(space, &["note"]));
-        world.settle();
-        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(18 * MB as u64)));
-        let albums = tablets.map(|tablet| {
-            world.set_link(tablet, instep_sim::Link { delay: ms(25), jitter: ms(0), bits_per_second: 400_000 });
-            let photo = (instep_replica::Target::Create("note".parse().unwrap()), Some(MB));
-            world.write_batch(tablet, vec![photo; 8]).unwrap()[7].change
-        });
+        let (mut world, tablets, albums) = begin_slow_albums(seed);
         world.wait_until("one is saved", secs(200), |world| albums.iter().any(|album| world.is_saved(*album)));
         let sent: usize = tablets.iter().map(|tablet| world.traffic(*tablet).bytes_up).sum();
         assert!(sent < 10 * MB, "{sent} bytes went up");
     }
+}
+
+#[test]
+#[should_panic(expected = "the albums undo each other")]
+fn so_does_one_on_links_that_fail_for_20_s_at_a_time() {
+    let (mut world, tablets, albums) = begin_slow_albums(1);
+    for _ in 0..8 {
+        world.run_for(secs(30));
+        tablets.iter().for_each(|tablet| world.isolate(*tablet));
+        world.run_for(secs(20));
+        world.heal();
+    }
+    assert!(albums.iter().any(|album| world.is_saved(*album)), "the albums undo each other");
+}
+
+/// Six tablets each write an album that takes 165 s of their links. The owners have room for one and a half.
+fn begin_slow_albums(seed: u64) -> (World, [Tablet; 6], [ChangeId; 6]) {
+    let (mut world, space, owners) = cluster(Options::large(seed));
+    let tablets = [(); 6].map(|()| world.join(space, &["note"]));
+    world.settle();
+    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(18 * MB as u64)));
+    let albums = tablets.map(|tablet| {
+        world.set_link(tablet, instep_sim::Link { delay: ms(25), jitter: ms(0), bits_per_second: 400_000 });
+        let photo = (instep_replica::Target::Create("note".parse().unwrap()), Some(MB));
+        world.write_batch(tablet, vec![photo; 8]).unwrap()[7].change
+    });
+    (world, tablets, albums)
 }
 
 #[test]

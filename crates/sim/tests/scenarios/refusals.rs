@@ -135,6 +135,66 @@ fn it_is_refused_once_that_owner_is_replaced_or_has_come_back_without_it() {
 }
 
 #[test]
+#[should_panic(expected = "the refused write is saved")]
+fn it_stays_refused_if_that_owner_then_gets_its_old_folder_back() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    let (world, absent) = (&mut story.world, story.absent);
+    world.crash(absent, Crash::Kill);
+    let folder = world.disk(absent).snapshot();
+    world.set_paused(absent, false);
+    world.heal();
+    world.wipe(absent);
+    world.start(absent);
+    world.settle();
+    assert!(story.is_refused(story.write));
+    story.world.restore(absent, &folder, false);
+    story.world.start(absent);
+    story.world.run_for(secs(20));
+    let has_it = |node: Host| story.world.is_durable_on(story.write, node);
+    assert!(!story.others.into_iter().any(has_it), "the refused write is saved");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a node that never heard of it")]
+fn an_upload_is_refused_beside_a_dead_node_although_its_owner_has_restarted() {
+    let (mut world, space, [origin, partner, dead]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, origin);
+    world.crash(dead, Crash::Kill);
+    world.run_for(secs(70));
+    world.set_link(tablet, Link { bits_per_second: 400_000, ..Link::LAN });
+    world.try_create(tablet, "order", Some(5_000_000)).unwrap();
+    world.run_for(secs(5));
+    for node in [origin, partner] {
+        world.crash_for(node, Crash::Kill, secs(1));
+        world.run_for(secs(10));
+    }
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.run_for(secs(120));
+    assert_eq!(world.status(tablet).refused, 1, "it waits for a node that never heard of it");
+}
+
+#[test]
+fn a_device_leaves_an_owner_that_cannot_decide_for_one_that_can() {
+    let (mut world, space, [origin, undecided, _]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, origin);
+    world.set_link(tablet, Link { bits_per_second: 400_000, ..Link::LAN });
+    world.try_create(tablet, "order", Some(5_000_000)).unwrap();
+    world.run_for(secs(5));
+    world.separate(origin, &[undecided]);
+    world.isolate(tablet);
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.reach_only(tablet, undecided);
+    world.run_for(secs(20));
+    assert_eq!(world.status(tablet).refused, 0);
+    world.reconnect(tablet);
+    world.wait_until("it is refused", secs(40), |world| world.status(tablet).refused == 1);
+}
+
+#[test]
 fn an_offer_that_its_owner_had_turned_away_before_it_died_is_refused() {
     let (mut world, space, [absent, ..]) = cluster(Options::large(5));
     let tablet = world.join(space, &["order"]);

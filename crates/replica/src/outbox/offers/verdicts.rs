@@ -26,7 +26,7 @@ impl Offers {
 impl Space {
     pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
         let now = core.clock.now;
-        let (mut unavailable, mut is_upload_turned_away, mut is_answer) = (false, false, false);
+        let (mut unavailable, mut is_for_another_owner, mut is_answer) = (false, false, false);
         for &(id, verdict) in verdicts {
             let Some((seq, _)) = self.outbox.find(&id) else {
                 if verdict == Verdict::Saved {
@@ -46,6 +46,7 @@ impl Space {
             let offers = &mut self.offers;
             let sent = offers.sent.get(&last).filter(|sent| sent.conn == conn);
             sent.inspect(|sent| offers.hedging.note_verdict(sent, verdict == Verdict::Saved, now));
+            offers.hedging.is_undecided = verdict == Verdict::Undecided;
             // A late refusal from a node that was left must not cut short the patience with the next.
             is_answer |= sent.is_some() || verdict == Verdict::Saved;
             match (verdict, sent) {
@@ -80,7 +81,7 @@ impl Space {
                         let bytes = large.map(|key| key.len).sum();
                         offers.aside.note_turned_away(core, last, bytes, verdict == Verdict::NoRoom);
                     }
-                    *(if is_upload { &mut is_upload_turned_away } else { &mut unavailable }) = true;
+                    *(if is_upload { &mut is_for_another_owner } else { &mut unavailable }) = true;
                 }
                 (Verdict::Outdated(standing), _) => {
                     offers.told_standing = Some((Standing::of(&self.members, &core.config.key.id()), standing));
@@ -94,6 +95,8 @@ impl Space {
                         offers.rest.pause(core);
                     }
                     offers.resting.push(last);
+                    // Another owner may be in touch with the one that this one misses.
+                    is_for_another_owner |= verdict == Verdict::Undecided;
                 }
                 (Verdict::Refused(refusal), _) => {
                     self.refuse(core, Vec::from_iter(self.outbox.members(last)), refusal.into())?
@@ -106,7 +109,7 @@ impl Space {
         }
         if unavailable {
             self.offers.hedging.note_unavailable(core, conn);
-        } else if is_upload_turned_away {
+        } else if is_for_another_owner {
             self.offers.hedging.pass_over(conn, now);
         }
         Ok(())
