@@ -82,6 +82,8 @@ impl Run {
         let object = object.filter(|_| self.chance(30));
         for _ in 0..self.world.random.random_range(20..100) {
             match object {
+                // A planned crash can come at any write.
+                _ if !self.world.is_up(tablet) => return,
                 Some(object) => self.edit(tablet, object),
                 None => drop(self.world.try_create(tablet, TYPES[0], None)),
             }
