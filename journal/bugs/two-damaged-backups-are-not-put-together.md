@@ -15,3 +15,5 @@
 **Cost.** A damaged log is read at least twice.
 
 **Test.** `damaged_backups_that_have_a_history_between_them…` in `crates/node/tests/cluster/recovery/former_nodes.rs`. Its first form passed without the fix, since both nodes repeated their one parcel in turn.
+
+**Left.** A node says that it can be switched off although it still has changes without parents. A backup that comes later completes them only if that node is running, or once it is started again.

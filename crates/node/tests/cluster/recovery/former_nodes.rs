@@ -331,6 +331,51 @@ fn a_former_node_on_an_empty_folder_offers_nothing() {
     assert!(cluster.status(1).removed && !cluster.status(1).offers_backup && cluster.status(3).former_nodes.is_empty());
 }
 
+/// Nodes 0 to 2 have started empty on the first map, and saved this space. Then node 1 has been restored, with a map that
+/// has nodes 1, 3 and 4, none of which has the space any more.
+fn overtaken_cluster() -> (Cluster, SpaceId) {
+    let mut cluster = Cluster::new(3);
+    let first = cluster.map.clone();
+    cluster.grow_to(5);
+    for nodes in [&[1, 2, 3, 4][..], &[1, 3, 4]] {
+        cluster.propose(3, nodes);
+        cluster.until_changed();
+    }
+    let (mut backups, newest) = (cluster.back_up(), std::mem::replace(&mut cluster.map, first));
+    (0..5).for_each(|node| cluster.wipe(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    let space = cluster.create_space("depot");
+    cluster.write(0, space, 5, 10);
+    cluster.run(seconds(2));
+    backups.truncate(2);
+    cluster.map = newest;
+    (3..5).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.restore(&[1, 3, 4], &backups);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    (cluster, space)
+}
+
+/// A known issue: they cannot tell that from having been removed while they were away.
+#[test]
+#[should_panic(expected = "the nodes that have left do not call")]
+fn nodes_that_a_late_backups_map_leaves_out_offer_what_they_have_saved() {
+    let (cluster, _) = overtaken_cluster();
+    assert!(!cluster.status(3).former_nodes.is_empty(), "the nodes that have left do not call");
+}
+
+#[test]
+fn such_a_node_hands_over_once_it_is_started_with_the_flag() {
+    let (mut cluster, space) = overtaken_cluster();
+    let folder = cluster.back_up();
+    cluster.restore(&[0], &folder);
+    cluster.until("it calls", seconds(10), |it| it.status(3).former_nodes.len() == 1);
+    cluster.ask(3, &admin(), &AdminRequest::Trust(info(0).id));
+    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.is_empty());
+    assert_eq!(cluster.agree(space), 5);
+}
+
 #[test]
 fn a_cluster_that_has_lost_nothing_wants_no_backup() {
     let (mut cluster, _, backups) = moved_cluster();
