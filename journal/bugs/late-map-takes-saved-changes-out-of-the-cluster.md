@@ -7,11 +7,9 @@ They left, warned that their folders may have changes, and did not offer them.
 
 **Cause.** A node that leaves offers its folder only if it knows of a loss, and the map reaches it before any word of that.
 
-**Open.** Their folders keep all, and it comes back once they are started with `--recover`.
+**Fix.** A layout travels with the [empty starts](late-backup-after-an-empty-start-comes-back-open.md) that its sender knows of. A node that has none of them, and is left out, offers its folder as a late backup.
+Offering after any departure with no handover would not do: a node that was removed while it was down would never be told that it can be switched off.
 
-| considered | why not |
-|---|---|
-| offer after any departure with no handover | a node that was removed while it was down would never be told that it can be switched off |
-| send the empty starts along with the map | it should work, but changes how every link begins, and there was no time to test it |
+**Left.** A node that hears of that map only from one which had started empty with it cannot tell. It has to be started with `--recover`.
 
-**Test.** `nodes_that_a_late_backups_map_leaves_out…` in `crates/node/tests/cluster/recovery/former_nodes.rs`, which is expected to fail, and the one after it for the way out.
+**Test.** `nodes_that_a_late_backups_map_leaves_out…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.

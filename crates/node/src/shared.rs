@@ -74,7 +74,11 @@ impl Shared {
     }
 
     pub fn view(&self) -> View {
-        View { layout: self.ledger.layout.clone(), confirmed: self.ledger.confirmed }
+        View {
+            ancestry: self.ledger.losses.ancestry(self.me()).cloned(),
+            layout: self.ledger.layout.clone(),
+            confirmed: self.ledger.confirmed,
+        }
     }
 
     pub fn has_too_much_unsaved(&self) -> bool {

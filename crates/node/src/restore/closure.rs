@@ -259,16 +259,21 @@ impl Losses {
         !self.closure.is_empty() || theirs.missed.is_some() || theirs.unseen_opening(self, None).is_some()
     }
 
-    /// Names a loss of all disks that nobody has noticed: `me` and a restored node have both heard of others, and yet know of
-    /// no empty start in common.
+    /// The empty starts that `me` knows of, once it has heard of other nodes.
+    pub fn ancestry(&self, me: NodeIndex) -> Option<&BTreeSet<LossId>> {
+        self.births.keys().any(|other| *other != me).then_some(&self.empty_starts)
+    }
+
+    /// Names a loss of all disks, if `me` is from after one and a node of this `ancestry` from before it, or the reverse.
+    pub fn loss_between(&self, me: NodeIndex, ancestry: Option<&BTreeSet<LossId>>) -> Option<LossId> {
+        let (own, theirs) = self.ancestry(me).zip(ancestry)?;
+        own.first().filter(|_| own.is_disjoint(theirs)).map(|start| start.beside(b"unnoticed"))
+    }
+
+    /// The same between a node that knows of no loss and a restored one.
     fn unnoticed_loss(&self, me: NodeIndex, (node, restored): (NodeIndex, &Self)) -> Option<LossId> {
-        let has_met = |losses: &Self, own| losses.births.keys().any(|other| *other != own);
-        let is_shown = self.own.is_none()
-            && restored.own.is_some_and(|own| own.is_certain)
-            && has_met(self, me)
-            && has_met(restored, node)
-            && self.empty_starts.is_disjoint(&restored.empty_starts);
-        self.empty_starts.first().filter(|_| is_shown).map(|start| start.beside(b"unnoticed"))
+        let is_so = self.own.is_none() && restored.own.is_some_and(|own| own.is_certain);
+        self.loss_between(me, restored.ancestry(node).filter(|_| is_so))
     }
 
     /// Compares the past with a `peer`'s, before a [`Losses::merge`] evens that out. A loss that nobody had noticed counts as

@@ -357,22 +357,12 @@ fn overtaken_cluster() -> (Cluster, SpaceId) {
     (cluster, space)
 }
 
-/// A known issue: they cannot tell that from having been removed while they were away.
 #[test]
-#[should_panic(expected = "the nodes that have left do not call")]
 fn nodes_that_a_late_backups_map_leaves_out_offer_what_they_have_saved() {
-    let (cluster, _) = overtaken_cluster();
-    assert!(!cluster.status(3).former_nodes.is_empty(), "the nodes that have left do not call");
-}
-
-#[test]
-fn such_a_node_hands_over_once_it_is_started_with_the_flag() {
     let (mut cluster, space) = overtaken_cluster();
-    let folder = cluster.back_up();
-    cluster.restore(&[0], &folder);
-    cluster.until("it calls", seconds(10), |it| it.status(3).former_nodes.len() == 1);
+    assert_eq!(cluster.status(3).former_nodes.len(), 2, "the nodes that have left do not call");
     cluster.ask(3, &admin(), &AdminRequest::Trust(info(0).id));
-    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.is_empty());
+    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.len() == 1);
     assert_eq!(cluster.agree(space), 5);
 }
 
