@@ -275,10 +275,7 @@ impl Route {
             // All the owners may have been replaced while the device was away. Any other node then has the newer map.
             if self.attempts + 1 >= OWNERS && self.turn.is_multiple_of(OWNERS) {
                 let others = core.config.map.nodes.iter().filter(|node| !self.owners.contains(&node.index));
-                self.detour = others.map(|node| node.index).choose_multiple(&mut core.rng, SCOUTS);
-                // The relay that last served the space may be the only node in reach.
-                let relay = self.relay.filter(|it| !self.detour.contains(it) && core.config.map.node(*it).is_some());
-                self.detour.last_mut().into_iter().for_each(|first| *first = relay.unwrap_or(*first));
+                self.detour = scouts(others.map(|node| node.index), self.relay, &mut core.rng);
             }
         }
         self.count_attempt(core);
@@ -333,4 +330,28 @@ impl Route {
             self.backoff.until = links.retry_at;
         }
     }
+}
+
+/// A few of the `others`, of which the last is tried first. That is the `relay` that last served the space, since it may be
+/// the only node in reach that can, and the first scout's redirect ends the detour.
+fn scouts(
+    others: impl Iterator<Item = NodeIndex> + Clone,
+    relay: Option<NodeIndex>,
+    rng: &mut impl Rng,
+) -> Vec<NodeIndex> {
+    let relay = others.clone().find(|node| Some(*node) == relay);
+    let mut scouts =
+        others.filter(|node| Some(*node) != relay).choose_multiple(rng, SCOUTS - usize::from(relay.is_some()));
+    scouts.extend(relay);
+    scouts
+}
+
+#[test]
+fn the_last_relay_is_the_first_scout_however_few_nodes_there_are() {
+    let mut rng = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
+    for (others, relay) in [(3, 0), (3, 1), (3, 2), (20, 7)] {
+        let scouts = scouts(0..others, Some(relay), &mut rng);
+        assert_eq!((scouts.len(), scouts.iter().position(|node| *node == relay)), (SCOUTS, Some(SCOUTS - 1)));
+    }
+    assert_eq!(scouts(0..2, Some(5), &mut rng).len(), 2);
 }
