@@ -19,9 +19,9 @@ The answer passes the stream and its credit, since a stopped inbox gives no more
 **When it is asked.**
 
 - For queued changes, whenever another device's head arrives without its change. The oldest 16 are asked about, and more while those turn out to be covered. So are the latest of each branch, which alone decide the heads.
-- For refused changes, once after each opening, when their object's heads move.
-- For held content, only where the feed may not go on from the device's own state: in a comparison, while the digest differs, or after a node's start until the digests have matched. Asking always would send about 100 bytes up for each 40 that come down when heads run ahead on a thin link.
+- For refused changes, once after each opening, when their object's heads move. For their lost parents, at every such move.
+- For held content, only where the feed may not go on from the device's own state: in a comparison, while the digest differs, after a sample, or in a new era of the cluster until the digests have matched. Asking always would send about 100 bytes up for each 40 that come down when heads run ahead on a thin link.
 
-**Wrong guess.** That the map's version tells a device of a restore. It changes for other reasons too, and would have sent whole crowds from their relays to the owners.
+**Wrong guess.** That the map's version tells a device of a restore. It changes for other reasons too, and would have sent whole crowds from their relays to the owners. Only the era within that version does.
 
 **Cost.** A comparison sends about 100 bytes for each held object that has changed, and waits a round trip for each 1,024 of them.

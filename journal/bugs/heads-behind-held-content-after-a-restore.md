@@ -22,10 +22,10 @@
 
 **Cause.** The device trusted a session's first round unless it had sent samples. But a restored node takes a later cursor of a boot that it knows for the end of its backup. It also gives cursors of its own before a comparison is over, and the next session went on from those.
 
-**Fix.** No restore happens without a start. So when a frame's cursor names a boot that the stored one does not, the device stores a mark with it, and asks the node until all digests have matched.
+**Fix.** A restored cluster admits no device before its map has a new era. So the device stores the era in which all digests last matched, and asks the node while the map has another. Doubting every new boot of a node came first, and [stalled thin links](owner-restart-stalls-a-thin-link.md).
 
 **Not chosen.** Having the node turn down a cursor that lies beyond its log: that also follows a plain power cut, and would have a whole crowd send samples. Marking only while the digest differs: that misses the case without a cut.
 
 **Tests.** `reads::heads::so_do_a_pinned_objects…` and `and_if_the_comparison…`.
 
-**Cost.** In its first catch-up after any owner's restart, a device asks about held objects whose heads come without their changes. If it is on a relay, it goes to an owner for that.
+**Cost.** In its first catch-up after a restore, a device asks about held objects whose heads come without their changes. If it is on a relay, it goes to an owner for that.

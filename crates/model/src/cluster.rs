@@ -90,6 +90,11 @@ impl ClusterMap {
         Self::signed(admin, version, self.hash(), self.nodes.clone())
     }
 
+    /// Which era it is of: 0 until the cluster has been restored.
+    pub fn era(&self) -> u64 {
+        self.version / ERA_VERSIONS
+    }
+
     fn signed(admin: &SecretKey, version: u64, previous: Digest, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
         let mut map = Self { admin: admin.id(), version, previous, signature: String::new(), nodes };
         map.check()?;

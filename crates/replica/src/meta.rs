@@ -57,8 +57,8 @@ pub(crate) enum Table {
     Left = b'l',
     /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
     Outdated = b'h',
-    /// No name and no value. A cursor has passed into another boot of a node, and not all digests have matched since.
-    Unproven = b't',
+    /// No name; the cluster's era when all digests last matched, unless that is 0.
+    ProvenEra = b't',
     /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
     Names = b'n',
 }
@@ -90,7 +90,7 @@ impl Table {
         Self::Keys,
         Self::Changed,
         Self::Outdated,
-        Self::Unproven,
+        Self::ProvenEra,
         Self::Names,
     ];
 

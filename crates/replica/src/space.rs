@@ -54,8 +54,8 @@ pub(crate) struct Space {
     pub id: SpaceId,
     pub joined: Joined,
     pub cursors: BTreeMap<TypeName, Cursor>,
-    /// Whether they may have led into a restored cluster's logs. See [`Space::may_set_back`].
-    pub are_cursors_unproven: bool,
+    /// The cluster's era when all digests last matched. See [`Space::may_set_back`].
+    pub proven_era: u64,
     /// Where the round that was last begun ends, while it is unfinished and nothing later has been shown.
     pub goal: Option<Goal>,
     pub pins: Pins,
@@ -101,7 +101,7 @@ impl Space {
             id,
             joined,
             cursors: BTreeMap::new(),
-            are_cursors_unproven: false,
+            proven_era: 0,
             goal: None,
             pins: Pins::default(),
             pinned_at: Commit(0),
@@ -150,8 +150,8 @@ impl Space {
             let cursor = meta::decode(&value).or_else(|_| meta::decode::<Cut>(&value).map(Cursor::from));
             self.cursors.extend(ty.zip(cursor.ok()));
         }
-        let unproven = undamaged(store.meta(&Table::Unproven.key(id, &[])))?;
-        self.are_cursors_unproven = unproven.is_none_or(|record| record.is_some());
+        let era = undamaged(store.meta(&Table::ProvenEra.key(id, &[])))?.flatten();
+        self.proven_era = era.and_then(|era| meta::decode(&era).ok()).unwrap_or(0);
         self.cursors.values().next_back().into_iter().for_each(|cursor| self.route.resume_from(&cursor.heads));
         self.pins = Pins::load(store, id)?;
         let members = TypeName::members();

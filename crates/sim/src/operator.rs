@@ -243,7 +243,7 @@ impl World {
     }
 
     /// Starts to move a restored cluster past the maps that it has lost, of which the operator's file is `known`.
-    pub(crate) fn begin_era(&mut self, known: u64) {
+    pub fn begin_era(&mut self, known: u64) {
         let map = self.map().begin_era(&self.admin, known, 0).expect("the same nodes");
         self.trace(OPERATOR, format_args!("ERA {}", map.version));
         self.maps.push(map.clone());

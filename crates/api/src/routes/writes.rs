@@ -285,5 +285,13 @@ pub async fn pin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -
     responses((status = 200, description = "The object now", body = Entry)),
 )]
 pub async fn unpin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -> Result<Json<Entry>> {
-    space.call(move |space| once_done(space.unpin(object).map(|()| space.entry(object))?.map(Entry::from))).await
+    let unpin = move |space: device::Space| {
+        space.unpin(object)?;
+        match space.entry(object) {
+            // A pin outlives an object that a restore of the cluster has dropped.
+            Err(gone @ device::Error::NotFound(_)) => Err(gone.into()),
+            entry => once_done(entry.map(Entry::from)),
+        }
+    };
+    space.call(unpin).await
 }

@@ -194,8 +194,8 @@ fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced
     assert_ne!(space.create_keyed("note", "form", numbered(9)).unwrap().id, first[0].id);
 }
 
-#[test]
-fn nor_does_it_call_a_key_refused_whose_write_was_discarded_and_made_again() {
+/// The copy has a refused write of 7, which is then discarded, and made again under its key with `number`.
+fn repeat_a_write_that_replaced_a_refused_one(number: usize) {
     let site = Site::start();
     let (device, space) = site.open("tablet", only(["note"]));
     space.sync(WAIT).unwrap();
@@ -213,11 +213,21 @@ fn nor_does_it_call_a_key_refused_whose_write_was_discarded_and_made_again() {
     let (device, space) = site.open("tablet", only(["note"]));
     space.sync(WAIT).unwrap();
     space.discard_refused(refused.change).unwrap();
-    let saved = space.create_keyed("note", "form", numbered(7)).unwrap();
+    let saved = space.create_keyed("note", "form", numbered(number)).unwrap();
     space.sync(WAIT).unwrap();
     device.close().unwrap();
     restore();
     let (_device, space) = site.open("tablet", only(["note"]));
     space.sync(WAIT).unwrap();
-    assert_eq!(space.create_keyed("note", "form", numbered(7)).unwrap(), saved);
+    assert_eq!(space.create_keyed("note", "form", numbered(number)).unwrap(), saved);
+}
+
+#[test]
+fn nor_does_it_call_a_key_refused_whose_write_was_discarded_and_made_again() {
+    repeat_a_write_that_replaced_a_refused_one(7);
+}
+
+#[test]
+fn nor_reused_if_that_write_was_corrected() {
+    repeat_a_write_that_replaced_a_refused_one(8);
 }

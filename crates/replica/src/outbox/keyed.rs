@@ -115,6 +115,10 @@ impl Space {
                 let again = if is_refused { self.tagged_with(core, ty, key, tag)? } else { None };
                 again.or(Some((old.object, old.change)))
             }
+            // It may have been corrected, too.
+            Some((old, _)) if self.refused.changes.contains_key(&old.change) => {
+                Some(self.tagged_with(core, ty, key, tag)?.ok_or(Error::KeyReused(old.object))?)
+            }
             Some((old, _)) => return Err(Error::KeyReused(old.object)),
             None => self.tagged_with(core, ty, key, tag)?,
         };

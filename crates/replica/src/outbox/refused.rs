@@ -7,7 +7,7 @@ use std::{
     ops::{Bound, Range},
 };
 
-use instep_model::{ChangeId, DeviceId, SpaceId, TreeId, parents_first};
+use instep_model::{ChangeId, DeviceId, Heads, SpaceId, TreeId, parents_first};
 use instep_store::device::Store;
 use instep_wire::{PayloadKey, Record, Refusal, limits::BATCH_CHANGES};
 
@@ -113,8 +113,10 @@ pub(crate) struct RefusedList {
     /// Writes taken back after a failed fsync. The application never had them confirmed, so a restart may forget them.
     pub withdrawn: BTreeSet<ChangeId>,
     /// The changes that wait for a lost parent, and their parents.
-    pub(super) orphans: BTreeSet<ChangeId>,
-    pub(super) lost_parents: BTreeSet<ChangeId>,
+    orphans: BTreeMap<(TreeId, ChangeId), Heads>,
+    lost_parents: BTreeSet<ChangeId>,
+    /// Those parents that a node has been seen to have, by era. Not all were lost, so each is a reason for one offer only.
+    found_parents: BTreeSet<(u64, ChangeId)>,
     pub(super) doomed: Doomed,
 }
 
@@ -171,7 +173,7 @@ impl RefusedList {
         let (id, tree, large) = (record.change.id(), record.change.tree(), record.large_payload(space));
         self.forget(&id);
         if reason == Reason::ParentLost {
-            self.orphans.insert(id);
+            self.orphans.insert((tree, id), record.change.parents.clone());
             self.lost_parents.extend(record.change.parents.iter());
         }
         large.iter().for_each(|key| *self.payloads.entry(key.clone()).or_default() += 1);
@@ -189,7 +191,7 @@ impl RefusedList {
         self.by_batch.remove(&(rejection.place.last, rejection.place.seq, *id));
         self.by_tree.remove(&(rejection.tree, *id));
         self.unchecked.remove(&(rejection.tree, *id));
-        self.orphans.remove(id);
+        self.orphans.remove(&(rejection.tree, *id));
         if let Some(btree_map::Entry::Occupied(mut uses)) = rejection.large.clone().map(|key| self.payloads.entry(*key))
         {
             *uses.get_mut() -= 1;
@@ -228,13 +230,28 @@ impl RefusedList {
         self.by_tree.range((tree, ChangeId([0; 32]))..).next().is_some_and(|(first, _)| *first == tree)
     }
 
-    pub fn has_unchecked(&self) -> bool {
-        !self.unchecked.is_empty()
+    pub fn has_doubts(&self) -> bool {
+        !self.unchecked.is_empty() || !self.orphans.is_empty()
     }
 
-    /// The changes that a node may have saved for all that is known, by tree, from `first` on.
-    pub fn unchecked_from(&self, first: TreeId) -> impl Iterator<Item = (TreeId, ChangeId)> {
-        self.unchecked.range((first, ChangeId([0; 32]))..).copied()
+    /// The first tree from `first` on that may have changes in doubt.
+    pub fn next_in_doubt(&self, first: TreeId) -> Option<TreeId> {
+        let from = (first, ChangeId([0; 32]))..;
+        let orphan = self.orphans.range(from.clone()).next().map(|(key, _)| key);
+        self.unchecked.range(from).next().into_iter().chain(orphan).map(|(tree, _)| *tree).min()
+    }
+
+    /// A tree's listed changes and lost parents that a node may have for all that is known.
+    pub fn in_doubt(&self, tree: TreeId, era: u64) -> impl Iterator<Item = ChangeId> {
+        let of_tree = (tree, ChangeId([0; 32]))..=(tree, ChangeId([u8::MAX; 32]));
+        let parents = self.orphans.range(of_tree.clone()).flat_map(|(_, parents)| parents.iter().copied());
+        let lost = parents.filter(move |id| {
+            *id != tree.as_change()
+                && self.lost_parents.contains(id)
+                && !self.orphans.contains_key(&(tree, *id))
+                && !self.found_parents.contains(&(era, *id))
+        });
+        self.unchecked.range(of_tree).map(|(_, id)| *id).chain(lost)
     }
 
     /// A tree's first change, if that is listed.
@@ -321,11 +338,12 @@ impl Space {
         Ok(())
     }
 
-    /// Takes in whether a node has a change, which may be on the list.
+    /// Takes in whether a node has a change, which may be on the list or be a lost parent.
     pub fn check_refusal(&mut self, core: &mut Core, id: ChangeId, is_saved: bool) -> Result<()> {
-        let Some(rejection) = self.refused.changes.get(&id) else { return Ok(()) };
-        self.refused.unchecked.remove(&(rejection.tree, id));
-        if is_saved { self.pardon(core, id) } else { Ok(()) }
+        let RefusedList { changes, unchecked, lost_parents, found_parents, .. } = &mut self.refused;
+        let is_listed = changes.get(&id).inspect(|it| _ = unchecked.remove(&(it.tree, id))).is_some();
+        let is_found = is_saved && lost_parents.contains(&id) && found_parents.insert((core.config.map.era(), id));
+        if is_found || is_saved && is_listed { self.pardon(core, id) } else { Ok(()) }
     }
 
     /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.
@@ -336,7 +354,7 @@ impl Space {
         }
         // Batches tie trees together, so all go back. Those that still lack a parent are set aside again.
         self.refused.lost_parents.clear();
-        let orphans = self.refused.orphans.iter().map(|id| self.refused.changes[id].place.last);
+        let orphans = self.refused.orphans.keys().map(|(_, id)| self.refused.changes[id].place.last);
         self.take_up(core, &mut orphans.collect(), usize::MAX)
     }
 

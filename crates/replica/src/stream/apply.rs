@@ -70,7 +70,7 @@ impl Space {
                 core.clock.again();
                 let is_beat = matches!(arrival.message, ToDevice::Beat { .. });
                 self.finish(core, arrival)?;
-                self.prove_cursors(core)?;
+                self.prove_era(core)?;
                 // A sync can end only here.
                 if is_beat && self.syncs.are_waiting() {
                     break;
@@ -118,11 +118,8 @@ impl Space {
             self.session.iter_mut().for_each(|session| session.is_level &= is_passing);
         }
         let cover = cover.get_or_insert_with(|| self.cover_of(&ty, &arrival.message));
-        if let ToDevice::Feed { cursor, .. } = &arrival.message {
-            self.doubt_cursor(core, &ty, cursor)?;
-        }
-        let may_set_back = self.may_set_back(&ty, source);
-        let has_changes = self.outbox.types.contains_key(&ty) || self.refused.has_unchecked();
+        let may_set_back = self.may_set_back(core, &ty, source);
+        let has_changes = self.outbox.types.contains_key(&ty) || self.refused.has_doubts();
         let has_doubts = may_set_back || has_changes && !ty.is_members();
         while slice.lasts() {
             if has_doubts && source != Source::Content && steps.len() > 0 {
@@ -157,7 +154,7 @@ impl Space {
 
     /// Shows heads that a job has written, if their trees are still as it found them and have no queued or refused changes. Says whether they were.
     fn install_heads(&mut self, core: &mut Core, ty: &TypeName, run: &HeadsRun) -> Result<bool> {
-        let may_have_changes = self.outbox.types.contains_key(ty) || self.refused.has_unchecked();
+        let may_have_changes = self.outbox.types.contains_key(ty) || self.refused.has_doubts();
         let has_changes = |(tree, _): &(_, _)| self.outbox.trees.contains_key(tree) || self.refused.has_tree(*tree);
         if may_have_changes && run.trees().iter().any(has_changes) || !core.store.install_heads(run)? {
             return Ok(false);

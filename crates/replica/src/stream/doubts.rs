@@ -9,13 +9,14 @@
 //!
 //! The heads may also cover a change on the refused list: if this folder is from a copy, the change may have been retried
 //! and saved since. That was before the folder was opened, so the node is asked about each only once.
+//! But another device can bring back a lost parent at any time, so the node is asked about that whenever the heads move.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::Stub;
-use instep_wire::{Cursor, End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
+use instep_wire::{End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
 use super::{Source, steps::Step};
 use crate::{Result, core::Core, meta::Table, space::Space};
@@ -55,36 +56,22 @@ impl Space {
     /// Whether new heads from `source` may fail to cover a type's held content.
     ///
     /// A restored node takes a later cursor for the end of its backup, and gives cursors of its own before the comparison
-    /// is over. So after a node's start, only a digest shows that the feed goes on from a state that the device has had.
-    pub(super) fn may_set_back(&self, ty: &TypeName, source: Source) -> bool {
+    /// is over. So in a new era, as after a sample, only a digest shows that the feed goes on from a state that the device
+    /// has had.
+    pub(super) fn may_set_back(&self, core: &Core, ty: &TypeName, source: Source) -> bool {
         let is_held = self.joined.selection.contains(ty) || !self.pins.of_type(ty).is_empty();
         let Some(session) = self.session.as_ref().filter(|_| is_held && !ty.is_members()) else { return false };
         let followed = session.types.get(ty).filter(|followed| !followed.matched);
-        source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || self.are_cursors_unproven)
+        let is_unproven = session.has_sent_samples || self.proven_era != core.config.map.era();
+        source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || is_unproven)
     }
 
-    /// Before a frame with this `cursor` is applied: notes if it is of a boot that the type's own cursor is not.
-    pub(super) fn doubt_cursor(&mut self, core: &mut Core, ty: &TypeName, cursor: &Cursor) -> Result<()> {
-        let followed = self.session.as_ref().and_then(|session| session.types.get(ty));
-        if self.are_cursors_unproven || followed.is_none_or(|followed| followed.matched) {
-            return Ok(());
-        }
-        let has_trees = core.store.summary(self.id, ty).trees > 0;
-        let boot_of = |node| Some(self.cursors.get(ty)?.heads.position(node)?.boot);
-        let mut positions = cursor.partial.iter().map(|(_, cut)| cut).chain([&cursor.heads]).flat_map(|cut| &cut.0);
-        if has_trees && positions.any(|position| boot_of(position.node) != Some(position.boot)) {
-            self.are_cursors_unproven = true;
-            Table::Unproven.put(&mut core.store, self.id, &[], &())?;
-        }
-        Ok(())
-    }
-
-    /// Ends that doubt if every type's digest has matched.
-    pub(super) fn prove_cursors(&mut self, core: &mut Core) -> Result<()> {
-        let session = self.session.as_ref().filter(|session| self.are_cursors_unproven && session.started);
-        if session.is_some_and(|session| session.types.values().all(|followed| followed.matched)) {
-            self.are_cursors_unproven = false;
-            Table::Unproven.remove(&mut core.store, self.id, &[])?;
+    /// Notes the session's era if every type's digest has matched.
+    pub(super) fn prove_era(&mut self, core: &mut Core) -> Result<()> {
+        let session = self.session.as_ref().filter(|session| session.started && session.era != self.proven_era);
+        if let Some(session) = session.filter(|session| session.types.values().all(|followed| followed.matched)) {
+            Table::ProvenEra.put(&mut core.store, self.id, &[], &session.era)?;
+            self.proven_era = session.era;
         }
         Ok(())
     }
@@ -98,7 +85,7 @@ impl Space {
         may_set_back: bool,
     ) -> Result<bool> {
         let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let Finding { unplaced, covered, uncovered, is_held_lost } = self.weigh(&stub, &heads, may_set_back);
+        let Finding { unplaced, covered, uncovered, is_held_lost } = self.weigh(core, &stub, &heads, may_set_back);
         if !unplaced.is_empty() {
             self.ask_for_places(core, ty, steps, may_set_back)?;
             return Ok(false);
@@ -132,7 +119,7 @@ impl Space {
             let mut first = TreeId::default();
             first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
             let queued = self.outbox.types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
-            let refused = self.refused.unchecked_from(first).next().map(|(tree, _)| tree);
+            let refused = self.refused.next_in_doubt(first);
             queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
         };
         let stub = if may_set_back || has_changes() { self.look_up(core, ty, *tree)? } else { None };
@@ -153,10 +140,13 @@ impl Space {
         }))
     }
 
-    fn weigh(&self, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
+    fn weigh(&self, core: &Core, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
         let (mut finding, Some(session)) = (Finding::default(), &self.session) else { return Finding::default() };
-        let refused = self.refused.unchecked_from(stub.id).take_while(|(tree, _)| *tree == stub.id);
-        finding.unplaced.extend(refused.map(|(_, id)| id).take(LOCATED_CHANGES));
+        let refused = self
+            .refused
+            .in_doubt(stub.id, core.config.map.era())
+            .filter(|id| !session.inbox.places.answered.contains_key(id));
+        finding.unplaced.extend(refused.take(LOCATED_CHANGES));
         let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
         // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
         let has_buried = self.outbox.buried(stub.id).next().is_some();
@@ -205,7 +195,7 @@ impl Space {
         let moves = steps.iter().filter_map(|step| self.doubtful_move(core, ty, step, may_set_back).transpose());
         for next in moves.take(TREES_AHEAD) {
             let (stub, heads) = next?;
-            wanted.extend(self.weigh(&stub, &heads, may_set_back).unplaced.into_iter().map(|id| (stub.id, id)));
+            wanted.extend(self.weigh(core, &stub, &heads, may_set_back).unplaced.into_iter().map(|id| (stub.id, id)));
         }
         let Some(session) = &mut self.session else { return Ok(()) };
         for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {

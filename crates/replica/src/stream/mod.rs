@@ -137,6 +137,10 @@ pub(crate) struct Session {
     /// The selection that the node has been told.
     selection: Selection,
     claims: Claims,
+    /// Whether the node may have placed a cursor by a sample, which proves nothing of the other trees.
+    has_sent_samples: bool,
+    /// The map's when the stream began.
+    era: u64,
     pub types: BTreeMap<TypeName, Followed>,
     /// The highest token that a beat has covered, and when the last beat's cut stopped being the node's newest.
     pub beat: Option<(u64, Now)>,
@@ -285,6 +289,8 @@ impl Space {
             started: false,
             selection: Selection::from_iter([]),
             claims: Claims::new(),
+            has_sent_samples: false,
+            era: 0,
             types: BTreeMap::new(),
             beat: None,
             current_at: Now::ZERO,
@@ -341,6 +347,7 @@ impl Space {
 
     fn send_samples(&mut self, core: &mut Core, types: Vec<TypeName>) {
         let Some(session) = &mut self.session else { return };
+        session.has_sent_samples = true;
         let sample = |ty: TypeName| {
             let from = Sample::first_prefix(core.store.summary(self.id, &ty).trees);
             let stubs = core.store.scan(self.id, &ty, from).take(2 * Sample::TREES).map_while(Result::ok);
@@ -366,7 +373,7 @@ impl Space {
 
     fn start(&mut self, core: &mut Core, listed: Vec<(TypeName, u64)>) {
         let Some(session) = self.session.as_mut().filter(|session| !session.started) else { return };
-        (session.started, session.since) = (true, core.clock.now);
+        (session.started, session.since, session.era) = (true, core.clock.now, core.config.map.era());
         session
             .types
             .extend(listed.into_iter().map(|(ty, _)| (ty, Followed { is_listed: true, ..Followed::default() })));

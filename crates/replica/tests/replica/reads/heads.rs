@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use instep_model::{ChangeId, Heads, TreeId};
 use instep_replica::Target;
-use instep_sim::{Crash, ms, secs};
+use instep_sim::{Crash, World, ms, secs};
 use instep_wire::ToDevice;
 
 use crate::Depot;
@@ -318,7 +318,11 @@ fn lose_an_edit_of_a_pinned_object(depot: &mut Depot, are_boots_lost: bool) -> (
     world.select(crew, &[]);
     world.run_for(secs(2));
     world.crash(crew, Crash::Kill);
-    world.restore_cluster(&backup);
+    world.restore_closed_cluster(&backup);
+    world.run_for(secs(10));
+    world.begin_era(0);
+    world.wait_until("the era has begun", secs(60), World::is_map_in_force);
+    world.open_cluster();
     world.isolate(crew);
     world.start(crew);
     world.start(office);
@@ -371,21 +375,72 @@ fn and_if_the_comparison_after_the_restore_is_cut_off() {
     }
 }
 
+/// Has the crew catch up with an edit of a pinned object after all owners have restarted. Questions could take more of a
+/// thin uplink than passes between two cuts.
+fn catch_up_without_a_question(mut depot: Depot, object: TreeId) {
+    let (crew, office, world) = (depot.crew, depot.office, &mut depot.world);
+    world.crash(crew, Crash::Kill);
+    world.sync(office);
+    let edit = world.edit(office, object);
+    world.wait_saved(edit);
+    for node in world.owners(depot.space) {
+        world.crash_for(node, Crash::Kill, ms(10));
+        world.run_for(secs(10));
+    }
+    world.start(crew);
+    world.intercept(crew, |message| assert!(!matches!(message, ToDevice::Located { .. }), "it has asked"));
+    world.sync(crew);
+    assert_eq!(world.heads(crew, object), Heads::one(edit));
+}
+
 #[test]
-fn a_device_that_has_matched_since_the_nodes_started_asks_nothing_about_a_pinned_object() {
+fn a_restart_of_the_owners_raises_no_question_about_a_pinned_object() {
     let mut depot = Depot::new(0);
     let (crew, space, object) = (depot.crew, depot.space, depot.publish("order", 1, 10)[0]);
     depot.world.sync(crew);
     depot.world.call(crew, |replica, now| replica.pin(space, object, true, now)).unwrap();
     depot.world.select(crew, &[]);
     depot.world.run_for(secs(2));
-    depot.world.crash(crew, Crash::Kill);
-    let edit = depot.world.edit(depot.office, object);
-    depot.world.wait_saved(edit);
-    depot.world.start(crew);
-    depot.world.intercept(crew, |message| assert!(!matches!(message, ToDevice::Located { .. })));
-    depot.world.sync(crew);
-    assert_eq!(depot.world.heads(crew, object), Heads::one(edit));
+    catch_up_without_a_question(depot, object);
+}
+
+#[test]
+fn nor_does_a_restore_that_the_device_has_matched_since() {
+    let mut depot = Depot::new(0);
+    let (object, _) = lose_an_edit_of_a_pinned_object(&mut depot, false);
+    depot.come_back();
+    depot.world.settle();
+    depot.world.run_for(secs(2));
+    catch_up_without_a_question(depot, object);
+}
+
+/// A restore loses the parent of the crew's edit of a skipped object. The office brings it back under a later edit, once
+/// the crew's has been refused.
+#[test]
+fn an_edit_of_a_skipped_object_is_saved_once_its_lost_parent_is_back_even_if_that_is_no_head() {
+    let mut depot = Depot::new(0);
+    let (crew, office, space, object) = (depot.crew, depot.office, depot.space, depot.publish("order", 1, 10)[0]);
+    let world = &mut depot.world;
+    world.settle();
+    let backup = world.back_up_cluster();
+    world.edit(office, object);
+    world.settle();
+    world.isolate(crew);
+    let own = world.edit(crew, object);
+    world.select(crew, &[]);
+    let later = world.edit(office, object);
+    world.wait_saved(later);
+    world.run_for(secs(2));
+    world.crash(office, Crash::Kill);
+    world.restore_cluster(&backup);
+    depot.come_back();
+    let world = &mut depot.world;
+    world.wait_until("the edit is refused", secs(90), |world| world.status(crew).refused == 1);
+    world.start(office);
+    world.wait_until("it is saved", secs(60), |world| world.heads(office, object) == Heads::from_iter([own, later]));
+    world.sync(crew);
+    assert_eq!(world.replica(crew).unsaved(space, None, 1).unwrap().items.len(), 0);
+    assert_eq!((world.status(crew).refused, world.heads(crew, object)), (0, Heads::from_iter([own, later])));
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# After the owners restart, a device on a thin link with cuts hardly gets its heads
+
+**Found by** a model testing the fix for [heads behind held content](heads-behind-held-content-after-a-restore.md), which had caused it.
+
+**Symptom.** 2,000 pinned objects were edited and the owners restarted while a device was off. With 20 kbit/s up and a cut every 10 s, it had a quarter of the heads after 120 s. Without the restart it had all in 2 s. One object with 1,500 heads never moved.
+
+**Cause.** Any new boot of a node was taken for a possible restore, so the device asked about each held object that had moved. A question is three times as long as the head that raises it, and its answer ends with the session.
+
+**Fix.** A restart does not change the map's era, and `cluster open` after a restore always does. So the device doubts the feed only in an era in which its digests have not matched yet.
+
+**Tests.** `reads::heads::a_restart_of_the_owners_raises_no_question…` and the one after it, in `crates/replica`.
+
+**Left.** After a real restore the questions are needed, and such a link stalls in the same way until it holds for as long as one frame's questions take. Answers cannot simply be kept, since the next session may be with a node that has another order.
