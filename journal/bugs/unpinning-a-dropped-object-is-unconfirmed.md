@@ -7,3 +7,5 @@
 **Cause.** The answer shows the object, and any failure to read that after the work was done counted as a fault.
 
 **Fix.** An object that is gone gives 404, as the repeat does.
+
+**Test.** `unpinning_an_object_that_a_restore_has_dropped…` in `crates/cli`.

@@ -435,6 +435,37 @@ fn no_secret_is_taken_for_an_id_or_shown() {
 }
 
 #[test]
+fn unpinning_an_object_that_a_restore_has_dropped_says_that_there_is_none() {
+    let mut cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let space = cluster.create_space("north");
+    let init = |name| shell.run(&format!("device init {name} --cluster c/cluster.toml")).trim().parse().unwrap();
+    cluster.grant(space, &["office", "tablet"].map(init), instep_model::Role::Writer);
+    for node in 0..3 {
+        cluster.stop(node);
+        assert!(Command::new("cp").arg("-a").arg(cluster.data(node)).arg(shell.path("")).status().unwrap().success());
+        cluster.restart(node);
+        cluster.wait_ready();
+    }
+    fs::write(shell.path("order.json"), "{}").unwrap();
+    shell.run("select --all --space north --device office");
+    let order = shell.run("put order.json --type order --wait --device office").trim().to_owned();
+    shell.run("select --none --space north --device tablet");
+    shell.run("sync --device tablet");
+
+    (0..3).for_each(|node| cluster.wipe(node));
+    shell.run(&format!("pin {order} --timeout 0 --device tablet"));
+    let _restored = [0, 1, 2].map(|node| {
+        let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data node-{node} --recover");
+        Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
+    });
+    shell.run("cluster status c --wait 30");
+    shell.run("cluster open c");
+    shell.run("sync --device tablet");
+    shell.fails(3, &format!("pin {order} --remove --device tablet"), "no such object");
+}
+
+#[test]
 fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_device() {
     let mut cluster = TestCluster::start(3);
     let shell = Shell::beside(&cluster);
