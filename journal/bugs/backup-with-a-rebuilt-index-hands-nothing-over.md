@@ -7,6 +7,7 @@
 **Fix.** While a node may have last copies, building the index notes those spaces in the ledger, before the index gets past them.
 
 **Left.** If the index was built again before the backup was made, while nothing was lost, those spaces are not found. Reading every restored log through would find them, but would hold up each restore for that long.
+No test shows that yet. A removed node that lost its checkpoint and ran again before the backup still handed all over, and one that stays in the map had none of those spaces to give, even with its index kept.
 
 **Test.** `the_folder_of_a_removed_node_is_handed_over…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.
 

@@ -1,7 +1,7 @@
 //! The backups of nodes that the newest map leaves out.
 
 use instep_disk::SimDisk;
-use instep_model::{ClusterMap, SpaceId};
+use instep_model::{ClusterMap, Digest, SpaceId};
 use instep_node::AdminRequest;
 
 use super::closures::damage_log;
@@ -247,8 +247,8 @@ fn a_damaged_backup_hands_over_a_history_that_takes_several_parcels() {
     assert_eq!(cluster.node(0).space(space).unwrap().digest, digest);
 }
 
-#[test]
-fn damaged_backups_that_have_a_history_between_them_bring_all_of_it_back() {
+/// Nodes 0 and 1 have been removed, and their damaged backups have one history between them. Also gives its digest.
+fn with_two_damaged_backups() -> (Cluster, SpaceId, Vec<SimDisk>, Digest) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let mut history = vec![cluster.client.create(&writer(), space, 1000)];
@@ -265,6 +265,31 @@ fn damaged_backups_that_have_a_history_between_them_bring_all_of_it_back() {
     (0..3).for_each(|node| cluster.stop(node));
     cluster.restore(&PRESENT, &[]);
     cluster.until_ready();
+    (cluster, space, backups, digest)
+}
+
+/// An open bug: see journal/bugs/two-damaged-backups-are-not-put-together.md.
+#[test]
+#[should_panic(expected = "a node was switched off with changes that nobody else has")]
+fn damaged_backups_bring_all_of_a_history_back_if_each_is_switched_off_when_it_may_be() {
+    let (mut cluster, space, backups, digest) = with_two_damaged_backups();
+    for node in [0, 1] {
+        cluster.restore(&[node], &backups);
+        cluster.until_former_nodes(1);
+        cluster.run(seconds(3));
+        cluster.ask(3, &admin(), &AdminRequest::Trust(info(node).id));
+        cluster.until_former_nodes(0);
+        cluster.open();
+        cluster.until("it may be switched off", seconds(2), |it| !it.status(node).offers_backup);
+        cluster.stop(node);
+    }
+    let now = cluster.node(cluster.owners(space)[0]).space(space).unwrap().digest;
+    assert_eq!(now, digest, "a node was switched off with changes that nobody else has");
+}
+
+#[test]
+fn damaged_backups_that_have_a_history_between_them_bring_all_of_it_back() {
+    let (mut cluster, space, backups, digest) = with_two_damaged_backups();
     cluster.restore(&[0, 1], &backups);
     cluster.until_former_nodes(2);
     cluster.run(seconds(3));
@@ -333,7 +358,7 @@ fn a_former_node_on_an_empty_folder_offers_nothing() {
 
 /// Nodes 0 to 2 have started empty on the first map, and saved this space. Then node 1 has been restored, with a map that
 /// has nodes 1, 3 and 4, none of which has the space any more.
-fn overtaken_cluster() -> (Cluster, SpaceId) {
+fn overtaken_cluster(cuts: &[(usize, usize)]) -> (Cluster, SpaceId) {
     let mut cluster = Cluster::new(3);
     let first = cluster.map.clone();
     cluster.grow_to(5);
@@ -351,15 +376,25 @@ fn overtaken_cluster() -> (Cluster, SpaceId) {
     backups.truncate(2);
     cluster.map = newest;
     (3..5).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cuts.iter().for_each(|(one, other)| cluster.cut(*one, *other));
     cluster.restore(&[1, 3, 4], &backups);
     cluster.until_ready();
     cluster.run(seconds(2));
     (cluster, space)
 }
 
+/// An open bug: see journal/bugs/late-map-takes-saved-changes-out-of-the-cluster.md.
+#[test]
+#[should_panic(expected = "a node has left without offering its folder")]
+fn a_node_that_hears_of_a_late_backups_map_only_from_empty_nodes_offers_what_it_has_saved() {
+    let (cluster, _) = overtaken_cluster(&[(0, 1)]);
+    assert!(cluster.status(0).removed);
+    assert!(cluster.status(0).offers_backup, "a node has left without offering its folder");
+}
+
 #[test]
 fn nodes_that_a_late_backups_map_leaves_out_offer_what_they_have_saved() {
-    let (mut cluster, space) = overtaken_cluster();
+    let (mut cluster, space) = overtaken_cluster(&[]);
     assert_eq!(cluster.status(3).former_nodes.len(), 2, "the nodes that have left do not call");
     cluster.ask(3, &admin(), &AdminRequest::Trust(info(0).id));
     cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.len() == 1);
