@@ -10,4 +10,4 @@
 
 **Tests.** `reads::heads::a_restart_of_the_owners_raises_no_question…` and the one after it, in `crates/replica`.
 
-**Left.** After a real restore the questions are needed, and such a link stalls in the same way until it holds for as long as one frame's questions take. Answers cannot simply be kept, since the next session may be with a node that has another order.
+**Open.** After a real restore the questions are needed, and such a link stalls in the same way until it holds for as long as one frame's questions take. Answers cannot simply be kept, since the next session may be with a node that has another order. `reads::heads::after_a_restore_the_heads…` is expected to fail: 708 of 2,000 heads arrive in twelve sessions of 10 s, and all do without the new era.

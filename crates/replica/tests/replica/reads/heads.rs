@@ -493,3 +493,36 @@ fn a_restore_does_not_set_a_skipped_objects_head_beside_an_unsaved_descendant() 
         assert!(depot.world.heads(crew, object).len() == 1, "a head is beside its descendant");
     }
 }
+
+/// An open bug: see journal/bugs/owner-restart-stalls-a-thin-link.md.
+#[test]
+#[should_panic(expected = "the new heads have not arrived")]
+fn after_a_restore_the_heads_of_pinned_objects_get_through_short_sessions() {
+    let mut depot = Depot::new(0);
+    let (crew, office, space, objects) = (depot.crew, depot.office, depot.space, depot.publish("order", 2000, 10));
+    let world = &mut depot.world;
+    world.settle();
+    for object in &objects {
+        world.call(crew, |replica, now| replica.pin(space, *object, true, now)).unwrap();
+    }
+    world.select(crew, &[]);
+    world.run_for(secs(2));
+    world.crash(crew, Crash::Kill);
+    let backup = world.back_up_cluster();
+    world.restore_closed_cluster(&backup);
+    world.run_for(secs(10));
+    world.begin_era(0);
+    world.wait_until("the era has begun", secs(60), World::is_map_in_force);
+    world.open_cluster();
+    let edits = Vec::from_iter(objects.iter().map(|object| world.edit(office, *object)));
+    world.sync(office);
+    world.set_link(crew, instep_sim::Link { bits_per_second: 20_000, ..crate::FIELD });
+    world.start(crew);
+    for _ in 0..12 {
+        world.run_for(secs(10));
+        world.crash(crew, Crash::Kill);
+        world.start(crew);
+    }
+    let arrived = objects.iter().zip(edits).filter(|(object, edit)| world.heads(crew, **object).has(edit)).count();
+    assert_eq!(arrived, objects.len(), "the new heads have not arrived");
+}
