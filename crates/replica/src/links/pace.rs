@@ -9,7 +9,7 @@ use instep_wire::Now;
 
 use super::Links;
 
-/// They take no more than this part of the link, besides one for each that is saved.
+/// They take no more than this part of the link, besides one for each that is decided.
 const SHARE: f64 = 16.0;
 /// What an offer takes besides its records: its space, its standing, its framing and a mark.
 const OFFER_BYTES: usize = 128;
@@ -38,8 +38,8 @@ impl Links {
         Pace { next_at: self.next_upload_at, bytes_per_s }
     }
 
-    /// Lets the next go at once, in place of one that is saved.
-    pub fn note_upload_saved(&mut self) {
+    /// Lets the next go at once, in place of one that is saved or refused.
+    pub fn note_upload_decided(&mut self) {
         self.next_upload_at = Now::ZERO;
     }
 

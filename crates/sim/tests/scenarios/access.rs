@@ -9,6 +9,22 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use crate::{cluster, fill};
 
 #[test]
+fn a_revoked_devices_photos_are_refused_without_the_pauses_between_uploads() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let tablet = world.join(space, &["photo"]);
+    world.sync(tablet);
+    world.set_link(tablet, crate::link(20.0, 200));
+    world.isolate(tablet);
+    (0..200).for_each(|_| _ = world.try_create(tablet, "photo", Some(20_000)).unwrap());
+    let revocation = world.grant(&[tablet], None::<Role>);
+    world.wait_saved(revocation);
+    world.crash(tablet, instep_sim::Crash::Kill);
+    world.heal();
+    world.start(tablet);
+    world.wait_until("all are refused", secs(20), |world| world.status(tablet).refused == 200);
+}
+
+#[test]
 fn a_device_reads_and_writes_only_what_it_was_granted() {
     let (mut world, space, _) = cluster(Options::small(1));
     let other_space = world.create_space();

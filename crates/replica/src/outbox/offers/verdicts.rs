@@ -99,6 +99,9 @@ impl Space {
                     is_for_another_owner |= verdict == Verdict::Undecided;
                 }
                 (Verdict::Refused(refusal), _) => {
+                    if is_upload {
+                        core.links.note_upload_decided();
+                    }
                     self.refuse(core, Vec::from_iter(self.outbox.members(last)), refusal.into())?
                 }
             }
@@ -119,7 +122,7 @@ impl Space {
         self.offers.hedging.note_saved();
         if let Some(sent) = self.offers.sent.get(&last).filter(|sent| sent.is_upload()) {
             self.offers.lingering.note_saved(last, sent, core.clock.now);
-            core.links.note_upload_saved();
+            core.links.note_upload_decided();
         }
         if self.offers.resting.is_empty() {
             self.offers.rest = Backoff::default();
