@@ -77,6 +77,8 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
         losses.lose(LossId(head.boots.current().0), tail.source != Source::Empty);
     }
     head.layout.nodes().for_each(|node| losses.note_birth(node.index, None));
+    // It is the same on all nodes, and as the lowest it is never forgotten.
+    losses.note_unknown_past(LossId(0));
     let votes = head.votes.into_iter().map(|(node, vote)| ((0, node), Some(vote))).collect();
     // A new owner had each space from one old owner alone. So how far it had read each says nothing of the other spaces,
     // which that owner now ships too.
@@ -143,4 +145,14 @@ fn a_restore_under_0_7_0_is_forgotten_if_each_space_had_an_owner_that_kept_its_d
 fn a_node_that_0_7_0_had_restored_and_not_opened_has_a_loss() {
     let (_, ledger) = super::parse(include_bytes!("../../tests/fixtures/ledger-format-3-closed")).unwrap().unwrap();
     assert!(!ledger.lossy && ledger.losses.own.is_some_and(|loss| loss.is_certain));
+}
+
+#[test]
+fn an_upgraded_ledger_shows_a_loss_of_all_disks_only_to_nodes_that_have_all_begun_since() {
+    let (_, backup) = super::parse(include_bytes!("../../tests/fixtures/ledger-format-2")).unwrap().unwrap();
+    let ancestry = backup.losses.ancestry(backup.index);
+    for (mut losses, is_lost) in [(backup.losses.clone(), false), (Losses::default(), true)] {
+        losses.note_birth(9, Some(LossId(7)));
+        assert_eq!(losses.loss_between(8, ancestry).is_some(), is_lost);
+    }
 }
