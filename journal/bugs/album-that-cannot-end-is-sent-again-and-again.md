@@ -10,10 +10,11 @@
 
 **Fix.** A batch's sum counts whole pages. At a quota, the limit and the time for which it is believed follow from all that the batch had taken, the batch's claim ends, and its files go as soon as they are known to be nobody's (`payload/src/fetcher/claims.rs`).
 
-**Found in the fix,** by a model testing it. On a fast link several payloads meet the quota together. The first made the node forget their batch, so the second set the limit of one photo again. The batch now stays known (`budget::payloads_that_meet_a_quota_together…`).
+**Found in the fix,** by a model testing it. On a fast link several payloads meet the quota together. The first made the node forget their batch, so the second set the limit of one photo again. The batch now stays known (`budget::tests::payloads_that_meet_a_quota_together…`).
 
 **Tests.** `uploads::an_album_that_fits_by_its_length_but_not_in_pages…` and `an_album_that_meets_a_quota…`.
 
-**Left.** A file system whose blocks are longer than 4 KiB still has a window of the first kind. Under a quota a batch is still tried again, at 256 KiB/s on average, since only a write shows that the quota was raised.
+**Left.** Another device's photo that meets the quota before the album's files have gone still sets the limit of one photo, for about 50 s (`so_does_another_devices_photo…`, which is expected to fail). Never lowering a limit would have photos sent in vain to a disk that is full for other reasons.
+A file system whose blocks are longer than 4 KiB still has a window of the first kind. Under a quota a batch is still tried again, at 256 KiB/s on average, since only a write shows that the quota was raised.
 
 **Cost.** A batch needs up to 4 KiB more room for each payload than before.

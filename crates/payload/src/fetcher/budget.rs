@@ -171,20 +171,37 @@ impl Budget {
     }
 }
 
-#[test]
-fn payloads_that_meet_a_quota_together_leave_the_limit_of_their_batch() {
+#[cfg(test)]
+mod tests {
     use instep_model::{PayloadHash, SpaceId, TreeId};
-    let (files, now) = (Files::open(instep_disk::SimDisk::new(1).shared()).unwrap(), Now::ZERO);
-    let keys = Vec::from_iter((0..40).map(|at| PayloadKey {
-        space: SpaceId::default(),
-        ty: "photo".parse().unwrap(),
-        tree: TreeId::default(),
-        hash: PayloadHash([at; 32]),
-        len: 1 << 20,
-    }));
-    let mut budget = Budget::default();
-    budget.claim(keys.iter());
-    keys[..21].iter().for_each(|key| budget.note_arriving(key));
-    keys[19..21].iter().for_each(|key| budget.note_full(&files, key, 0, now));
-    assert_eq!(budget.spare_bytes_for(&files, &[]), 10 << 20);
+
+    use super::*;
+
+    /// The room that is believed in once 21 of a batch's 40 photos have begun, and those at these places have met a quota.
+    fn spare_bytes_after(failed: [usize; 2]) -> u64 {
+        let files = Files::open(instep_disk::SimDisk::new(1).shared()).unwrap();
+        let keys = Vec::from_iter((0..41).map(|at| PayloadKey {
+            space: SpaceId::default(),
+            ty: "photo".parse().unwrap(),
+            tree: TreeId::default(),
+            hash: PayloadHash([at; 32]),
+            len: 1 << 20,
+        }));
+        let mut budget = Budget::default();
+        budget.claim(keys[..40].iter());
+        keys[..21].iter().for_each(|key| budget.note_arriving(key));
+        failed.into_iter().for_each(|at| budget.note_full(&files, &keys[at], 0, Now::ZERO));
+        budget.spare_bytes_for(&files, &[])
+    }
+
+    #[test]
+    fn payloads_that_meet_a_quota_together_leave_the_limit_of_their_batch() {
+        assert_eq!(spare_bytes_after([19, 20]), 10 << 20);
+    }
+
+    #[test]
+    #[should_panic(expected = "the limit is that of one photo")]
+    fn so_does_another_devices_photo_that_meets_it_with_them() {
+        assert_eq!(spare_bytes_after([20, 40]), 10 << 20, "the limit is that of one photo");
+    }
 }
