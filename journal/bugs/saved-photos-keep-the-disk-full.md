@@ -8,6 +8,10 @@
 
 **Fix.** Large payloads count too, as up to 1 MiB of records. So the reserve has 3 MiB more for the heads that were missed.
 
+**Second fix.** A model testing that fix kept storing photos once online. They took the whole loan before the first heads came, since the guard allowed an overdraft of 4 MiB, which is more than photos hold back.
+A space with queued payloads now takes no writes while a loan is out and the room is short. The test is `new_photos_do_not_take_…`.
+Another program can still take the loan, which is made a round trip before the heads come: `photos_give_their_room_back_although_another_program…` is expected to fail. Lending only as heads are stored was not tried.
+
 **Turned down.** Narrowing could delete the payloads of saved changes that are still queued. That needs no room, but does nothing for a revoked device, and an object that is selected again would be present without its bytes.
 
 **Cost.** A write that brings the unsaved payloads to 1 MiB is followed by 4 MiB of noise, which is not fsynced. A folder that 0.7.0 has filled gets no reserve, and missed heads that take more than it still do not fit.

@@ -97,6 +97,13 @@ impl DiskRoom {
         self.room.free_bytes.saturating_add(self.reserve.bytes()) >= bytes
     }
 
+    /// Whether the little that is free is the second half of the reserve. A step that was given it may have freed next
+    /// to nothing, so local writes must leave it for the next.
+    pub fn is_down_to_last_reserve(&self) -> bool {
+        self.reserve.bytes() < self.whole_bytes / 2
+            && self.disk.room().free_bytes.saturating_add(self.reserve.bytes()) < self.whole_bytes / 4 * 3
+    }
+
     /// When to look again, if more room would change anything.
     pub fn next_look(&self) -> Option<Now> {
         (self.bulk_bytes() == 0).then_some(self.look_at.0)

@@ -118,7 +118,7 @@ impl Space {
         if self.must_reload {
             return Err(Error::Storage(std::io::Error::other("the outbox cannot be read")));
         }
-        if core.is_backlog_overdrawn(self.outbox.claim) {
+        if core.is_backlog_overdrawn(self.outbox.claim) || core.room.is_down_to_last_reserve() {
             return Err(Error::StorageFull);
         }
         self.outbox.check_room(more)

@@ -353,6 +353,67 @@ fn photos_that_have_filled_the_disk_give_their_room_back_once_they_are_saved_and
     }
 }
 
+/// Saves and deselects photos that have filled the disk, while something tries to `take` all room that comes free.
+fn save_photos_while(take: impl Fn(&mut World, Tablet)) {
+    let (mut world, tablet) = fill_with_photos(Limit::Disk, 100_000);
+    world.set_link(tablet, instep_sim::Link { delay: instep_sim::ms(100), ..instep_sim::Link::LAN });
+    world.heal();
+    for _ in 0..1000 {
+        take(&mut world, tablet);
+        world.run_for(instep_sim::ms(20));
+    }
+    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    world.select(tablet, &["order"]);
+    world.run_for(secs(60));
+    assert!(world.disk(tablet).used_bytes() < 6 << 20, "the photos keep their room");
+}
+
+#[test]
+fn new_photos_do_not_take_the_room_that_is_lent_to_saved_ones() {
+    save_photos_while(|world, tablet| while world.try_create(tablet, "photo", Some(100_000)).is_ok() {});
+}
+
+/// An open bug: see journal/bugs/saved-photos-keep-the-disk-full.md.
+#[test]
+#[should_panic(expected = "the photos keep their room")]
+fn photos_give_their_room_back_although_another_program_takes_what_is_lent() {
+    save_photos_while(|world, tablet| world.set_free_bytes(tablet, Some(0)));
+}
+
+#[test]
+fn narrowing_works_after_one_that_has_freed_next_to_nothing() {
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let tablet = world.join(space, &["photo", "order", "memo"]);
+    world.create(tablet, "memo");
+    (0..30).for_each(|_| _ = world.try_create(tablet, "photo", Some(300_000)).unwrap());
+    world.sync(tablet);
+    world.run_for(secs(5));
+    world.isolate(tablet);
+    world.set_free_bytes(tablet, Some(0));
+    let before = world.disk(tablet).used_bytes();
+    for types in [&["photo", "order"][..], &["order"]] {
+        for bytes in [4000, 100, 0] {
+            world.run_for(secs(2));
+            while world.try_create(tablet, "order", Some(bytes)).is_ok() {
+                world.run_for(instep_sim::ms(10));
+            }
+        }
+        // Another program takes the crumbs, so that the first narrowing needs the reserve.
+        if types.len() == 2 {
+            world.set_free_bytes(tablet, Some(0));
+        }
+        let disk = world.disk(tablet);
+        let reserve = disk.files().into_iter().find(|(path, _)| path == "reserve").map_or(0, |(_, len)| len);
+        // Whether a commit fits in crumbs is luck. The flush after the first narrowing takes its share.
+        assert!(disk.shared().room().free_bytes + reserve >= 128 << 10, "writes have taken the last of the reserve");
+        world.select(tablet, types);
+    }
+    world.run_for(secs(10));
+    assert!(world.disk(tablet).used_bytes() < before - 5_000_000);
+    world.try_create(tablet, "order", Some(100)).unwrap();
+}
+
 /// An open bug: see journal/bugs/saved-photos-keep-the-disk-full.md. Without the photos there is room for all these heads.
 #[test]
 #[should_panic(expected = "the photos keep their room")]

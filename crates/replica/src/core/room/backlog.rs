@@ -160,10 +160,16 @@ impl Core {
         let wanted = backlog.wanted_bytes(self.store.overlay_bytes() as u64);
         // A space that has next to nothing of the backlog may write on.
         let half_share = backlog.total.record_bytes / (2 * backlog.claims.len().max(1) as u64);
-        *whole_bytes > 0
-            && claim.record_bytes >= LEAST_RECORD_BYTES.min(half_share)
-            && wanted > backlog.file.bytes() + OVERDRAFT_BYTES
-            && (room.free_bytes < 2 * STEP_BYTES || backlog.is_on_loan(self.clock.now))
+        let (kept, is_on_loan) = (backlog.file.bytes(), backlog.is_on_loan(self.clock.now));
+        let by_records = claim.record_bytes >= LEAST_RECORD_BYTES.min(half_share)
+            && wanted > kept + OVERDRAFT_BYTES
+            && (room.free_bytes < 2 * STEP_BYTES || is_on_loan);
+        // All that is kept for payloads is less than the overdraft, so their loan is guarded from its first byte.
+        let by_payloads = claim.payload_bytes > 0
+            && is_on_loan
+            && wanted > kept
+            && (backlog.has_met_quota || room.free_bytes.saturating_add(kept) < wanted + 2 * STEP_BYTES);
+        *whole_bytes > 0 && (by_records || by_payloads)
     }
 
     /// Asks for a flush on a tight disk, once an outbox has drained down to this `claim`. Removals are too small to bring
