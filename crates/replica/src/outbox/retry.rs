@@ -40,6 +40,9 @@ impl Replica {
     pub fn retry_slice(&mut self, retry: &mut Retry, now: Now) -> Result<Commit> {
         let (space, core) = self.enter(retry.space, now)?;
         space.check_outbox(core, 0)?;
+        // A slice that stayed in memory and never fitted would hold up all later commits, so it is written at once, as
+        // what is received is.
+        space.uncommitted.is_received = true;
         let taken_up = space.take_up(core, &mut retry.batches, SLICE_BYTES).and_then(|()| space.commit(core));
         if taken_up.is_err() {
             core.store.rollback();

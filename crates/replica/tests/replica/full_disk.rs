@@ -229,6 +229,60 @@ fn writes_between_short_spells_online_do_not_use_up_the_reserve() {
     world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
 }
 
+/// An open bug: see journal/bugs/writes-fail-beside-free-room-during-a-loan.md.
+#[test]
+#[should_panic(expected = "writes fail beside free room")]
+fn writes_resume_during_a_loan_once_there_is_room() {
+    let (mut world, tablet) = fill(Limit::Disk, 50, (100, 300), false);
+    let kept = |world: &World| {
+        world.disk(tablet).files().into_iter().find(|(path, _)| path == "reserve-for-outbox").map_or(0, |(_, len)| len)
+    };
+    let before = kept(&world);
+    world.heal();
+    for _ in 0..100 {
+        world.set_free_bytes(tablet, Some(0));
+        world.run_for(instep_sim::ms(20));
+    }
+    assert!(kept(&world) + (5 << 20) < before, "too little is on loan");
+    world.isolate(tablet);
+    world.set_free_bytes(tablet, Some(2 << 30));
+    world.run_for(secs(3));
+    world.try_create(tablet, "order", Some(100)).expect("writes fail beside free room");
+}
+
+#[test]
+fn a_retry_that_does_not_fit_changes_nothing_and_holds_up_nothing() {
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    world.isolate(tablet);
+    for _ in 0..25 {
+        world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(4000)); 20]).unwrap();
+    }
+    let change = world.grant(&[tablet], None);
+    world.wait_saved(change);
+    world.heal();
+    world.wait_until("all is refused", secs(60), |world| world.status(tablet).refused == 500);
+    let change = world.grant(&[tablet], Some(Role::Writer));
+    world.wait_saved(change);
+    world.run_for(secs(20));
+    world.set_free_bytes(tablet, Some(0));
+    world.run_for(secs(2));
+    let outcome = world.call(tablet, |replica, now| replica.retry_refused(space, now));
+    assert!(matches!(outcome, Err(instep_replica::Error::StorageFull)), "{outcome:?}");
+    world.run_for(secs(2));
+    assert_eq!((world.status(tablet).unsaved, world.status(tablet).refused), (0, 500));
+    world.select(tablet, &[]);
+
+    world.set_free_bytes(tablet, None);
+    world.run_for(secs(20));
+    world.select(tablet, &["order"]);
+    world.call(tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
+    world.sync(tablet);
+    assert_eq!((world.status(tablet).counts.present, world.status(tablet).refused), (500, 0));
+}
+
 #[test]
 fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
     for reserve_bytes in [0, 1 << 20] {
