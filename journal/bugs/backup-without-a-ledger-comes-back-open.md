@@ -10,8 +10,9 @@
 
 **Fix.** Each past without a record gets a name that stands for its starts (`note_unknown_past` in `node/src/restore/closure.rs`). All upgraded ledgers share one. A backup without a ledger gets one of its own, and so counts as late.
 
-**Left.** That needs `--recover`. Without it, a node whose ledgers are both lost is taken for a damaged one of the running cluster, since closing spaces for ordinary damage would stop more than it saves.
+**Found in the fix,** by a model testing it. If that backup started together with the empty nodes, their starts passed for first ones, and its space was open again, which 0.7.0 had not allowed. Such a past now also says that every node of the map has run before.
+The first form also needed `--recover`, to spare a running cluster whose node has only lost its ledgers. That traded a way in for a rare wait, so the flag no longer counts.
 
 **Tests.** `closures::a_backup_shows_an_empty_start_of_all_nodes_although_it_has_lost_its_ledger` and `earlier::an_upgraded_ledger_shows_a_loss…`.
 
-**Cost.** Restoring one node from a backup without a ledger can close the spaces that a returning owner has yet to hear of.
+**Cost.** A node that has lost both its ledgers can close the spaces that a returning owner has yet to hear of.

@@ -34,7 +34,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
     let mut lost = config.recover || found.is_none();
     let may_be_new = !config.recover && found.is_none() && store.log_end() == 0;
-    let is_backup_without_ledger = config.recover && found.is_none() && store.log_end() > 0;
+    let has_lost_its_ledger = found.is_none() && store.log_end() > 0;
     let mut ledger = match (found, config.map.node_with_id(&config.id)) {
         (Some(ledger), _) if ledger.id == config.id && ledger.layout.map.admin == config.map.admin => ledger,
         (Some(_), _) => return Err(Error::ForeignDisk),
@@ -88,9 +88,10 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     if lost {
         ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
         ledger.losses.note_birth(ledger.index, may_be_new.then_some(LossId(ledger.boots.current().0)));
-        if is_backup_without_ledger {
+        if has_lost_its_ledger {
             // Nothing shows that the other nodes have not all begun anew since, so it counts as from before that.
-            ledger.losses.note_unknown_past(LossId(ledger.boots.current().0));
+            let nodes = ledger.layout.nodes().map(|node| node.index);
+            ledger.losses.note_unknown_past(nodes, LossId(ledger.boots.current().0));
         }
         ledger.doubt_earlier_boots();
         ledger.boots.forget_emptied();

@@ -76,9 +76,8 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
     if tail.source != Source::Kept || head.lossy {
         losses.lose(LossId(head.boots.current().0), tail.source != Source::Empty);
     }
-    head.layout.nodes().for_each(|node| losses.note_birth(node.index, None));
-    // It is the same on all nodes, and as the lowest it is never forgotten.
-    losses.note_unknown_past(LossId(0));
+    // That name is the same on all nodes, and as the lowest it is never forgotten.
+    losses.note_unknown_past(head.layout.nodes().map(|node| node.index), LossId(0));
     let votes = head.votes.into_iter().map(|(node, vote)| ((0, node), Some(vote))).collect();
     // A new owner had each space from one old owner alone. So how far it had read each says nothing of the other spaces,
     // which that owner now ships too.

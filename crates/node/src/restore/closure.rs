@@ -259,15 +259,15 @@ impl Losses {
         !self.closure.is_empty() || theirs.missed.is_some() || theirs.unseen_opening(self, None).is_some()
     }
 
-    /// Has `start` stand for the empty starts of a past of which no record is kept.
-    pub fn note_unknown_past(&mut self, start: LossId) {
+    /// Notes that these `nodes` have run in a past of which no record is kept. `start` stands for its empty starts.
+    pub fn note_unknown_past(&mut self, nodes: impl Iterator<Item = NodeIndex>, start: LossId) {
+        nodes.for_each(|node| self.note_birth(node, None));
         self.empty_starts.insert(start);
     }
 
-    /// The empty starts that `me` knows of, unless it has only just begun itself, and has heard of no other node.
+    /// The empty starts that `me` knows of, once it has heard of other nodes.
     pub fn ancestry(&self, me: NodeIndex) -> Option<&BTreeSet<LossId>> {
-        let has_past = self.births.get(&me) == Some(&None) && !self.empty_starts.is_empty();
-        (has_past || self.births.keys().any(|other| *other != me)).then_some(&self.empty_starts)
+        self.births.keys().any(|other| *other != me).then_some(&self.empty_starts)
     }
 
     /// Names a loss of all disks, if `me` is from after one and a node of this `ancestry` from before it, or the reverse.

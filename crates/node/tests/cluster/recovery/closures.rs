@@ -414,29 +414,23 @@ fn one_restored_node_beside_one_that_is_behind_closes_nothing_in_a_cluster_that_
 
 #[test]
 fn a_backup_shows_an_empty_start_of_all_nodes_although_it_has_lost_its_ledger() {
-    let (mut cluster, space) = bring_back_a_backup_without_a_ledger(true);
-    cluster.assert_closed(space);
-}
-
-#[test]
-#[should_panic(expected = "its space is open")]
-fn so_does_one_that_is_started_without_the_flag() {
-    let (cluster, _) = bring_back_a_backup_without_a_ledger(false);
-    assert!((0..3).any(|node| cluster.status(node).closed_spaces == 1), "its space is open");
-}
-
-fn bring_back_a_backup_without_a_ledger(has_flag: bool) -> (Cluster, SpaceId) {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
-    let backups = cluster.back_up();
-    ["ledger-0", "ledger-1"].into_iter().for_each(|name| backups[1].shared().remove(name).unwrap());
-    restore_and_open(&mut cluster, None);
-    cluster.rewind(1, &backups[1]);
-    cluster.machines[1].config.recover = has_flag;
-    cluster.start(1);
-    cluster.until_ready();
-    assert_eq!(cluster.status(1).spaces, 1);
-    (cluster, space)
+    for (has_flag, is_late) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        let backups = cluster.back_up();
+        ["ledger-0", "ledger-1"].into_iter().for_each(|name| backups[1].shared().remove(name).unwrap());
+        if is_late {
+            restore_and_open(&mut cluster, None);
+        } else {
+            [0, 2].into_iter().for_each(|node| cluster.wipe(node));
+            [0, 2].into_iter().for_each(|node| cluster.start(node));
+        }
+        cluster.rewind(1, &backups[1]);
+        cluster.machines[1].config.recover = has_flag;
+        cluster.start(1);
+        cluster.until_ready();
+        cluster.assert_closed(space);
+    }
 }
 
 #[test]
