@@ -15,4 +15,4 @@ The first form also needed `--recover`, to spare a running cluster whose node ha
 
 **Tests.** `closures::a_backup_shows_an_empty_start_of_all_nodes_although_it_has_lost_its_ledger` and `earlier::an_upgraded_ledger_shows_a_loss…`.
 
-**Cost.** A node that has lost both its ledgers can close the spaces that a returning owner has yet to hear of.
+**Cost.** A node that has lost both its ledgers can close the spaces that a returning owner has yet to hear of (`a_node_that_loses_its_ledger_beside_a_returning_one…`, which is expected to fail).

@@ -434,6 +434,27 @@ fn a_backup_shows_an_empty_start_of_all_nodes_although_it_has_lost_its_ledger() 
 }
 
 #[test]
+#[should_panic(expected = "one node's damage has closed a space")]
+fn a_node_that_loses_its_ledger_beside_a_returning_one_closes_nothing() {
+    let mut cluster = Cluster::new(3);
+    cluster.create_space("depot");
+    cluster.stop(2);
+    cluster.create_space("yard");
+    let backups = cluster.back_up();
+    ["ledger-0", "ledger-1"].into_iter().for_each(|name| backups[1].shared().remove(name).unwrap());
+    cluster.rewind(1, &backups[1]);
+    cluster.start(1);
+    cluster.run(seconds(2));
+    cluster.stop(0);
+    cluster.start(2);
+    cluster.run(seconds(2));
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    assert!((0..3).all(|node| cluster.status(node).closed_spaces == 0), "one node's damage has closed a space");
+}
+
+#[test]
 fn a_backup_shows_an_empty_start_of_all_nodes_even_if_they_have_been_wiped_again_in_turn() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
