@@ -12,6 +12,6 @@
 
 **Cost.** A device that has no reserve takes no writes with under 768 KiB free.
 
-**Left.** A quota does not show in the free room, so writes can still take that half there. So can another program. Neither has a test.
+**Left.** A quota does not show in the free room, so writes can still take that half there. So can another program. `a_second_narrowing_works_…although…` is expected to fail for each.
 
 **Test.** `full_disk::narrowing_works_after_one_that_has_freed_next_to_nothing` in `crates/replica`.

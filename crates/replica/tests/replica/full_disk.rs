@@ -1,20 +1,85 @@
 //! Narrowing is the way out of a full disk, whatever the app has done before.
 
 use instep_disk::SimDisk;
-use instep_model::{Role, Selection};
-use instep_replica::{Config, Replica, State};
-use instep_sim::{Options, Tablet, World, secs};
+use instep_model::{Role, Selection, SpaceId};
+use instep_replica::{Config, Replica, State, Target};
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
 
 use crate::{
     alone::{self, Alone},
     ty,
 };
 
+type Batch = Vec<(Target, Option<usize>)>;
+
+/// A world whose devices hold back as much of their disks as real ones.
+fn with_space() -> (World, SpaceId) {
+    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
+    let space = world.create_space();
+    (world, space)
+}
+
+/// A tablet that has synced once, and will have a fast link when it is back.
+fn offline_tablet(types: &[&str]) -> (World, Tablet) {
+    let (mut world, space) = with_space();
+    let tablet = world.join(space, types);
+    world.set_link(tablet, Link::LAN);
+    world.sync(tablet);
+    world.isolate(tablet);
+    (world, tablet)
+}
+
+/// A device fits its flushes to the disk that it is opened on.
+fn restart(world: &mut World, tablet: Tablet) {
+    world.crash(tablet, Crash::Kill);
+    world.start(tablet);
+}
+
+fn new_orders(count: usize, bytes: usize) -> Batch {
+    vec![(Target::Create(ty("order")), Some(bytes)); count]
+}
+
+fn write_until_full(world: &mut World, tablet: Tablet, batch: &Batch) {
+    while world.write_batch(tablet, batch.clone()).is_ok() {
+        world.run_for(ms(20));
+    }
+}
+
+/// Writes ever shorter orders, until not even an empty one fits.
+fn write_in_all_crumbs(world: &mut World, tablet: Tablet) {
+    for bytes in [4000, 100, 0] {
+        world.run_for(secs(2));
+        while world.try_create(tablet, "order", Some(bytes)).is_ok() {
+            world.run_for(ms(10));
+        }
+    }
+}
+
+fn try_select(world: &mut World, tablet: Tablet, types: &[&str]) -> instep_replica::Result<()> {
+    let selection = Selection::from_iter(types.iter().map(|name| ty(name)));
+    world.call(tablet, |replica, now| replica.select(tablet.space, selection, now)).map(drop)
+}
+
+#[track_caller]
+fn wait_until_saved(world: &mut World, tablet: Tablet) {
+    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+}
+
+#[track_caller]
+fn get_in_step(world: &mut World, tablet: Tablet) {
+    world.heal();
+    world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+}
+
+/// The length of all files whose paths have `part` in them.
+fn file_bytes(world: &World, tablet: Tablet, part: &str) -> u64 {
+    world.disk(tablet).files().into_iter().filter(|(path, _)| path.contains(part)).map(|(_, len)| len).sum()
+}
+
 #[test]
 fn narrowing_works_after_repeated_joins_and_beside_more_pins_than_the_reserve_holds() {
     for (pins, joins) in [(300, 0), (0, 4)] {
-        let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-        let space = world.create_space();
+        let (mut world, space) = with_space();
         let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["photo", "order"]));
         let photos = Vec::from_iter((0..1500).map(|_| world.try_create(office, "photo", Some(10_000)).unwrap().object));
         world.sync(office);
@@ -25,18 +90,9 @@ fn narrowing_works_after_repeated_joins_and_beside_more_pins_than_the_reserve_ho
         world.run_for(secs(5));
         world.isolate(tablet);
         world.set_free_bytes(tablet, Some(0));
-        let select = |world: &mut World, types: &[&str]| {
-            let selection = Selection::from_iter(types.iter().map(|name| ty(name)));
-            world.call(tablet, |replica, now| replica.select(space, selection, now))
-        };
         for _ in 0..joins {
-            for bytes in [4000, 100, 0] {
-                world.run_for(secs(2));
-                while world.try_create(tablet, "order", Some(bytes)).is_ok() {
-                    world.run_for(instep_sim::ms(10));
-                }
-            }
-            select(&mut world, &["photo", "order"]).unwrap();
+            write_in_all_crumbs(&mut world, tablet);
+            try_select(&mut world, tablet, &["photo", "order"]).unwrap();
         }
         world.run_for(secs(2));
         let before = world.disk(tablet).used_bytes();
@@ -55,37 +111,29 @@ fn narrowing_works_after_repeated_joins_and_beside_more_pins_than_the_reserve_ho
 #[test]
 fn a_backlog_that_takes_most_of_the_disk_gives_its_room_to_its_content() {
     for spare_mib in [14, 20] {
-        let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-        let space = world.create_space();
-        let tablet = world.join(space, &["order"]);
-        world.set_link(tablet, instep_sim::Link::LAN);
-        world.sync(tablet);
-        world.isolate(tablet);
+        let (mut world, tablet) = offline_tablet(&["order"]);
         world.set_free_bytes(tablet, Some(100 << 20));
-        world.crash(tablet, instep_sim::Crash::Kill);
-        world.start(tablet);
+        restart(&mut world, tablet);
         for _ in 0..400 {
-            world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(8000)); 10]).unwrap();
-            world.run_for(instep_sim::ms(50));
+            world.write_batch(tablet, new_orders(10, 8000)).unwrap();
+            world.run_for(ms(50));
         }
         world.run_for(secs(10));
         world.set_free_bytes(tablet, Some(spare_mib << 20));
-        world.heal();
-        world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+        get_in_step(&mut world, tablet);
     }
 }
 
 #[test]
 fn a_backlog_that_is_saved_from_a_tight_disk_sets_no_object_back() {
-    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-    let space = world.create_space();
+    let (mut world, space) = with_space();
     let tablet = world.join(space, &["order"]);
     let mut orders = Vec::from_iter((0..40).map(|_| world.create(tablet, "order").object));
     world.sync(tablet);
     world.isolate(tablet);
     let mut edits = Vec::new();
     for order in &orders {
-        world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(8000)); 8]).unwrap();
+        world.write_batch(tablet, new_orders(8, 8000)).unwrap();
         edits.push(world.edit(tablet, *order));
     }
     // These are new to the cluster, and would come back oldest change first.
@@ -98,7 +146,7 @@ fn a_backlog_that_is_saved_from_a_tight_disk_sets_no_object_back() {
     world.set_free_bytes(tablet, Some(5 << 20));
     world.run_for(secs(2));
     world.heal();
-    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    wait_until_saved(&mut world, tablet);
     world.run_for(secs(10));
     for (order, edit) in orders.into_iter().zip(edits) {
         assert!(world.replica(tablet).entry(space, order).unwrap().held_heads.has(&edit), "an own edit is undone");
@@ -108,21 +156,12 @@ fn a_backlog_that_is_saved_from_a_tight_disk_sets_no_object_back() {
 #[test]
 fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
     for (bytes, count) in [(8000, 1), (2000, 50)] {
-        let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-        let space = world.create_space();
-        let tablet = world.join(space, &["order"]);
-        world.set_link(tablet, instep_sim::Link::LAN);
-        world.sync(tablet);
-        world.isolate(tablet);
+        let (mut world, tablet) = offline_tablet(&["order"]);
         world.set_free_bytes(tablet, Some(50 << 20));
-        world.crash(tablet, instep_sim::Crash::Kill);
-        world.start(tablet);
-        let batch = vec![(instep_replica::Target::Create(ty("order")), Some(bytes)); count];
-        while world.write_batch(tablet, batch.clone()).is_ok() {
-            world.run_for(instep_sim::ms(20));
-        }
-        world.heal();
-        world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+        restart(&mut world, tablet);
+        let batch = new_orders(count, bytes);
+        write_until_full(&mut world, tablet, &batch);
+        get_in_step(&mut world, tablet);
     }
 }
 
@@ -141,13 +180,12 @@ enum Limit {
 /// Writes batches of `count` changes of so many `bytes` offline, to new objects or to old ones, until the disk is full.
 fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: bool) -> (World, Tablet) {
     let room_bytes = room_mib << 20;
-    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-    let space = world.create_space();
+    let (mut world, space) = with_space();
     let tablet = world.join(space, &["order"]);
-    world.set_link(tablet, instep_sim::Link::LAN);
+    world.set_link(tablet, Link::LAN);
     let target = |_| match are_edits {
-        true => instep_replica::Target::Append { object: world.create(tablet, "order").object, parents: None },
-        false => instep_replica::Target::Create(ty("order")),
+        true => Target::Append { object: world.create(tablet, "order").object, parents: None },
+        false => Target::Create(ty("order")),
     };
     let batch = Vec::from_iter((0..count).map(target).map(|target| (target, Some(bytes))));
     world.sync(tablet);
@@ -161,10 +199,9 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
         Limit::Disk | Limit::Unreserved => world.set_free_bytes(tablet, Some(room_bytes)),
         Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * room_bytes)),
     }
-    world.crash(tablet, instep_sim::Crash::Kill);
-    world.start(tablet);
+    restart(&mut world, tablet);
     while disk.used_bytes() < room_bytes + (2 << 20) && world.write_batch(tablet, batch.clone()).is_ok() {
-        world.run_for(instep_sim::ms(20));
+        world.run_for(ms(20));
     }
     if limit == Limit::Neighbour {
         world.set_free_bytes(tablet, Some(0));
@@ -172,12 +209,10 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
     // Trying again takes whatever room a flush or a merge has freed.
     for _ in 0..20 {
         world.run_for(secs(1));
-        while world.write_batch(tablet, batch.clone()).is_ok() {
-            world.run_for(instep_sim::ms(20));
-        }
+        write_until_full(&mut world, tablet, &batch);
     }
     if limit == Limit::Unreserved {
-        world.crash(tablet, instep_sim::Crash::Kill);
+        world.crash(tablet, Crash::Kill);
         disk.shared().remove("reserve-for-outbox").unwrap();
         world.set_free_bytes(tablet, Some(0));
         world.start(tablet);
@@ -187,9 +222,8 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
 
 fn fill_and_save(limit: Limit, room_mib: u64, batch: (usize, usize), are_edits: bool) {
     let (mut world, tablet) = fill(limit, room_mib, batch, are_edits);
-    world.heal();
-    world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
-    assert!(world.disk(tablet).files().iter().all(|(path, len)| path != "reserve-for-outbox" || *len == 0));
+    get_in_step(&mut world, tablet);
+    assert_eq!(file_bytes(&world, tablet, "reserve-for-outbox"), 0);
 }
 
 #[test]
@@ -212,21 +246,18 @@ fn a_backlog_leaves_a_disk_that_another_program_has_filled() {
 #[test]
 fn writes_between_short_spells_online_do_not_use_up_the_reserve() {
     let (mut world, tablet) = fill(Limit::Disk, 50, (100, 300), false);
-    let batch = vec![(instep_replica::Target::Create(ty("order")), Some(100)); 300];
+    let batch = new_orders(300, 100);
     for _ in 0..8 {
         let unsaved = world.status(tablet).unsaved;
         world.heal();
         world.wait_until("some are saved", secs(60), |world| world.status(tablet).unsaved < unsaved.max(1));
         world.isolate(tablet);
         for _ in 0..3 {
-            while world.write_batch(tablet, batch.clone()).is_ok() {
-                world.run_for(instep_sim::ms(20));
-            }
+            write_until_full(&mut world, tablet, &batch);
             world.run_for(secs(10));
         }
     }
-    world.heal();
-    world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+    get_in_step(&mut world, tablet);
 }
 
 /// An open bug: see journal/bugs/writes-fail-beside-free-room-during-a-loan.md.
@@ -234,14 +265,12 @@ fn writes_between_short_spells_online_do_not_use_up_the_reserve() {
 #[should_panic(expected = "writes fail beside free room")]
 fn writes_resume_during_a_loan_once_there_is_room() {
     let (mut world, tablet) = fill(Limit::Disk, 50, (100, 300), false);
-    let kept = |world: &World| {
-        world.disk(tablet).files().into_iter().find(|(path, _)| path == "reserve-for-outbox").map_or(0, |(_, len)| len)
-    };
+    let kept = |world: &World| file_bytes(world, tablet, "reserve-for-outbox");
     let before = kept(&world);
     world.heal();
     for _ in 0..100 {
         world.set_free_bytes(tablet, Some(0));
-        world.run_for(instep_sim::ms(20));
+        world.run_for(ms(20));
     }
     assert!(kept(&world) + (5 << 20) < before, "too little is on loan");
     world.isolate(tablet);
@@ -252,13 +281,12 @@ fn writes_resume_during_a_loan_once_there_is_room() {
 
 #[test]
 fn a_retry_that_does_not_fit_changes_nothing_and_holds_up_nothing() {
-    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-    let space = world.create_space();
+    let (mut world, space) = with_space();
     let tablet = world.join(space, &["order"]);
     world.sync(tablet);
     world.isolate(tablet);
     for _ in 0..25 {
-        world.write_batch(tablet, vec![(instep_replica::Target::Create(ty("order")), Some(4000)); 20]).unwrap();
+        world.write_batch(tablet, new_orders(20, 4000)).unwrap();
     }
     let change = world.grant(&[tablet], None);
     world.wait_saved(change);
@@ -308,9 +336,15 @@ fn a_backlog_leaves_a_quota_of_24_mib_where_files_cannot_have_holes() {
 
 /// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
 #[test]
-#[should_panic(expected = "all is saved and present")]
+#[should_panic(expected = "flushed commits keep the quota used up")]
 fn a_backlog_leaves_a_smaller_quota_where_files_cannot_have_holes() {
-    fill_and_save(Limit::QuotaWithoutHoles, 8, (4000, 20), false);
+    let (mut world, tablet) = fill(Limit::QuotaWithoutHoles, 8, (4000, 20), false);
+    world.heal();
+    let is_in_step = world.run_until(secs(180), |world| world.status(tablet).in_step).is_some();
+    let status = world.status(tablet);
+    let is_stuck = status.unsaved == 0 && status.storage_full && file_bytes(&world, tablet, "commits/") > 3 << 20;
+    assert!(!is_stuck, "flushed commits keep the quota used up");
+    assert!(is_in_step, "{status:?}");
 }
 
 #[test]
@@ -320,13 +354,12 @@ fn a_backlog_that_has_no_reserve_leaves_a_full_disk() {
 
 #[test]
 fn a_backlog_that_has_no_reserve_outlasts_crashes_while_it_leaves() {
-    use instep_sim::Crash;
     for (seed, how) in [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss].into_iter().enumerate() {
         let (mut world, tablet) = fill(Limit::Unreserved, 50, (4000, 20), false);
         let written = world.status(tablet).unsaved;
         world.heal();
         for round in 0..30 {
-            world.crash_after_writes(tablet, 20 + 7 * round + seed as u64, how, instep_sim::ms(100));
+            world.crash_after_writes(tablet, 20 + 7 * round + seed as u64, how, ms(100));
             world.run_for(secs(1));
         }
         world.end_faults();
@@ -338,8 +371,7 @@ fn a_backlog_that_has_no_reserve_outlasts_crashes_while_it_leaves() {
 
 /// Whether the records and their spares have given back all but a few mebibytes.
 fn are_records_gone(world: &World, tablet: Tablet) -> bool {
-    let runs = world.disk(tablet).files().into_iter().filter(|(path, _)| path.contains("meta-"));
-    runs.map(|(_, len)| len).sum::<u64>() < 4 << 20
+    file_bytes(world, tablet, "meta-") < 4 << 20
 }
 
 /// Saves a backlog of tiny writes that has no reserve, from a disk that has so much free.
@@ -347,7 +379,7 @@ fn save_unreserved(free_mib: u64) -> (World, Tablet) {
     let (mut world, tablet) = fill(Limit::Unreserved, 130, (100, 500), false);
     world.set_free_bytes(tablet, Some(free_mib << 20));
     world.heal();
-    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    wait_until_saved(&mut world, tablet);
     world.run_until(secs(120), |world| are_records_gone(world, tablet));
     (world, tablet)
 }
@@ -369,19 +401,14 @@ fn a_backlog_of_tiny_writes_that_has_no_reserve_leaves_a_disk_with_no_room_for_i
 /// A tablet that has taken photos offline until its disk was full, or until another program filled it.
 fn fill_with_photos(limit: Limit, bytes: usize) -> (World, Tablet) {
     println!("{limit:?}, photos of {bytes} bytes");
-    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-    let space = world.create_space();
-    let tablet = world.join(space, &["photo", "order"]);
-    world.set_link(tablet, instep_sim::Link::LAN);
-    world.sync(tablet);
-    world.isolate(tablet);
+    let (mut world, tablet) = offline_tablet(&["photo", "order"]);
     match limit {
         Limit::Quota => world.set_quota(tablet, 20 << 20),
         Limit::Neighbour => {}
         _ => world.set_free_bytes(tablet, Some(20 << 20)),
     }
     while world.disk(tablet).used_bytes() < 30 << 20 && world.try_create(tablet, "photo", Some(bytes)).is_ok() {
-        world.run_for(instep_sim::ms(20));
+        world.run_for(ms(20));
     }
     // The half of the reserve that a full disk frees is taken too.
     for _ in 0..2 * u8::from(limit != Limit::Quota) {
@@ -399,7 +426,7 @@ fn photos_that_have_filled_the_disk_give_their_room_back_once_they_are_saved_and
         world.isolate(tablet);
         let orders = Vec::from_iter((0..500).map(|_| world.create(office, "order").object));
         world.heal();
-        world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+        wait_until_saved(&mut world, tablet);
         world.select(tablet, &["order"]);
         world.run_for(secs(60));
         assert!(world.disk(tablet).used_bytes() < 6 << 20, "the photos keep their room");
@@ -410,13 +437,13 @@ fn photos_that_have_filled_the_disk_give_their_room_back_once_they_are_saved_and
 /// Saves and deselects photos that have filled the disk, while something tries to `take` all room that comes free.
 fn save_photos_while(take: impl Fn(&mut World, Tablet)) {
     let (mut world, tablet) = fill_with_photos(Limit::Disk, 100_000);
-    world.set_link(tablet, instep_sim::Link { delay: instep_sim::ms(100), ..instep_sim::Link::LAN });
+    world.set_link(tablet, Link { delay: ms(100), ..Link::LAN });
     world.heal();
     for _ in 0..1000 {
         take(&mut world, tablet);
-        world.run_for(instep_sim::ms(20));
+        world.run_for(ms(20));
     }
-    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    wait_until_saved(&mut world, tablet);
     world.select(tablet, &["order"]);
     world.run_for(secs(60));
     assert!(world.disk(tablet).used_bytes() < 6 << 20, "the photos keep their room");
@@ -434,25 +461,25 @@ fn photos_give_their_room_back_although_another_program_takes_what_is_lent() {
     save_photos_while(|world, tablet| world.set_free_bytes(tablet, Some(0)));
 }
 
-#[test]
-fn narrowing_works_after_one_that_has_freed_next_to_nothing() {
-    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-    let space = world.create_space();
+/// An offline tablet that has one memo, and 9 MB of saved photos.
+fn with_saved_photos() -> (World, Tablet) {
+    let (mut world, space) = with_space();
     let tablet = world.join(space, &["photo", "order", "memo"]);
     world.create(tablet, "memo");
     (0..30).for_each(|_| _ = world.try_create(tablet, "photo", Some(300_000)).unwrap());
     world.sync(tablet);
     world.run_for(secs(5));
     world.isolate(tablet);
+    (world, tablet)
+}
+
+#[test]
+fn narrowing_works_after_one_that_has_freed_next_to_nothing() {
+    let (mut world, tablet) = with_saved_photos();
     world.set_free_bytes(tablet, Some(0));
     let before = world.disk(tablet).used_bytes();
     for types in [&["photo", "order"][..], &["order"]] {
-        for bytes in [4000, 100, 0] {
-            world.run_for(secs(2));
-            while world.try_create(tablet, "order", Some(bytes)).is_ok() {
-                world.run_for(instep_sim::ms(10));
-            }
-        }
+        write_in_all_crumbs(&mut world, tablet);
         // Another program takes the crumbs, so that the first narrowing needs the reserve.
         if types.len() == 2 {
             world.set_free_bytes(tablet, Some(0));
@@ -468,6 +495,43 @@ fn narrowing_works_after_one_that_has_freed_next_to_nothing() {
     world.try_create(tablet, "order", Some(100)).unwrap();
 }
 
+/// Deselects the memo with the last of the reserve, and the photos after something has tried to `take` all that is free.
+fn narrow_twice(fill: impl Fn(&mut World, Tablet), take: impl Fn(&mut World, Tablet)) {
+    let (mut world, tablet) = with_saved_photos();
+    fill(&mut world, tablet);
+    write_in_all_crumbs(&mut world, tablet);
+    fill(&mut world, tablet);
+    world.select(tablet, &["photo", "order"]);
+    assert_eq!(file_bytes(&world, tablet, "reserve"), 0, "the first narrowing has not needed the reserve");
+    take(&mut world, tablet);
+    let outcome = try_select(&mut world, tablet, &["order"]);
+    assert!(!matches!(outcome, Err(instep_replica::Error::StorageFull)), "the second narrowing has no room");
+    outcome.unwrap();
+}
+
+/// An open bug: see journal/bugs/second-narrowing-fails-on-a-full-disk.md.
+#[test]
+#[should_panic(expected = "the second narrowing has no room")]
+fn a_second_narrowing_works_although_another_program_takes_what_the_first_was_given() {
+    let fill = |world: &mut World, tablet| world.set_free_bytes(tablet, Some(0));
+    narrow_twice(fill, |world, tablet| {
+        world.run_for(secs(2));
+        fill(world, tablet);
+    });
+}
+
+/// The same open bug.
+#[test]
+#[should_panic(expected = "the second narrowing has no room")]
+fn a_second_narrowing_works_under_a_quota_although_the_app_writes_in_between() {
+    narrow_twice(|world, tablet| world.set_quota(tablet, 0), write_in_all_crumbs);
+}
+
+#[test]
+fn a_second_narrowing_works_under_a_quota_if_the_app_does_not_write_in_between() {
+    narrow_twice(|world, tablet| world.set_quota(tablet, 0), |world, _| world.run_for(secs(6)));
+}
+
 /// An open bug: see journal/bugs/saved-photos-keep-the-disk-full.md. Without the photos there is room for all these heads.
 #[test]
 #[should_panic(expected = "the photos keep their room")]
@@ -476,11 +540,11 @@ fn photos_give_their_room_back_although_the_missed_heads_take_more_than_the_rese
     let office = world.join(tablet.space, &["log"]);
     world.isolate(tablet);
     for _ in 0..5 {
-        world.write_batch(office, vec![(instep_replica::Target::Create(ty("log")), None); 10_000]).unwrap();
+        world.write_batch(office, vec![(Target::Create(ty("log")), None); 10_000]).unwrap();
         world.sync(office);
     }
     world.heal();
-    world.wait_until("all is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+    wait_until_saved(&mut world, tablet);
     world.select(tablet, &["order"]);
     world.run_for(secs(60));
     let has_photos = world.disk(tablet).files().iter().any(|(path, _)| path.starts_with("payloads/"));
@@ -501,8 +565,7 @@ fn photos_that_have_filled_the_disk_are_refused_if_their_author_is_revoked() {
 
 #[test]
 fn a_backlog_that_is_spread_over_many_spaces_leaves_a_disk_that_it_has_filled() {
-    let mut world = World::new(Options { reserve_bytes: None, ..Options::large(6) });
-    let space = world.create_space();
+    let (mut world, space) = with_space();
     let first = world.join(space, &["order"]);
     let mut tablets = vec![first];
     for _ in 1..20 {
@@ -512,17 +575,15 @@ fn a_backlog_that_is_spread_over_many_spaces_leaves_a_disk_that_it_has_filled() 
         world.select(tablet, &["order"]);
         tablets.push(tablet);
     }
-    world.set_link(first, instep_sim::Link::LAN);
+    world.set_link(first, Link::LAN);
     tablets.iter().for_each(|tablet| _ = world.sync(*tablet));
     world.isolate(first);
     world.set_free_bytes(first, Some(60 << 20));
-    world.crash(first, instep_sim::Crash::Kill);
-    world.start(first);
-    let (batch, mut writers) =
-        (vec![(instep_replica::Target::Create(ty("order")), Some(4000)); 20], tablets.iter().cycle());
+    restart(&mut world, first);
+    let (batch, mut writers) = (new_orders(20, 4000), tablets.iter().cycle());
     for _ in 0..40 {
         while world.write_batch(*writers.next().unwrap(), batch.clone()).is_ok() {
-            world.run_for(instep_sim::ms(20));
+            world.run_for(ms(20));
         }
         world.run_for(secs(1));
     }
