@@ -12,7 +12,7 @@ A device that has tried all owners in vain tries its last relay first, and a rel
 
 **What failed.** Telling the app only at a second denial, after all owners had been tried, took 12 to 39 s, since silent dials are slow to fail.
 
-**Found in the fix,** by a model testing it. The relay came first only if the draw of scouts had missed it, which in a cluster of six it never does. An idle node's redirect then ended the detour, and a round of silent owners takes long. The simulator's dials fail too quickly to show that, so the test is of the order alone (`route::the_last_relay_is_the_first_scout…`).
+**Found in the fix,** by a model testing it. The relay came first only if the draw of scouts had missed it, which in a cluster of six it never does. An idle node's redirect then ended the detour, and a round of silent owners takes long. The simulator's dials fail too quickly to show that, so the test is of the order alone (`route::the_last_relay_is_the_first_scout…`). It fails with the earlier draw.
 
 **Cost.** After a restore that has lost its grant, a device that reaches only a relay is called revoked until it reaches an owner. It is no member of that cluster meanwhile.
 

@@ -1,9 +1,11 @@
 //! Two sound owners go on unattended, whatever has happened to the third.
 
-use instep_model::SpaceId;
-use instep_node::{Wait, WaitCause};
+use std::time::Duration;
 
-use crate::network::{Cluster, seconds};
+use instep_model::{ClusterMap, SpaceId};
+use instep_node::{AdminRequest, Transition, Wait, WaitCause};
+
+use crate::network::{Cluster, admin, info, seconds};
 
 fn with_space() -> (Cluster, SpaceId) {
     let mut cluster = Cluster::new(3);
@@ -11,6 +13,35 @@ fn with_space() -> (Cluster, SpaceId) {
     cluster.write(0, space, 2, 100_000);
     cluster.run(seconds(2));
     (cluster, space)
+}
+
+/// The nodes are all down for a moment.
+fn restart(cluster: &mut Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|node| cluster.stop(*node));
+    nodes.iter().for_each(|node| cluster.start(*node));
+}
+
+/// Node 0 then has changes that node 1 has no room for.
+#[track_caller]
+fn fill_the_partners_disk(cluster: &mut Cluster, space: SpaceId) {
+    let disk = cluster.machines[1].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let stuck = Vec::from_iter((0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)));
+    cluster.offer(0, space, &stuck);
+    cluster.run(seconds(3));
+    assert!(cluster.status(0).unsaved > 0 && cluster.status(1).storage_full);
+}
+
+/// Node 0 begins a clean stop while `peer` is away for a moment, and may stop within `limit` of its return.
+#[track_caller]
+fn prepare_to_stop_while_relinking(cluster: &mut Cluster, peer: usize, limit: Duration) {
+    cluster.freeze(peer);
+    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+    let has_stopped = cluster.within(seconds(1) / 5, |it| it.node(0).may_stop()).is_some();
+    cluster.thaw(peer);
+    if !has_stopped {
+        cluster.until("it may stop", limit, |it| it.node(0).may_stop());
+    }
 }
 
 #[track_caller]
@@ -23,8 +54,7 @@ fn assert_saves(cluster: &mut Cluster, node: usize, space: SpaceId) {
 fn assert_saves_after_a_clean_restart(cluster: &mut Cluster, space: SpaceId) {
     cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
     cluster.until("it may stop", seconds(4), |it| it.node(0).may_stop());
-    cluster.stop(0);
-    cluster.start(0);
+    restart(cluster, &[0]);
     assert_saves(cluster, 0, space);
 }
 
@@ -46,15 +76,8 @@ fn a_clean_stop_beside_a_dead_node_waits_for_a_partner_whose_links_are_being_mad
     let (mut cluster, space) = with_space();
     cluster.stop(2);
     cluster.run(seconds(5));
-    cluster.freeze(1);
-    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
-    let has_stopped = cluster.within(seconds(1) / 5, |it| it.node(0).may_stop()).is_some();
-    cluster.thaw(1);
-    if !has_stopped {
-        cluster.until("it may stop", seconds(2), |it| it.node(0).may_stop());
-    }
-    cluster.stop(0);
-    cluster.start(0);
+    prepare_to_stop_while_relinking(&mut cluster, 1, seconds(2));
+    restart(&mut cluster, &[0]);
     assert_saves(&mut cluster, 0, space);
 }
 
@@ -94,13 +117,7 @@ fn a_clean_stop_among_sound_peers_takes_a_round_trip_and_pledges_nothing() {
 #[test]
 fn a_clean_stop_pledges_nothing_against_a_peer_whose_links_are_being_made_again() {
     let (mut cluster, space) = with_space();
-    cluster.freeze(2);
-    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
-    let has_stopped = cluster.within(seconds(1) / 5, |it| it.node(0).may_stop()).is_some();
-    cluster.thaw(2);
-    if !has_stopped {
-        cluster.until("it may stop", seconds(1), |it| it.node(0).may_stop());
-    }
+    prepare_to_stop_while_relinking(&mut cluster, 2, seconds(1));
     cluster.stop(0);
     cluster.run(seconds(1));
     assert_saves(&mut cluster, 2, space);
@@ -112,15 +129,9 @@ fn a_partner_whose_disk_is_full_lets_the_other_go_on_with_the_third() {
         let (mut cluster, space) = with_space();
         cluster.stop_for_long(2);
         cluster.write(0, space, 1, 100_000);
-        restarts.iter().for_each(|node| cluster.stop(*node));
-        restarts.iter().for_each(|node| cluster.start(*node));
+        restart(&mut cluster, restarts);
         cluster.until_ready();
-        let disk = cluster.machines[1].disk.clone();
-        disk.set_capacity(Some(disk.used_bytes()));
-        let stuck: Vec<_> = (0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)).collect();
-        cluster.offer(0, space, &stuck);
-        cluster.run(seconds(3));
-        assert!(cluster.status(0).unsaved > 0 && cluster.status(1).storage_full);
+        fill_the_partners_disk(&mut cluster, space);
 
         cluster.start(2);
         assert_saves(&mut cluster, 2, space);
@@ -137,13 +148,7 @@ fn the_third_goes_on_with_the_one_partner_that_it_reaches() {
         cluster.wait_for_notes(2);
         cluster.write(0, space, 1, 100_000);
         if is_full {
-            let disk = cluster.machines[1].disk.clone();
-            disk.set_capacity(Some(disk.used_bytes()));
-            let stuck =
-                Vec::from_iter((0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)));
-            cluster.offer(0, space, &stuck);
-            cluster.run(seconds(3));
-            assert!(cluster.status(0).unsaved > 0 && cluster.status(1).storage_full);
+            fill_the_partners_disk(&mut cluster, space);
         }
         cluster.blocked.clear();
         cluster.cut(1, 2);
@@ -166,8 +171,7 @@ fn partners_pledge_again_if_the_third_is_back_for_one_of_them_and_then_dies() {
     cluster.run(seconds(4));
     assert_eq!(cluster.status(2).waits, [Wait { peer: 1, cause: WaitCause::Pledge }]);
     cluster.stop_for_long(2);
-    cluster.stop(0);
-    cluster.start(0);
+    restart(&mut cluster, &[0]);
     assert_saves(&mut cluster, 0, space);
 }
 
@@ -194,15 +198,13 @@ fn a_node_that_is_added_beside_a_dead_one_is_pledged_to_at_once() {
     for crashing in [0, 1, 3] {
         let (mut cluster, spaces) = beside_the_dead();
         // Neither has been up for long enough to pledge by its own clock.
-        (0..2).for_each(|node| cluster.stop(node));
-        (0..2).for_each(|node| cluster.start(node));
+        restart(&mut cluster, &[0, 1]);
         cluster.until_ready();
         cluster.propose(0, &[0, 1, 2, 3]);
         cluster.start(3);
         cluster.until("the map has changed", seconds(70), Cluster::has_changed_map);
         cluster.run(seconds(1));
-        cluster.stop(crashing);
-        cluster.start(crashing);
+        restart(&mut cluster, &[crashing]);
         assert_all_save(&mut cluster, &spaces);
     }
 }
@@ -224,8 +226,7 @@ fn a_map_is_not_sealed_while_a_second_node_is_down() {
 fn joined_beside_the_dead() -> (Cluster, Vec<SpaceId>) {
     let (mut cluster, spaces) = beside_the_dead();
     // The step waits for 30 s from here.
-    (0..2).for_each(|node| cluster.stop(node));
-    (0..2).for_each(|node| cluster.start(node));
+    restart(&mut cluster, &[0, 1]);
     cluster.until_ready();
     cluster.propose(0, &[0, 1, 2, 3]);
     cluster.start(3);
@@ -256,6 +257,43 @@ fn spaces_go_on_saving_if_a_dead_new_node_is_removed_beside_a_dead_old_one() {
     spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
 }
 
+/// It could lose its folder, and would then vote a second time without asking the dead one what it had voted for.
+#[test]
+fn a_new_node_does_not_vote_on_a_further_map_before_the_seal() {
+    let (mut cluster, _) = beside_the_dead();
+    // Node 4 does not start, so nothing is sealed.
+    cluster.propose(0, &[0, 1, 2, 3, 4]);
+    cluster.start(3);
+    cluster.run(seconds(20));
+    let successor = |nodes: &[usize]| cluster.map.successor(&admin(), nodes.iter().copied().map(info).collect());
+    let mut rivals = [&[0, 1, 3][..], &[0, 1, 3, 4]].map(|nodes| successor(nodes).unwrap());
+    // The higher hash wins unless the other has been chosen already, which takes the new node's vote.
+    rivals.sort_by_key(ClusterMap::hash);
+    for rival in &rivals {
+        cluster.ask(0, &admin(), &AdminRequest::Propose(rival.clone()));
+        cluster.run(seconds(5));
+    }
+    assert!(cluster.status(3).transition.is_some_and(|it| !it.sealed));
+    cluster.start(4);
+    cluster.until("one is in force", seconds(70), |it| rivals.contains(&it.status(0).map));
+    assert!(cluster.status(0).map == rivals[1], "the new node has voted");
+}
+
+/// Until then it may start on an empty folder as if it had promised nothing.
+#[test]
+fn a_new_node_pledges_only_once_two_old_ones_have_told_of_their_seals() {
+    let (mut cluster, spaces) = joined_beside_the_dead();
+    cluster.run(seconds(18));
+    // An old node that cannot see its partner's seal tells of its own only after 2 s.
+    cluster.cut(0, 1);
+    cluster.until("it is sealed", seconds(30), |it| it.status(3).transition.is_some_and(|it| it.sealed));
+    let has_pledged = |it: &Cluster| it.status(3).can_restart_without == [2];
+    assert_eq!(cluster.within(seconds(1), has_pledged), None, "the new node has pledged");
+    cluster.until("it pledges", seconds(3), has_pledged);
+    cluster.blocked.clear();
+    assert_all_save(&mut cluster, &spaces);
+}
+
 /// Node 3 has never started, and its removal is proposed.
 fn mistyped_beside_the_dead() -> (Cluster, Vec<SpaceId>) {
     let (mut cluster, spaces) = beside_the_dead();
@@ -268,9 +306,14 @@ fn mistyped_beside_the_dead() -> (Cluster, Vec<SpaceId>) {
 
 /// A known issue: a map that has been chosen cannot be abandoned.
 #[test]
-#[should_panic(expected = "the map has changed")]
+#[should_panic(expected = "the mistyped map waits for two absent nodes")]
 fn a_new_node_that_never_starts_can_be_removed_beside_a_dead_one() {
-    mistyped_beside_the_dead().0.until_changed();
+    let (mut cluster, spaces) = mistyped_beside_the_dead();
+    cluster.within(seconds(70), Cluster::has_changed_map);
+    spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
+    let is_stuck = |it: Transition| it.target.node(3).is_some() && !it.sealed && it.waiting_for == [2, 3];
+    assert!(!cluster.status(0).transition.is_some_and(is_stuck), "the mistyped map waits for two absent nodes");
+    assert!(cluster.has_changed_map());
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Two pledged owners that restart while no owner has some large payloads.
 
 use instep_disk::{Disk, SimDisk};
-use instep_node::AdminRequest;
+use instep_model::NodeIndex;
+use instep_node::{AdminRequest, Wait, WaitCause};
 
 use crate::network::{Cluster, STEP, admin, seconds};
 
@@ -106,7 +107,7 @@ fn a_node_that_has_heard_of_a_payloads_return_does_not_recall_its_loss() {
 
 /// A known issue: the ledger names a space's lost payloads only as a whole.
 #[test]
-#[should_panic(expected = "both are ready")]
+#[should_panic(expected = "both wait for a payload that they knew to be lost")]
 fn both_can_restart_while_one_of_several_lost_payloads_is_coming_back() {
     let (mut cluster, payloads) = beside_the_dead(2);
     cluster.machines[1].held_label = Some("sync payloads");
@@ -114,5 +115,12 @@ fn both_can_restart_while_one_of_several_lost_payloads_is_coming_back() {
     cluster.until_lost(&[1], 1);
     cluster.machines[1].held_label = None;
     cluster.restart_both();
-    cluster.until_both_are_ready();
+    cluster.run(seconds(10));
+    let is_waiting = |node: usize| {
+        let (status, partner) = (cluster.status(node), 1 - node as NodeIndex);
+        let waits = [Wait { peer: partner, cause: WaitCause::Payloads }, Wait { peer: 2, cause: WaitCause::Pledge }];
+        status.waits == waits && (status.missing_payloads, status.lost_payloads) == (1, 0)
+    };
+    assert!(!(0..2).all(is_waiting), "both wait for a payload that they knew to be lost");
+    assert!((0..2).all(|node| cluster.status(node).ready), "{:?}", [0, 1].map(|node| cluster.status(node)));
 }
