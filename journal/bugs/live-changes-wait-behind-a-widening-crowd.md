@@ -45,7 +45,9 @@ So `rings::live_changes_do_not_wait_behind_a_crowd…` has the simulator charge 
 | all three | 2.4 s | 13 s | over 120 s |
 
 At 30 ms a turn, an edit waits 2 s with the fix and 29 s without, but a `sync` 24 s even with it, against 0.07 s if nobody widens. `rings::nor_does_a_sync…` is expected to fail for that. No cost up to 50 ms made an edit wait over 2 s. No run showed a gain from content waiting for turns of bulk. The model has no sockets' threads.
-Its first form let the feed visit the saver only when it had no frame to make, unlike the serving thread, and showed 7 s of lag that was its own.
+Edits do wait once sending is dear too. At 30 ms a turn and 4 ms a kilobyte, eight times the above, one waits 42 s beside the crowd, and under 1 s before it widens. `rings::nor_do_live_changes…` is expected to fail for that.
+At 10 ms and 4 ms it waits 4.5 s, and at 100 ms and 0.5 ms 6 s. Whether the real node of one core waits for the same reason is not known.
+The model's first form let the feed visit the saver only when it had no frame to make, unlike the serving thread, and showed 7 s of lag that was its own.
 
 **Cost.** A widening tablet that has fallen behind shares its queue with that crowd, so on saturated nodes its own rounds can take seconds.
 Bulk and catch-ups stop while the sockets' threads are behind. Their rates on large machines have not been measured again.

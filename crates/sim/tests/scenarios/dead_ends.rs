@@ -239,7 +239,7 @@ fn an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link_between_the_o
 }
 
 #[test]
-#[should_panic(expected = "the photo is saved")]
+#[should_panic(expected = "half an album keeps the room that the photo needs")]
 fn half_an_album_gives_way_beside_a_dead_owner() {
     let (mut world, space, owners) = cluster(Options::large(1));
     let [leaver, other] = [(); 2].map(|()| world.join(space, &["photo"]));
@@ -251,7 +251,17 @@ fn half_an_album_gives_way_beside_a_dead_owner() {
     world.wait_until("most is uploaded", secs(30), |world| world.traffic(leaver).bytes_up > 9 * MB);
     world.wipe(leaver);
     let photo = world.try_create(other, "photo", Some(10 * MB)).unwrap().change;
-    world.wait_until("the photo is saved", secs(120), |world| world.is_saved(photo));
+    let is_saved = world.run_until(secs(120), |world| world.is_saved(photo)).is_some();
+    let has_album = |node: &Host| {
+        let files = world.disk(*node).files().into_iter().filter(|(path, _)| path.starts_with("payloads/"));
+        files.filter(|(_, len)| *len < 2 * MB as u64).count() >= 8
+    };
+    let is_turned_away = matches!(world.status(other).problem, Some(Problem::ClusterFull(_)));
+    assert!(
+        !(is_turned_away && owners[..2].iter().all(has_album)),
+        "half an album keeps the room that the photo needs"
+    );
+    assert!(is_saved);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Tablets in step, which follow a ring: what they cost, what is still checked, and how they get off it.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use instep_model::TreeId;
 use instep_replica::Link;
@@ -240,40 +240,80 @@ fn live_changes_do_not_wait_behind_a_crowd_that_widens_on_saturated_nodes() {
 
 /// An open bug: see journal/bugs/live-changes-wait-behind-a-widening-crowd.md.
 #[test]
-#[should_panic(expected = "the bystander has waited")]
+#[should_panic(expected = "a sync has waited")]
 fn nor_does_a_sync_on_nodes_that_are_three_times_as_slow() {
     stand_by_a_widening_crowd(30);
 }
 
+/// The same open bug, on nodes that also take eight times as long to send, as if their sockets shared their one core.
+#[test]
+#[should_panic(expected = "an edit has waited")]
+fn nor_do_live_changes_on_nodes_that_are_slow_to_send_too() {
+    let mut office = Office::beside_a_crowd(ServingCost { turn: ms(30), kilobyte: ms(4) });
+    for _ in 0..100 {
+        assert!(office.edit() < secs(1), "the nodes do not carry the live changes alone");
+        office.world.run_for(ms(100));
+    }
+    office.widen_the_crowd();
+    for _ in 0..100 {
+        let waited = office.edit();
+        assert!(waited < secs(5), "an edit has waited {waited:?}");
+        office.world.run_for(ms(100));
+    }
+}
+
+/// A writer of one order and a bystander who follows it, on nodes that also serve 150 tablets.
+struct Office {
+    world: World,
+    writer: Tablet,
+    bystander: Tablet,
+    crowd: Vec<Tablet>,
+    order: TreeId,
+}
+
+impl Office {
+    fn beside_a_crowd(cost: ServingCost) -> Self {
+        let (mut world, space, owners) = cluster(Options::large(4));
+        let (writer, bystander) = (world.join(space, &["order", "cad"]), world.join(space, &["order"]));
+        fill(&mut world, writer, "cad", 600, Some(1000));
+        let crowd = Vec::from_iter((0..150).map(|_| world.add_device(space)));
+        let grant = world.grant(&crowd, Some(instep_model::Role::Reader));
+        world.wait_saved(grant);
+        for tablet in &crowd {
+            world.set_link(*tablet, link(50.0, 60));
+            world.select(*tablet, &["order"]);
+        }
+        let order = world.create(writer, "order").object;
+        world.settle();
+        owners.into_iter().for_each(|node| world.set_serving_cost(node, cost));
+        Self { world, writer, bystander, crowd, order }
+    }
+
+    fn widen_the_crowd(&mut self) {
+        self.crowd.iter().for_each(|tablet| self.world.select(*tablet, &["order", "cad"]));
+    }
+
+    /// Gives how long the edit takes to reach the bystander.
+    fn edit(&mut self) -> Duration {
+        let edit = self.world.edit(self.writer, self.order);
+        self.world.wait_until("it comes", secs(60), |it| it.heads(self.bystander, self.order).has(&edit))
+    }
+}
+
 /// A node takes `turn_ms` to make the frames of one connection.
 fn stand_by_a_widening_crowd(turn_ms: u64) {
-    let (mut world, space, owners) = cluster(Options::large(4));
-    let (writer, bystander) = (world.join(space, &["order", "cad"]), world.join(space, &["order"]));
-    fill(&mut world, writer, "cad", 600, Some(1000));
-    let crowd = Vec::from_iter((0..150).map(|_| world.add_device(space)));
-    let grant = world.grant(&crowd, Some(instep_model::Role::Reader));
-    world.wait_saved(grant);
-    for tablet in &crowd {
-        world.set_link(*tablet, link(50.0, 60));
-        world.select(*tablet, &["order"]);
-    }
-    let order = world.create(writer, "order").object;
-    world.settle();
-    owners
-        .into_iter()
-        .for_each(|node| world.set_serving_cost(node, ServingCost { turn: ms(turn_ms), kilobyte: ms(1) / 2 }));
-
-    crowd.iter().for_each(|tablet| world.select(*tablet, &["order", "cad"]));
-    let (start, mut longest) = (world.now(), ms(0));
-    while crowd.iter().any(|tablet| world.status(*tablet).counts.pending > 0) {
-        let edit = world.edit(writer, order);
-        longest = longest.max(world.wait_until("it comes", secs(60), |it| it.heads(bystander, order).has(&edit)));
+    let mut office = Office::beside_a_crowd(ServingCost { turn: ms(turn_ms), kilobyte: ms(1) / 2 });
+    office.widen_the_crowd();
+    let start = office.world.now();
+    while office.crowd.iter().any(|tablet| office.world.status(*tablet).counts.pending > 0) {
+        let waited = office.edit();
+        assert!(waited < secs(5), "an edit has waited {waited:?}");
         // This takes it off its ring, so that its frames need turns, as a writer's often do.
-        longest = longest.max(world.sync(bystander));
-        assert!(longest < secs(5), "the bystander has waited {longest:?}");
-        assert!(world.now() < start + secs(120), "the crowd does not get its content");
+        let waited = office.world.sync(office.bystander);
+        assert!(waited < secs(5), "a sync has waited {waited:?}");
+        assert!(office.world.now() < start + secs(120), "the crowd does not get its content");
     }
-    assert!(world.now() > start + secs(15), "the nodes were not saturated");
+    assert!(office.world.now() > start + secs(15), "the nodes were not saturated");
 }
 
 #[test]
