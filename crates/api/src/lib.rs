@@ -17,8 +17,3 @@ pub use json_text::{JsonText, from_json};
 pub use routes::openapi;
 pub use server::{OFFLINE_HEADER, Server, VERSION, VERSION_HEADER};
 pub use text::as_utf8;
-
-pub(crate) fn m(n: &str) -> bool {
-    static M: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUT").unwrap_or_default());
-    *M == n
-}

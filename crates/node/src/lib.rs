@@ -57,8 +57,3 @@ pub use status::{
     AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };
 pub use verify::{is_node_folder, stored_address, verify};
-
-pub(crate) fn m(n: &str) -> bool {
-    static M: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUT").unwrap_or_default());
-    *M == n
-}

@@ -80,7 +80,7 @@ impl Saver {
 
     /// Takes whatever step has become possible.
     pub(crate) fn advance_transition(&mut self) {
-        let has_joined = crate::m("vote") || self.peers.has_joined(&self.shared);
+        let has_joined = self.peers.has_joined(&self.shared);
         let ledger = &mut self.shared.ledger;
         if !ledger.confirmed || ledger.layout.extra_lane().is_none() && ledger.agreement.proposals.is_empty() {
             return;

@@ -57,8 +57,3 @@ pub use view::{
     Unsaved,
 };
 pub use write_key::WriteKey;
-
-pub(crate) fn m(n: &str) -> bool {
-    static M: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUT").unwrap_or_default());
-    *M == n
-}

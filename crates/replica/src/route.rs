@@ -339,12 +339,6 @@ fn scouts(
     relay: Option<NodeIndex>,
     rng: &mut impl Rng,
 ) -> Vec<NodeIndex> {
-    if crate::m("scouts") {
-        let mut d = others.choose_multiple(rng, SCOUTS);
-        let relay = relay.filter(|it| !d.contains(it));
-        d.last_mut().into_iter().for_each(|first| *first = relay.unwrap_or(*first));
-        return d;
-    }
     let relay = others.clone().find(|node| Some(*node) == relay);
     let mut scouts =
         others.filter(|node| Some(*node) != relay).choose_multiple(rng, SCOUTS - usize::from(relay.is_some()));

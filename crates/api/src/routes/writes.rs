@@ -289,7 +289,7 @@ pub async fn unpin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>)
         space.unpin(object)?;
         match space.entry(object) {
             // A pin outlives an object that a restore of the cluster has dropped.
-            Err(gone @ device::Error::NotFound(_)) if !crate::m("unpin") => Err(gone.into()),
+            Err(gone @ device::Error::NotFound(_)) => Err(gone.into()),
             entry => once_done(entry.map(Entry::from)),
         }
     };

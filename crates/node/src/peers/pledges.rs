@@ -120,7 +120,7 @@ impl Peers {
     }
 
     pub(super) fn make_pledges(&mut self, shared: &Shared, lacking: &Lacking) {
-        if !crate::m("pledge") && !self.has_joined(shared) {
+        if !self.has_joined(shared) {
             return;
         }
         let stands = |(pair, pact): (&Pair, &super::votes::Pact)| {

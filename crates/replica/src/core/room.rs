@@ -76,9 +76,6 @@ impl DiskRoom {
 
     /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
     pub fn most_overlay_bytes(room: Room) -> usize {
-        if crate::m("overlay") {
-            return usize::MAX;
-        }
         (room.headroom_bytes() / 16).max(256 << 10) as usize
     }
 
@@ -87,18 +84,12 @@ impl DiskRoom {
     }
 
     pub fn is_tight(&self) -> bool {
-        self.room.free_bytes < TIGHT_BYTES
-            || self.reserve.bytes() < self.whole_bytes
-            || !crate::m("tightquota") && self.backlog.has_met_quota()
+        self.room.free_bytes < TIGHT_BYTES || self.reserve.bytes() < self.whole_bytes || self.backlog.has_met_quota()
     }
 
     /// How many bytes of bulk may be on their way.
     pub fn bulk_bytes(&self) -> u64 {
-        if self.level == Level::Content {
-            if crate::m("bulk") { u64::MAX } else { self.room.spare_bytes() / GROWTH }
-        } else {
-            0
-        }
+        if self.level == Level::Content { self.room.spare_bytes() / GROWTH } else { 0 }
     }
 
     /// Whether a step that takes so many bytes would fit, with the reserve.
@@ -109,19 +100,18 @@ impl DiskRoom {
     /// Whether the little that is free is the second half of the reserve. A step that was given it may have freed next
     /// to nothing, so local writes must leave it for the next.
     pub fn is_down_to_last_reserve(&self) -> bool {
-        !crate::m("last")
-            && self.reserve.bytes() < self.whole_bytes / 2
+        self.reserve.bytes() < self.whole_bytes / 2
             && self.disk.room().free_bytes.saturating_add(self.reserve.bytes()) < self.whole_bytes / 4 * 3
     }
 
     /// When to look again, if more room would change anything.
     pub fn next_look(&self) -> Option<Now> {
-        (!crate::m("nextlook") && self.bulk_bytes() == 0).then_some(self.look_at.0)
+        (self.bulk_bytes() == 0).then_some(self.look_at.0)
     }
 
     /// [`DiskRoom::look`], if time has passed or much has been `committed`.
     pub fn keep_time(&mut self, now: Now, committed: u64) {
-        if now >= self.look_at.0 || !crate::m("lookcommit") && committed >= self.look_at.1 {
+        if now >= self.look_at.0 || committed >= self.look_at.1 {
             self.look(now);
             self.look_at = (now + LOOK_EVERY, committed.saturating_add(1 + self.room.free_bytes / (4 * GROWTH)));
         }
@@ -131,18 +121,14 @@ impl DiskRoom {
         self.room = self.disk.room();
         let is_full =
             self.room.free_bytes.saturating_add(self.reserve.bytes()) < self.whole_bytes + self.whole_bytes / 4;
-        if !crate::m("lookshrink") && self.room.free_bytes < self.whole_bytes / 8 {
+        if self.room.free_bytes < self.whole_bytes / 8 {
             self.reserve.shrink_to(self.whole_bytes / 2);
         } else if !is_full && now >= self.refill_at && (self.is_refused || self.reserve.bytes() < self.whole_bytes) {
             self.refill(now);
         }
         self.level = match () {
             () if is_full || self.is_refused => Level::Nothing,
-            () if !crate::m("halfheadroom") && self.room.free_bytes < self.room.headroom_bytes() / 2
-                || !crate::m("loanheads") && self.backlog.is_on_loan(now) =>
-            {
-                Level::Heads
-            }
+            () if self.room.free_bytes < self.room.headroom_bytes() / 2 || self.backlog.is_on_loan(now) => Level::Heads,
             () => Level::Content,
         };
     }
@@ -151,24 +137,16 @@ impl DiskRoom {
     pub fn note_refusal(&mut self, now: Now) {
         if now >= self.refill_at {
             let is_again = now < self.refill_at + 2 * LONGEST_PAUSE;
-            self.pause = if !crate::m("doubling") && is_again {
-                (2 * self.pause).clamp(LOOK_EVERY, LONGEST_PAUSE)
-            } else {
-                LOOK_EVERY
-            };
+            self.pause = if is_again { (2 * self.pause).clamp(LOOK_EVERY, LONGEST_PAUSE) } else { LOOK_EVERY };
             self.refill_at = now + self.pause;
         }
         (self.is_refused, self.level) = (true, Level::Nothing);
-        if !crate::m("refusalshrink") {
-            self.reserve.shrink_to(self.whole_bytes / 2);
-        }
+        self.reserve.shrink_to(self.whole_bytes / 2);
     }
 
     /// Gives up all of the reserve, for a step that frees more.
     pub fn give_up_reserve(&mut self) {
-        if !crate::m("giveup") {
-            self.reserve.give_up();
-        }
+        self.reserve.give_up();
     }
 
     /// [`DiskRoom::give_up_reserve`] if a write has been refused lately, for long enough that a flush can use the room.
@@ -200,7 +178,7 @@ impl super::Core {
 
     /// Starts a flush that is owed, once there is room. Nothing may be uncommitted.
     fn pay_owed_flush(&mut self) {
-        if !crate::m("owed") && self.room.is_flush_owed && self.room.level() > Level::Nothing {
+        if self.room.is_flush_owed && self.room.level() > Level::Nothing {
             self.store.flush_next();
             self.room.is_flush_owed = self.store.commit().is_err();
         }
@@ -208,6 +186,6 @@ impl super::Core {
 
     /// Whether the disk can take nothing that is received. Turning to another node would only have it sent again.
     pub fn is_blocked(&self) -> bool {
-        !crate::m("blocked") && (self.room.level() == Level::Nothing || self.check_disk().is_err())
+        self.room.level() == Level::Nothing || self.check_disk().is_err()
     }
 }

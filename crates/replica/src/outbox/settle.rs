@@ -253,10 +253,7 @@ impl Space {
 
     /// How much may leave the outbox in the next commit. On a tight disk a backlog must not outrun the flushes.
     fn slice_bytes(&self, core: &Core) -> usize {
-        match core.room.is_tight()
-            && if crate::m("slicedevice") { self.outbox.claim.record_bytes } else { core.room.backlog_bytes() }
-                > TIGHT_SLICE_BYTES as u64
-        {
+        match core.room.is_tight() && core.room.backlog_bytes() > TIGHT_SLICE_BYTES as u64 {
             false => usize::MAX,
             true if core.store.is_flushing() => 0,
             true => TIGHT_SLICE_BYTES,

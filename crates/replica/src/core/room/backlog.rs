@@ -104,7 +104,7 @@ impl BacklogReserve {
         let old = if claim == Claim::default() { self.claims.remove(&space) } else { self.claims.insert(space, claim) };
         self.total.remove(old.unwrap_or_default());
         self.total.add(claim);
-        if !crate::m("reset") && self.drained_bytes >= DRAINED_PER_QUEUED * self.total.record_bytes {
+        if self.drained_bytes >= DRAINED_PER_QUEUED * self.total.record_bytes {
             (self.drained_bytes, self.unflushed_bytes) = (0, 0);
         }
     }
@@ -112,7 +112,7 @@ impl BacklogReserve {
     fn wanted_bytes(&self, overlay_bytes: u64) -> u64 {
         let Claim { record_bytes, payload_bytes, leaving_bytes } = self.total;
         // Payloads need no room to leave, but the heads that were missed meanwhile come first.
-        match record_bytes + if crate::m("photos") { 0 } else { payload_bytes.min(LEAST_RECORD_BYTES) } {
+        match record_bytes + payload_bytes.min(LEAST_RECORD_BYTES) {
             ..LEAST_RECORD_BYTES => 0,
             bytes => leaving_bytes + (3 * bytes).min(COMMIT_LOG_BYTES + 2 * overlay_bytes),
         }
@@ -161,25 +161,14 @@ impl Core {
         // A space that has next to nothing of the backlog may write on.
         let half_share = backlog.total.record_bytes / (2 * backlog.claims.len().max(1) as u64);
         let (kept, is_on_loan) = (backlog.file.bytes(), backlog.is_on_loan(self.clock.now));
-        let by_records = !crate::m("byrecords")
-            && claim.record_bytes
-                >= if crate::m("halfshare") {
-                    LEAST_RECORD_BYTES
-                } else if crate::m("smallspace") {
-                    0
-                } else {
-                    LEAST_RECORD_BYTES.min(half_share)
-                }
+        let by_records = claim.record_bytes >= LEAST_RECORD_BYTES.min(half_share)
             && wanted > kept + OVERDRAFT_BYTES
             && (room.free_bytes < 2 * STEP_BYTES || is_on_loan);
         // All that is kept for payloads is less than the overdraft, so their loan is guarded from its first byte.
-        let by_payloads = !crate::m("bypayloads")
-            && claim.payload_bytes > 0
+        let by_payloads = claim.payload_bytes > 0
             && is_on_loan
             && wanted > kept
-            && (crate::m("payloadroom")
-                || !crate::m("payloadquota") && backlog.has_met_quota
-                || room.free_bytes.saturating_add(kept) < wanted + 2 * STEP_BYTES);
+            && (backlog.has_met_quota || room.free_bytes.saturating_add(kept) < wanted + 2 * STEP_BYTES);
         *whole_bytes > 0 && (by_records || by_payloads)
     }
 
@@ -188,7 +177,7 @@ impl Core {
     pub fn flush_if_drained(&mut self, claim: Claim) {
         let least_bytes = BULK_BYTES.min(self.store.overlay_bytes() as u64);
         let enough_bytes = least_bytes.max(DRAINED_PER_QUEUED * claim.record_bytes);
-        if !crate::m("flushdrained") && self.room.backlog.unflushed_bytes >= enough_bytes && self.room.is_tight() {
+        if self.room.backlog.unflushed_bytes >= enough_bytes && self.room.is_tight() {
             self.room.backlog.unflushed_bytes = 0;
             self.store.flush_next();
         }
@@ -198,10 +187,7 @@ impl Core {
     pub fn tend_backlog_reserve(&mut self, is_draining: bool) {
         self.pay_owed_flush();
         // All the room then counts as lent, but only while changes do leave: an outbox that is stuck must stop no content.
-        if !crate::m("shortloan")
-            && (std::mem::take(&mut self.room.backlog.has_drained) || crate::m("stuck"))
-            && self.room.is_short_for_backlog()
-        {
+        if std::mem::take(&mut self.room.backlog.has_drained) && self.room.is_short_for_backlog() {
             self.room.backlog.lent_until = self.clock.now + LONGEST_PAUSE;
         }
         let backlog = &self.room.backlog;
@@ -215,16 +201,15 @@ impl Core {
         let (wanted, kept) = (room.backlog.wanted_bytes(overlay_bytes), room.backlog.file.bytes());
         // Enough for a flush, and for the commits that come during it.
         let loan = 2 * (overlay_bytes + STEP_BYTES);
-        if !crate::m("endloan") && wanted == 0 && room.room.spare_bytes() >= loan && !room.backlog.has_met_quota {
+        if wanted == 0 && room.room.spare_bytes() >= loan && !room.backlog.has_met_quota {
             room.backlog.lent_until = Now::ZERO;
         }
         let needs_loan = is_draining && kept.max(wanted) > 0 && (room.is_refused || room.room.free_bytes < loan);
         // Flushed commits go first. Under a small quota, or without the file, they are most of what there is to lend.
-        let has_freed =
-            !crate::m("punch") && (needs_loan || room.backlog.is_on_loan(now)) && self.store.free_flushed_commits();
+        let has_freed = (needs_loan || room.backlog.is_on_loan(now)) && self.store.free_flushed_commits();
         if needs_loan && (has_freed || kept > 0) {
             room.backlog.has_met_quota |= room.room.free_bytes >= loan;
-            if crate::m("punchfirst") || !has_freed {
+            if !has_freed {
                 room.backlog.shrink_to(kept.saturating_sub(loan));
             }
             (room.backlog.lent_until, room.is_refused) = (now + LONGEST_PAUSE, false);

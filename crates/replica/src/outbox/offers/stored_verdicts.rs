@@ -36,9 +36,7 @@ impl Space {
         let Unstored { seqs, paused_until } = &self.offers.unstored;
         // They would take about as much as the heads, without which no change leaves. One with a large payload cannot wait:
         // if that is damaged after a restart, only its verdict keeps it from being refused.
-        let lacks_room = !crate::m("verdicts")
-            && core.room.is_short_for_backlog()
-            && (crate::m("verdictpayload") || self.outbox.payloads.is_empty());
+        let lacks_room = core.room.is_short_for_backlog() && self.outbox.payloads.is_empty();
         if seqs.is_empty() || self.must_reload || lacks_room || !core.clock.due(*paused_until) {
             return;
         }
