@@ -5,6 +5,8 @@
 
 mod backlog;
 mod noise;
+#[cfg(test)]
+mod tests;
 
 use std::{io, sync::Arc, time::Duration};
 
