@@ -14,7 +14,7 @@
 | Share a change only between writes that stand alone | It keeps a rule that no app can use, since a millisecond later the edits differ anyway |
 | **Sign the second edit a millisecond later** | Chosen. Each write then has changes of its own, and the search for a repeat's followers goes |
 
-**Fix.** `add_edit` in `replica/src/outbox/write.rs`. Joins of many heads may still be shared: they change no value, and the edit follows them.
+**Fix.** `make_unique` in `replica/src/outbox/write.rs`. It covers [joins of many heads](edit-of-many-heads-waits-for-another-batch.md) too.
 
 **Tests.** `leases::two_batches_with_the_same_edits…` and `alone::the_same_edit_twice…`. Both had asserted the sharing.
 

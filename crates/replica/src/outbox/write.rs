@@ -149,14 +149,9 @@ impl Space {
                 let parents = self.parents_for(core, batch, (object, likely), parents)?;
                 let parents = self.join(core, batch, object, parents, time_ms)?;
                 let tree = (&batch.trees[&object].0, object);
-                let mut signed = self.sign_on(core, tree, parents.clone(), &mut content, time_ms)?;
-                // The same edit on the same parents within a millisecond would be one change. That can be in only one
-                // batch, and the other would be saved without it. A change that follows the heads cannot be here yet.
-                while are_chosen && self.has_change(core, &signed.record)? {
-                    let later = signed.record.change.time_ms.wrapping_add(1);
-                    signed = self.sign_on(core, tree, parents.clone(), &mut content, later)?;
-                }
-                signed
+                let signed = self.sign_on(core, tree, parents, &mut content, time_ms)?;
+                // A change that follows the heads cannot be here yet.
+                if are_chosen { self.make_unique(core, signed, &content)? } else { signed }
             }
             (None, Target::After(index)) => {
                 let &Written { object, change, .. } = Written::earlier(&batch.written, index)?;
@@ -191,8 +186,18 @@ impl Space {
         core.stager.sign_next(self.id, (ty, tree), parents, content, time_ms)
     }
 
-    fn has_change(&self, core: &Core, Record { ty, change, .. }: &Record) -> Result<bool> {
-        Ok(self.lacking(core, ty, change.tree(), &[change.id()])?.is_empty())
+    /// Signs a change again, a millisecond later each time, for as long as an earlier write has made the same one.
+    ///
+    /// A change can be in only one batch. The other would be saved without it, or share the first one's waits and refusal.
+    fn make_unique(&self, core: &Core, mut signed: Signed, content: &Content) -> Result<Signed> {
+        loop {
+            let Record { ty, change, .. } = &signed.record;
+            if !self.lacking(core, ty, change.tree(), &[change.id()])?.is_empty() {
+                return Ok(signed);
+            }
+            let (parents, later) = (change.parents.clone(), change.time_ms.wrapping_add(1));
+            signed = core.stager.sign_next(self.id, (ty, change.tree()), parents, content, later)?;
+        }
     }
 
     /// Stores a change, unless this write has made it already.
@@ -228,11 +233,9 @@ impl Space {
             let mut joins = Vec::new();
             for parents in heads.chunks(PARENTS).map(|some| some.iter().copied().collect()) {
                 let ty = &batch.trees[&tree].0;
-                let Signed { record, .. } =
-                    core.stager.sign_next(self.id, (ty, tree), parents, &Content::join(), time_ms)?;
-                if !self.has_change(core, &record)? {
-                    self.add_record(core, batch, &record)?;
-                }
+                let signed = core.stager.sign_next(self.id, (ty, tree), parents, &Content::join(), time_ms)?;
+                let Signed { record, .. } = self.make_unique(core, signed, &Content::join())?;
+                self.add_record(core, batch, &record)?;
                 joins.push(record.change.id());
             }
             heads = joins.into_iter().collect();

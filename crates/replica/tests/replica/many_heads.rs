@@ -9,6 +9,7 @@ use crate::{
     Depot,
     alone::{Alone, SPACE, after, note},
     thin::Edge,
+    ty,
 };
 
 impl Alone {
@@ -65,6 +66,22 @@ fn the_cluster_saves_an_edit_of_300_heads() {
     let edit = world.write_batch(*crew, vec![(Target::Append { object: first.object, parents: None }, None)]).unwrap();
     world.settle();
     assert_eq!(world.heads(*office, first.object), Heads::one(edit[0].change));
+}
+
+#[test]
+fn an_edit_of_300_heads_does_not_wait_for_a_batch_that_joined_them_in_the_same_millisecond() {
+    let mut depot = Depot::new(0);
+    let Depot { world, space, office, .. } = &mut depot;
+    let first = world.create(*office, "order");
+    let on = |parents| (Target::Append { object: first.object, parents: Some(parents) }, None);
+    let forks = world.write_batch(*office, vec![on(Heads::one(first.change)); 300]).unwrap();
+    world.sync(*office);
+    world.owners(*space).into_iter().for_each(|node| world.leave_no_room_for_payloads(node));
+    let edit = on(forks.iter().map(|fork| fork.change).collect());
+    world.write_batch(*office, vec![edit.clone(), (Target::Create(ty("photo")), Some(10_000_000))]).unwrap();
+    let alone = world.write_batch(*office, vec![edit]).unwrap();
+    world.run_for(secs(10));
+    assert!(world.is_saved(alone[0].change), "it waits for the other batch's photo");
 }
 
 /// Whether 2,000 heads, which take 26 s of the link, come down although it is cut every 10 s, and get so many `edits` each time.
