@@ -315,3 +315,42 @@ fn an_input_that_causes_no_turn_does_not_cancel_a_timer_that_has_just_run_out() 
     node.sent(ConnId(0), 0, due);
     assert_eq!(node.next_wake(), due);
 }
+
+/// Both histories leave the nodes with the same knowledge. So they cannot drop the write in one and keep it in the other.
+#[test]
+fn an_old_folder_brings_back_a_refused_write_since_that_may_have_been_saved() {
+    for was_saved in [true, false] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        cluster.run(seconds(2));
+        let write = [cluster.client.create(&writer(), space, 10)];
+        let conn = cluster.offer(0, space, &write);
+        cluster.until("it is logged", seconds(1), |it| it.status(0).unsaved == 1);
+        cluster.isolate(2);
+        let before = cluster.machines[1].disk.snapshot();
+        if !was_saved {
+            cluster.stop(1);
+        }
+        cluster.run(Duration::from_millis(20));
+        assert_eq!(cluster.verdict(conn, &write[0]), was_saved.then_some(Verdict::Saved));
+        cluster.rewind(1, &before);
+        cluster.stop(0);
+        let folder = cluster.machines[0].disk.snapshot();
+        cluster.wipe(0);
+        // Nothing that was on its way arrives.
+        cluster.freeze(2);
+        cluster.thaw(2);
+        cluster.blocked.clear();
+        (0..2).for_each(|node| cluster.start(node));
+        assert!(!cluster.status(1).recovering);
+        cluster.until_ready();
+        assert!((0..3).all(|node| cluster.status(node).closure.is_empty()));
+
+        let revocation = cluster.client.set_role(space, &writer(), None);
+        cluster.save(1, space, &[revocation]);
+        assert_eq!(cluster.decide(1, space, &write), [NOT_PERMITTED]);
+        cluster.rewind(0, &folder);
+        cluster.start(0);
+        cluster.until("all have it", seconds(10), |it| (0..3).all(|node| it.shows(node, space, &write[0])));
+    }
+}
