@@ -35,11 +35,13 @@ They go into the ledger with the pledges. Names of changes that have arrived ano
 The first form had a gap, which a search of the simulator's seeds for refusals of logged writes found in one of the first 2,000. A pledged owner shipped a write to the third alone, lost its disk, and started by its partner's note.
 Its new log ended the intent, and the absent third had the write. So when a peer has started again, its intents count for every other node too, until that one has been read.
 
+So beside a dead node, its names grow only when a live one restarts, by the batches that were then under way. In the simulator, 20 restarts under 400 writes a second left 23 names.
+
 Past 524,288 names of one node, or if a full disk has no room for them in the ledger, that node counts as having named everything until it has been read. That only makes refusals wait.
 
 ## The verdict
 
-`Unavailable` would send the device from owner to owner, and each would name the batch to the next for a heartbeat. So `Undecided` is new: the device rests the batch as it does one that lacks a parent.
+`Unavailable` would send the device from owner to owner, and each would name the batch to the next for a heartbeat. So `Undecided` is new: the device rests the batch, and [after three tries](bugs/undecided-writes-are-sent-again-and-again.md) offers only one such batch at a time.
 At first it also stayed with that owner. A model testing the fix cut two owners apart, and the one that missed the other could never decide, though the third could. So after the rest, the batch goes to the next owner (`refusals::a_device_leaves_an_owner_that_cannot_decide…`).
 
 ## What is left

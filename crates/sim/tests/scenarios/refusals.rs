@@ -1,7 +1,7 @@
 //! A write is refused or saved, never both, although an absent owner may have logged it.
 
 use instep_model::{ChangeId, Role, SpaceId};
-use instep_replica::SaveState;
+use instep_replica::{SaveState, Target};
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 use crate::cluster;
@@ -192,6 +192,50 @@ fn a_device_leaves_an_owner_that_cannot_decide_for_one_that_can() {
     assert_eq!(world.status(tablet).refused, 0);
     world.reconnect(tablet);
     world.wait_until("it is refused", secs(40), |world| world.status(tablet).refused == 1);
+}
+
+/// A reader with 64 changes that it did `write` before its demotion, and that an owner had in hand when it died.
+fn backlog_at_a_dead_owner(write: fn(&mut World, Tablet)) -> (World, Tablet, Host) {
+    let (mut world, space, [absent, ..]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, absent);
+    world.sync(tablet);
+    // Its `Ping`s go out, and no `Pong` comes back.
+    world.owners(space)[1..].iter().for_each(|other| world.set_cut(*other, absent, true));
+    write(&mut world, tablet);
+    world.run_for(ms(140));
+    world.isolate(tablet);
+    world.crash(absent, Crash::Kill);
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.heal();
+    world.run_for(secs(60));
+    (world, tablet, absent)
+}
+
+#[test]
+fn writes_that_wait_for_an_absent_owner_cost_little_traffic_and_are_all_decided_once_it_is_back() {
+    fn create() -> (Target, Option<usize>) {
+        (Target::Create("order".parse().unwrap()), Some(8000))
+    }
+    let apart =
+        |world: &mut World, tablet| (0..64).for_each(|_| _ = world.write_batch(tablet, vec![create()]).unwrap());
+    let together = |world: &mut World, tablet| _ = world.write_batch(tablet, vec![create(); 64]).unwrap();
+    let in_a_row = |world: &mut World, tablet| {
+        let object = world.write_batch(tablet, vec![create()]).unwrap()[0].object;
+        let edit = (Target::Append { object, parents: None }, Some(8000));
+        (1..64).for_each(|_| _ = world.write_batch(tablet, vec![edit.clone()]).unwrap());
+    };
+    for write in [apart, together, in_a_row] {
+        let (mut world, tablet, absent) = backlog_at_a_dead_owner(write);
+        let before = world.traffic(tablet).bytes_up;
+        world.run_for(secs(60));
+        let bytes = world.traffic(tablet).bytes_up - before;
+        assert_eq!(world.status(tablet).unsaved, 64);
+        assert!(bytes < 60 * 8000, "it has sent {bytes} bytes in a minute");
+        world.start(absent);
+        world.wait_until("all are refused", secs(15), |world| world.status(tablet).refused == 64);
+    }
 }
 
 #[test]

@@ -150,6 +150,12 @@ impl Outbox {
         Some(*next - 1)
     }
 
+    /// The unsaved batch that has to go first if this one is to go. That may be itself.
+    pub(super) fn first_leading_to(&self, last: Seq) -> Option<Seq> {
+        let before = |last: &Seq| self.batches_before(*last).find(|parent| self.unsaved.contains(parent));
+        std::iter::successors(Some(last), before).take(LOOKS).last()
+    }
+
     /// The other queued batches that a batch directly follows, with repeats.
     pub(super) fn batches_before(&self, last: Seq) -> impl Iterator<Item = Seq> {
         let may_follow = self.batches.get(last).is_none_or(|batch| batch.follows_changes);

@@ -14,6 +14,7 @@ mod probing;
 mod sending;
 mod stored_verdicts;
 mod turns;
+mod undecided;
 mod uploads;
 mod verdicts;
 mod vouching;
@@ -33,6 +34,7 @@ use probing::Probing;
 pub(crate) use stored_verdicts::LatelySaved;
 use stored_verdicts::Unstored;
 use turns::Turns;
+use undecided::Undecided;
 use uploads::Uploads;
 use window::Window;
 
@@ -139,9 +141,10 @@ pub(crate) struct Offers {
     vouched: Option<(ConnId, Now)>,
 
     hedging: Hedging,
-    /// These two outlast connections, since a cluster that cannot save mostly ends its streams too.
+    /// These three outlast connections, since a cluster that cannot save mostly ends its streams too.
     probing: Probing,
     aside: Aside,
+    undecided: Undecided,
     /// The standing that a node has told of, after the one that the held membership gave then.
     told_standing: Option<(Standing, Standing)>,
 }
@@ -174,6 +177,11 @@ impl Offers {
     /// The length of a payload that no owner has room for.
     pub fn lacks_room_for(&self) -> Option<u64> {
         self.aside.lacks_room_for()
+    }
+
+    /// Whether a batch is only tried every few seconds, maybe for days.
+    fn is_set_aside(&self, last: Seq) -> bool {
+        self.aside.has(last) || self.undecided.has(last)
     }
 
     pub fn offer_again(&mut self, seq: Seq) {
@@ -247,7 +255,7 @@ impl Offers {
     fn note_decided(&mut self, seq: Seq) {
         self.again.remove(&seq);
         self.turns.remove(seq);
-        self.again.extend(self.aside.note_decided(seq));
+        self.again.extend(self.aside.note_decided(seq).chain(self.undecided.note_decided(seq)));
         self.orphaned.remove(&seq);
         self.lingering.note_decided(seq);
         self.unanswered.remove(&seq);

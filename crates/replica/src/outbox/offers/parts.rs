@@ -86,8 +86,8 @@ impl Space {
     /// Begins with the first part, or by asking how far the node is if it has been sent some before.
     pub(super) fn begin_parts(&mut self, core: &mut Core, round: &Round, last: Seq) {
         let (size, begun_at) = (self.outbox.size(last), self.offers.begun.insert(last, round.node));
-        // Probes go round the owners, which keep what they have been sent. So do uploads that are set aside.
-        let goes_round = self.offers.probing.is_on() || self.offers.aside.has(last);
+        // Probes go round the owners, which keep what they have been sent. So do batches that are set aside.
+        let goes_round = self.offers.probing.is_on() || self.offers.is_set_aside(last);
         let is_begun = begun_at.is_some_and(|node| node == round.node || goes_round);
         let expected = is_begun.then_some((0, 0)).into_iter().collect();
         let parts = Parts { name: self.name_of(last), gathered: (0, 0), next: (0, 0), expected, is_astray: is_begun };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use instep_wire::Now;
 
-use super::{LOOKS, Outbox, Sent, Seq, Stage};
+use super::{Outbox, Sent, Seq, Stage};
 use crate::core::Clock;
 
 /// One failure is a node's, and the next owner gets everything at once.
@@ -48,8 +48,7 @@ impl Probing {
     /// The batch that leads to the newest write, if that is to be the probe.
     pub fn take_newest(&mut self, outbox: &Outbox) -> Option<Seq> {
         let newest = outbox.unsaved.last().filter(|_| std::mem::take(&mut self.is_turn_of_newest) && self.is_on())?;
-        let before = |last: &Seq| outbox.batches_before(*last).find(|parent| outbox.unsaved.contains(parent));
-        std::iter::successors(Some(outbox.batches.last_of(*newest)), before).take(LOOKS).last()
+        outbox.first_leading_to(outbox.batches.last_of(*newest))
     }
 
     pub fn note_sent(&mut self, sent: &Sent) {

@@ -45,6 +45,7 @@ impl Space {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
         self.offers.again.extend(self.offers.aside.take_due(core));
+        self.offers.again.extend(self.offers.undecided.take_due(core, &self.outbox));
         let is_disk_stuck = core.check_disk().is_err();
         if !is_disk_stuck {
             self.offers.again.extend(std::mem::take(&mut self.offers.stranded));
@@ -169,7 +170,7 @@ impl Space {
             && let Some(last) = self.offers.next_batch(&self.outbox, round, &mut core.clock)
         {
             let size = self.outbox.size(last);
-            let is_worth_keeping = self.offers.aside.has(last) && size.bytes > REPEATED_BYTES;
+            let is_worth_keeping = self.offers.is_set_aside(last) && size.bytes > REPEATED_BYTES;
             if goes_in_parts(size, frame_bytes) || is_worth_keeping || self.offers.begun.contains_key(&last) {
                 long = Some(last);
                 break;

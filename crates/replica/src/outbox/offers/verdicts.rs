@@ -21,6 +21,13 @@ impl Offers {
             self.hedging.note_answer(now);
         }
     }
+
+    fn put_to_rest(&mut self, core: &mut Core, last: Seq) {
+        if self.resting.is_empty() {
+            self.rest.pause(core);
+        }
+        self.resting.push(last);
+    }
 }
 
 impl Space {
@@ -88,15 +95,19 @@ impl Space {
                     offers.forget(last);
                     offers.again.insert(last);
                 }
-                (Verdict::ParentMissing | Verdict::Undecided, _)
-                | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
+                (Verdict::Undecided, _) => {
                     offers.forget(last);
-                    if offers.resting.is_empty() {
-                        offers.rest.pause(core);
+                    // If it was tried for the uploads that are set aside, those must not wait for its outcome.
+                    offers.again.extend(offers.aside.note_decided(last));
+                    if !offers.undecided.note_undecided(last) {
+                        offers.put_to_rest(core, last);
                     }
-                    offers.resting.push(last);
                     // Another owner may be in touch with the one that this one misses.
-                    is_for_another_owner |= verdict == Verdict::Undecided;
+                    is_for_another_owner = true;
+                }
+                (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
+                    offers.forget(last);
+                    offers.put_to_rest(core, last);
                 }
                 (Verdict::Refused(refusal), _) => {
                     if is_upload {

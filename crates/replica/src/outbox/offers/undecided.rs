@@ -1,0 +1,49 @@
+//! Batches that the owners would refuse, if they could rule out that another owner has logged them.
+//!
+//! That mostly takes a moment, or another owner. But it can take as long as a node is dead. So a batch that every owner
+//! could have had waits here, and one of those is offered after each pause. Once one is decided, the others follow.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::OWNERS;
+use rand::seq::IteratorRandom;
+
+use super::{Outbox, Seq};
+use crate::{core::Core, route::Backoff};
+
+#[derive(Debug, Default)]
+pub(super) struct Undecided {
+    /// How often each batch has been called undecided.
+    tries: BTreeMap<Seq, usize>,
+    waiting: BTreeSet<Seq>,
+    pause: Backoff,
+}
+
+impl Undecided {
+    pub fn has(&self, last: Seq) -> bool {
+        self.waiting.contains(&last)
+    }
+
+    /// Takes in that verdict, and says whether the batch waits here from now on.
+    pub fn note_undecided(&mut self, last: Seq) -> bool {
+        let tries = self.tries.entry(last).or_default();
+        *tries += 1;
+        self.waiting.extend((*tries >= OWNERS).then_some(last));
+        self.has(last)
+    }
+
+    /// The one to offer again now. Offers go round the owners, so with fixed turns a batch might always meet the same.
+    pub fn take_due(&mut self, core: &mut Core, outbox: &Outbox) -> Option<Seq> {
+        if self.waiting.is_empty() || !core.clock.due(self.pause.until) {
+            return None;
+        }
+        self.pause.pause(core);
+        outbox.first_leading_to(*self.waiting.iter().choose(&mut core.rng)?)
+    }
+
+    /// Forgets a batch that is saved or gone. If it had waited here, returns the others, which may fare better now.
+    pub fn note_decided(&mut self, last: Seq) -> BTreeSet<Seq> {
+        self.tries.remove(&last);
+        if self.waiting.remove(&last) { std::mem::take(self).waiting } else { BTreeSet::new() }
+    }
+}
