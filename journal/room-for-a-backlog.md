@@ -27,3 +27,13 @@ A merge needs room for all that is live before it frees anything, so a backlog t
 | **Write one run again, without the values that newer runs remove** | Chosen. It needs room only for what is left of that run, drops only what a merge would, and is done only where no merge fits. |
 
 A thinned run gets a spare if it had one, as far as that fits. One of 0.7.0 has none, and would otherwise free nothing.
+
+## Which rules the tests hold
+
+A review took out 31 small rules of the full disk, one at a time. The tests of whole devices in `full_disk` and `outcomes` passed without 8 of the 20 that they were run for, since the rules overlap.
+`core/room/tests.rs` now has the rules one by one, and `a_photos_verdict_is_stored…` the exception for photos. Some test fails for each of the 31 but one.
+
+| rule | what was tried |
+|---|---|
+| The slices in which changes leave are judged by the backlog of all spaces | No test fails without it. 20 and 60 spaces with 400 KB of edits each left a full disk either way |
+| A device whose disk takes nothing stays with its node | Only the test of `is_blocked` itself fails. `a_tablet_whose_disk_blocks_a_catch_up…` passes without it, as did six sizes of catch-up and link |

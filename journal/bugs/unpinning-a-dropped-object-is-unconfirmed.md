@@ -8,4 +8,4 @@
 
 **Fix.** An object that is gone gives 404, as the repeat does.
 
-**Test.** `unpinning_an_object_that_a_restore_has_dropped…` in `crates/cli`.
+**Test.** `unpinning_an_object_that_a_restore_has_dropped…` in `crates/cli`, which fails without the fix.

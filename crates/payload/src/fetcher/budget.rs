@@ -202,6 +202,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "the limit is that of one photo")]
     fn so_does_another_devices_photo_that_meets_it_with_them() {
-        assert_eq!(spare_bytes_after([20, 40]), 10 << 20, "the limit is that of one photo");
+        let spare_bytes = spare_bytes_after([20, 40]);
+        assert!(spare_bytes >= 1 << 20, "the limit is that of one photo");
+        assert_eq!(spare_bytes, 10 << 20);
     }
 }

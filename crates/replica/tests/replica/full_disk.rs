@@ -2,7 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Role, Selection, SpaceId};
-use instep_replica::{Config, Replica, State, Target};
+use instep_replica::{Config, Replica, SaveState, State, Target};
 use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
 
 use crate::{
@@ -262,7 +262,7 @@ fn writes_between_short_spells_online_do_not_use_up_the_reserve() {
 
 /// An open bug: see journal/bugs/writes-fail-beside-free-room-during-a-loan.md.
 #[test]
-#[should_panic(expected = "writes fail beside free room")]
+#[should_panic(expected = "writes fail beside free room: StorageFull")]
 fn writes_resume_during_a_loan_once_there_is_room() {
     let (mut world, tablet) = fill(Limit::Disk, 50, (100, 300), false);
     let kept = |world: &World| file_bytes(world, tablet, "reserve-for-outbox");
@@ -367,6 +367,26 @@ fn a_backlog_that_has_no_reserve_outlasts_crashes_while_it_leaves() {
         assert_eq!((world.status(tablet).counts.present, world.status(tablet).refused), (written, 0));
         world.verify_disks();
     }
+}
+
+/// Only its verdict would keep a saved photo from being refused, if its file were damaged after a restart.
+#[test]
+fn a_photos_verdict_is_stored_although_the_backlog_beside_it_is_short_of_room() {
+    let (mut world, tablet) = offline_tablet(&["order"]);
+    let photo = world.try_create(tablet, "order", Some(100_000)).unwrap().change;
+    (0..20).for_each(|_| _ = world.write_batch(tablet, new_orders(20, 4000)).unwrap());
+    world.run_for(secs(2));
+    world.crash(tablet, Crash::Kill);
+    world.disk(tablet).shared().remove("reserve-for-outbox").unwrap();
+    world.set_free_bytes(tablet, Some(150_000));
+    world.start(tablet);
+    world.heal();
+    let is_saved =
+        |world: &mut World| world.replica(tablet).save_state(tablet.space, photo).unwrap() == SaveState::Saved;
+    world.wait_until("it is told saved", secs(30), is_saved);
+    world.isolate(tablet);
+    restart(&mut world, tablet);
+    assert!(is_saved(&mut world), "its verdict was only in memory");
 }
 
 /// Whether the records and their spares have given back all but a few mebibytes.

@@ -200,7 +200,11 @@ fn so_does_one_on_links_that_fail_for_20_s_at_a_time() {
         world.run_for(secs(20));
         world.heal();
     }
-    assert!(albums.iter().any(|album| world.is_saved(*album)), "the albums undo each other");
+    let is_one_saved = albums.iter().any(|album| world.is_saved(*album));
+    let sent = tablets.map(|tablet| world.traffic(tablet).bytes_up);
+    let is_room_shared = sent.iter().sum::<usize>() > 8 * MB && sent.iter().filter(|bytes| **bytes > MB).count() > 1;
+    assert!(is_one_saved || !is_room_shared, "the albums undo each other: {sent:?}");
+    assert!(is_one_saved);
 }
 
 /// Six tablets each write an album that takes 165 s of their links. The owners have room for one and a half.
