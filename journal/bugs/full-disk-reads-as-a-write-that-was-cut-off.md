@@ -8,6 +8,6 @@
 
 **Fix.** The rest is read whenever the client has been told to send it, under a body's own limits on size and pauses. The answer leaves at once, so a client such as curl can stop early.
 
-**Cost.** The command sends the whole file over loopback before it tells of the failure. It can still give the vaguer message if the device takes over a second to refuse a write unread, since it then sends without being told to.
+**Cost.** The command sends the whole file over loopback before it tells of the failure. A [slow refusal](slow-refusal-reads-as-a-write-that-was-cut-off.md) had another cause.
 
 **Test.** `http::a_write_that_fails_half_way_is_answered…`. It fails a body by its size, since filling a disk takes root.

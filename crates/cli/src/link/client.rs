@@ -81,6 +81,8 @@ impl Client {
     /// A client that never uses a proxy, which would learn the pass.
     pub fn new(link: Arc<Link>) -> Self {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+        // A host that refuses a payload unread breaks the connection of whoever sends it unasked, and that hides the answer.
+        let config = config.timeout_await_100(None);
         let config =
             config.max_idle_connections_per_host(10).input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES);
         Self { link, agent: config.build().new_agent() }

@@ -151,6 +151,22 @@ fn input_that_ends_because_of_ctrl_c_is_not_stored() {
 }
 
 #[test]
+fn a_put_that_the_device_is_slow_to_refuse_is_told_why() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "order");
+    let run = device.serve();
+    let mut put = Process::start(device.command("put - --type photo --as bytes").stderr(Stdio::piped()));
+    // More than a pipe holds, so `put` has only its write left to ask for. And more than the sockets' buffers hold.
+    put.0.stdin.as_ref().unwrap().write_all(&vec![0; 32 << 20]).unwrap();
+    signal(&run.process, Signal::STOP);
+    drop(put.0.stdin.take());
+    thread::sleep(Duration::from_secs(3));
+    signal(&run.process, Signal::CONT);
+    let said = std::io::read_to_string(put.0.stderr.take().unwrap()).unwrap();
+    assert!(said.contains("not selected"), "{said}");
+}
+
+#[test]
 fn an_import_that_is_interrupted_as_it_waits_says_that_all_records_are_in() {
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "--all");
