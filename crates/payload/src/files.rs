@@ -227,6 +227,11 @@ impl Files {
         self.disk.open(&path(key)).is_err_and(|error| error.kind() == ErrorKind::NotFound)
     }
 
+    /// Whether the payload's folder has been removed, moved or replaced, so that neither [`Files::has`] nor `lacks` holds.
+    pub fn is_out_of_reach(&self, key: &PayloadKey) -> bool {
+        self.disk.open(&path(key)).is_err_and(|error| error.kind() == instep_disk::GONE)
+    }
+
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
         let result = self.disk.sync_dir(folder);
         match result {

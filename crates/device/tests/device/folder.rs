@@ -146,3 +146,22 @@ fn a_device_whose_folder_is_moved_still_reads_its_large_payloads() {
     std::io::copy(&mut space.bytes(photo.id).unwrap().unwrap(), &mut read).unwrap();
     assert!(read == bytes);
 }
+
+#[test]
+fn it_reads_them_after_they_are_saved_too() {
+    let mut site = Site::start();
+    let (_device, space) = site.open("tablet", only(["photo"]));
+    space.sync(WAIT).unwrap();
+    (0..3).for_each(|node| site.cluster.stop(node));
+    let bytes = noise(300_000);
+    let photo = space.create("photo", instep_device::Content::bytes(bytes.clone())).unwrap();
+    let folder = site.folder("tablet");
+    fs::rename(&folder, folder.with_extension("moved")).unwrap();
+    (0..3).for_each(|node| site.cluster.restart(node));
+    space.wait_saved(&photo, WAIT).unwrap();
+    // The feed brings the change back meanwhile.
+    for _ in 0..40 {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        assert!(bytes_of(&space, photo.id) == bytes);
+    }
+}

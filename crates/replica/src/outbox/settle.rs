@@ -180,6 +180,9 @@ impl Space {
     ///
     /// While a tree's entry only moves forward, that costs nothing for the changes that stay queued.
     pub fn refresh_overlays(&mut self, core: &mut Core, retiring: bool) -> Result<()> {
+        if self.outbox.stale.is_empty() && self.outbox.put_off.is_empty() {
+            return Ok(());
+        }
         let mut not_retired = Vec::new();
         let mut slice_bytes = if retiring { self.slice_bytes(core) } else { usize::MAX };
         while let Some((tree, News { mut is_upset, has_parent, stored, proven, due, mut moved })) =
@@ -253,6 +256,11 @@ impl Space {
 
     /// How much may leave the outbox in the next commit. On a tight disk a backlog must not outrun the flushes.
     fn slice_bytes(&self, core: &Core) -> usize {
+        // A folder that has been moved takes no content, and its payloads can be read only while their changes stay.
+        let payload = self.outbox.payloads.first().and_then(|(_, seq)| self.outbox.changes[seq].large.as_ref());
+        if payload.is_some_and(|key| core.files.is_out_of_reach(key)) {
+            return 0;
+        }
         match core.room.is_tight() && core.room.backlog_bytes() > TIGHT_SLICE_BYTES as u64 {
             false => usize::MAX,
             true if core.store.is_flushing() => 0,
