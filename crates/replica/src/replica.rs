@@ -217,7 +217,8 @@ impl Replica {
 
     /// Whether the object has a pin that a power cut may undo.
     pub fn has_unconfirmed_pin(&self, space: SpaceId, object: TreeId) -> Result<bool> {
-        self.space(space).map(|space| space.pins.has(object) && space.pinned_at > self.durable())
+        let is_its_own = |&(pinned, commit): &_| pinned == object && commit > self.durable();
+        self.space(space).map(|space| space.pins.has(object) && space.latest_pins.iter().any(is_its_own))
     }
 
     /// Moves a pending object to the front of the queue; [`crate::Event::Changed`] tells when it has come. A skipped

@@ -104,7 +104,8 @@ impl Space {
             Table::Pins.put(&mut core.store, self.id, &tree.0, &ty)
         })?;
         self.pins.add(tree, ty.clone(), stub.as_ref());
-        self.pinned_at = commit;
+        self.latest_pins.retain(|(_, commit)| commit.0 > core.store.synced());
+        self.latest_pins.push((tree, commit));
         self.reclaim.interrupt();
         self.owe_again(&ty);
         if stub.is_some_and(|stub| !stub.is_present()) {

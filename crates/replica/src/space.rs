@@ -59,8 +59,8 @@ pub(crate) struct Space {
     /// Where the round that was last begun ends, while it is unfinished and nothing later has been shown.
     pub goal: Option<Goal>,
     pub pins: Pins,
-    /// The commit of the latest pin.
-    pub pinned_at: Commit,
+    /// The latest pins, which may not be durable yet, with their commits.
+    pub latest_pins: Vec<(TreeId, Commit)>,
     pub members: Members,
     pub stored_name: Option<String>,
     pub outbox: Outbox,
@@ -104,7 +104,7 @@ impl Space {
             proven_era: 0,
             goal: None,
             pins: Pins::default(),
-            pinned_at: Commit(0),
+            latest_pins: Vec::new(),
             members: Members::new(id, core.config.map.admin),
             stored_name: None,
             outbox: Outbox::default(),

@@ -92,3 +92,16 @@ fn a_fetch_is_unconfirmed_for_as_long_as_its_pin_is() {
     disk.fail_syncs(u32::MAX);
     assert_eq!(fetch(), "done");
 }
+
+#[test]
+fn a_fetch_does_not_wait_for_the_pin_of_another_object() {
+    let disk = SimDisk::new(0);
+    let (_driver, space) = open(&disk);
+    space.select(types(["note"]).unwrap()).unwrap();
+    let [old, new] = [(); 2].map(|()| space.create("note", Content::json("{}")).unwrap().id);
+    space.select(types(["photo"]).unwrap()).unwrap();
+    space.pin(old).unwrap();
+    let fetch = |note| space.fetch(note, Duration::ZERO).map_or_else(|error| error.code(), |_| "done");
+    disk.fail_syncs(u32::MAX);
+    assert_eq!([new, old].map(fetch), ["unconfirmed", "done"]);
+}
