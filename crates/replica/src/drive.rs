@@ -317,9 +317,18 @@ impl Replica {
         if space.take_idle_beat(&message, &self.core) {
             return;
         }
+        // A full disk applies nothing of the inbox, so whether the device is admitted is taken in at once.
+        if matches!(message, ToDevice::WantCursors { .. } | ToDevice::WantSamples { .. } | ToDevice::Started { .. }) {
+            space.end_denial();
+            self.agenda.stir(space.id);
+        }
         let Some(session) = &mut space.session else { return };
         space.meter.lag.hear(&message, bytes);
         match message {
+            ToDevice::Ended { why, .. } if !session.started && session.inbox.is_empty() => {
+                self.agenda.stir(space.id);
+                return space.guarded(&mut self.core, |space, core| space.ended(core, why));
+            }
             ToDevice::Withheld { .. } | ToDevice::Lacked { .. } => return,
             ToDevice::Located { places, .. } => {
                 self.agenda.stir(space.id);

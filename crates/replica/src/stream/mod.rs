@@ -383,9 +383,6 @@ impl Space {
         unlisted.retain(|ty, _| !session.types.contains_key(ty));
         self.route.served_by(session.node);
         unlisted.iter().for_each(|(ty, state)| self.check_state(core, ty, *state));
-        if self.denied.take().is_some_and(|denial| denial.is_final) {
-            self.offers.restart();
-        }
         self.resume_downloads(core);
         self.wanted.clone().iter().for_each(|(tree, ty)| self.hurry_tree(core, ty, *tree));
     }
@@ -420,7 +417,7 @@ impl Space {
         }
     }
 
-    fn ended(&mut self, core: &mut Core, why: End) -> Result<()> {
+    pub fn ended(&mut self, core: &mut Core, why: End) -> Result<()> {
         let Some(conn) = self.session.as_ref().map(|session| session.conn) else { return Ok(()) };
         match why {
             End::Unavailable => self.fail_session(core, "the node cannot serve the space"),
@@ -491,6 +488,13 @@ impl Space {
         if denial.appealed.is_empty() {
             denial.is_heard = true;
             self.ask_again();
+        }
+    }
+
+    /// Takes in that a node has admitted the device.
+    pub fn end_denial(&mut self) {
+        if self.denied.take().is_some_and(|denial| denial.is_final) {
+            self.offers.restart();
         }
     }
 

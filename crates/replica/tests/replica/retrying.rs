@@ -1,8 +1,8 @@
 //! The refused list: its order, and retrying it.
 
 use instep_model::{ChangeId, Role, TreeId};
-use instep_replica::{Refused, SaveState, Target};
-use instep_sim::{Crash, ms, secs};
+use instep_replica::{Link, Refused, SaveState, Target};
+use instep_sim::{Crash, World, ms, secs};
 
 use crate::{
     Depot,
@@ -282,4 +282,21 @@ fn a_change_of_which_no_record_is_left_is_saved_only_if_its_object_shows_it() {
     assert_eq!(replica.save_state(space, discarded).unwrap(), SaveState::Unknown);
     assert_eq!(replica.check_shown(space, saved.object, discarded).unwrap_err().code(), "not_held");
     replica.check_shown(space, saved.object, saved.change).unwrap();
+}
+
+#[test]
+fn a_device_with_a_full_disk_hears_that_it_is_a_member_again() {
+    let mut depot = Depot::new(0);
+    let crew = depot.crew;
+    let is_denied = |world: &mut World| matches!(world.status(crew).link, Link::Denied(_));
+    depot.set_role(None);
+    depot.world.wait_until("it is shut out", secs(10), is_denied);
+    depot.world.set_free_bytes(crew, Some(0));
+    depot.world.run_for(secs(5));
+    assert!(depot.world.status(crew).storage_full);
+    depot.set_role(Some(Role::Writer));
+    depot.come_back();
+    depot.world.wait_until("it is no longer called revoked", secs(60), |world| !is_denied(world));
+    depot.world.set_free_bytes(crew, None);
+    depot.world.settle();
 }
