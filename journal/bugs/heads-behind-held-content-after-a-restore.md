@@ -12,7 +12,7 @@
 
 **Tests.** `reads::heads::heads_that_a_restore_sets_back…` and `heads_cover_what_the_device_holds_although…` in `crates/replica`.
 
-**Cost.** That of the question. Only the node knows how much of a history it has lost, so all of it is offered, and changes that it still has count as unsaved until their verdicts.
+**Cost.** That of the question. Only the node knows how much of a history it has lost, so it is [asked about that too](restored-changes-are-listed-as-unsaved.md).
 
 ## Heads that come by the feed
 

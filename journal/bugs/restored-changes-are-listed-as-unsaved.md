@@ -10,6 +10,18 @@
 
 **Not chosen.** Listing only the device's own writes: `leave` and `in_step` would then be held up by changes that nothing shows.
 
-**Left.** If the restored object has been edited already, its heads are not in the held history, and all of that is listed until the verdicts or the pull.
-
 **Test.** `reads::heads::what_a_restored_cluster_shows_is_not_unsaved…` in `crates/replica`.
+
+## If the restored object has been edited
+
+**Symptom.** One change of 52 was lost, and all 52 were listed until their verdicts.
+
+**Cause.** The new head is not in the held history, so nothing showed how much of that it covers.
+
+**Fix.** Once the node has said that it lacks a held head, the device walks back from there and asks about each change, until it meets those that the heads cover. It asks about 16 at first, and then about as many again as have turned out lost.
+
+**Cost.** One more round trip for each 1,024 objects that have lost changes, and a further one for each doubling of the loss beyond 16. The question takes 32 bytes for a change. What the cluster has is no longer offered.
+
+**Left.** If only a pull shows the loss, the whole history is listed until its verdicts. That takes a restore which neither an era nor a digest has given away.
+
+**Test.** `reads::heads::nor_is_it_if_the_restored_object_has_been_edited`.

@@ -57,7 +57,7 @@ pub(crate) enum Table {
     Left = b'l',
     /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
     Outdated = b'h',
-    /// No name; the cluster's era when all digests last matched, unless that is 0.
+    /// No name; the cluster's era when all digests last matched, or 0 until they have. A folder of 0.7.0 has none.
     ProvenEra = b't',
     /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
     Names = b'n',

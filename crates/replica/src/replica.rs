@@ -147,6 +147,7 @@ impl Replica {
         let joined = Joined { selection, index_complete: false };
         let (commit, ()) = self.core.transact(|core| {
             meta::put_identity(&mut core.store, core.config.key.id())?;
+            Table::ProvenEra.put(&mut core.store, space, &[], &0u64)?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;
         let mut joined = Space::new(&self.core, space, joined);

@@ -54,8 +54,8 @@ pub(crate) struct Space {
     pub id: SpaceId,
     pub joined: Joined,
     pub cursors: BTreeMap<TypeName, Cursor>,
-    /// The cluster's era when all digests last matched. See [`Space::may_set_back`].
-    pub proven_era: u64,
+    /// The cluster's era when all digests last matched, if that is known. See [`Space::may_set_back`].
+    pub proven_era: Option<u64>,
     /// Where the round that was last begun ends, while it is unfinished and nothing later has been shown.
     pub goal: Option<Goal>,
     pub pins: Pins,
@@ -101,7 +101,7 @@ impl Space {
             id,
             joined,
             cursors: BTreeMap::new(),
-            proven_era: 0,
+            proven_era: None,
             goal: None,
             pins: Pins::default(),
             latest_pins: Vec::new(),
@@ -151,7 +151,7 @@ impl Space {
             self.cursors.extend(ty.zip(cursor.ok()));
         }
         let era = undamaged(store.meta(&Table::ProvenEra.key(id, &[])))?.flatten();
-        self.proven_era = era.and_then(|era| meta::decode(&era).ok()).unwrap_or(0);
+        self.proven_era = era.and_then(|era| meta::decode(&era).ok());
         self.cursors.values().next_back().into_iter().for_each(|cursor| self.route.resume_from(&cursor.heads));
         self.pins = Pins::load(store, id)?;
         let members = TypeName::members();

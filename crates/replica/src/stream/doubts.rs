@@ -13,9 +13,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
-use instep_store::Stub;
+use instep_store::{StoredChange, Stub};
 use instep_wire::{End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
 use super::{Source, steps::Step};
@@ -45,7 +45,7 @@ impl Places {
 struct Finding {
     /// The changes whose places are needed. Until there are none, the rest is incomplete.
     unplaced: Vec<ChangeId>,
-    /// The changes and held heads that the new heads cover.
+    /// The queued and held changes that the new heads cover.
     covered: Vec<ChangeId>,
     /// The queued changes that they do not.
     uncovered: Vec<ChangeId>,
@@ -57,21 +57,21 @@ impl Space {
     ///
     /// A restored node takes a later cursor for the end of its backup, and gives cursors of its own before the comparison
     /// is over. So in a new era, as after a sample, only a digest shows that the feed goes on from a state that the device
-    /// has had.
+    /// has had. 0.7.0 began no era after a restore, so the same goes for a folder that has none stored.
     pub(super) fn may_set_back(&self, core: &Core, ty: &TypeName, source: Source) -> bool {
         let is_held = self.joined.selection.contains(ty) || !self.pins.of_type(ty).is_empty();
         let Some(session) = self.session.as_ref().filter(|_| is_held && !ty.is_members()) else { return false };
         let followed = session.types.get(ty).filter(|followed| !followed.matched);
-        let is_unproven = session.has_sent_samples || self.proven_era != core.config.map.era();
+        let is_unproven = session.has_sent_samples || self.proven_era != Some(core.config.map.era());
         source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || is_unproven)
     }
 
     /// Notes the session's era if every type's digest has matched.
     pub(super) fn prove_era(&mut self, core: &mut Core) -> Result<()> {
-        let session = self.session.as_ref().filter(|session| session.started && session.era != self.proven_era);
+        let session = self.session.as_ref().filter(|session| session.started && Some(session.era) != self.proven_era);
         if let Some(session) = session.filter(|session| session.types.values().all(|followed| followed.matched)) {
             Table::ProvenEra.put(&mut core.store, self.id, &[], &session.era)?;
-            self.proven_era = session.era;
+            self.proven_era = Some(session.era);
         }
         Ok(())
     }
@@ -85,7 +85,7 @@ impl Space {
         may_set_back: bool,
     ) -> Result<bool> {
         let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let Finding { unplaced, covered, uncovered, is_held_lost } = self.weigh(core, &stub, &heads, may_set_back);
+        let Finding { unplaced, covered, uncovered, is_held_lost } = self.weigh(core, ty, &stub, &heads, may_set_back);
         if !unplaced.is_empty() {
             self.ask_for_places(core, ty, steps, may_set_back)?;
             return Ok(false);
@@ -140,7 +140,7 @@ impl Space {
         }))
     }
 
-    fn weigh(&self, core: &Core, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
+    fn weigh(&self, core: &Core, ty: &TypeName, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
         let (mut finding, Some(session)) = (Finding::default(), &self.session) else { return Finding::default() };
         let refused = self
             .refused
@@ -185,7 +185,23 @@ impl Space {
                 finding.uncovered.push(id);
             }
         }
-        finding.is_held_lost = held.into_iter().filter(|id| !is_covered(*id, &mut finding)).count() > 0;
+        let mut lost = HashSet::from_iter(held.into_iter().filter(|id| !is_covered(*id, &mut finding)));
+        finding.is_held_lost = !lost.is_empty();
+        if lost.is_empty() || !finding.unplaced.is_empty() {
+            return finding;
+        }
+        // All of the history goes to the outbox, where only what the cluster has lost may count as unsaved.
+        let mut history = core.store.history(self.id, ty, stub.id, &stub.held).map_while(Result::ok);
+        let mut placed = 0;
+        while !lost.is_empty()
+            && finding.unplaced.len() < FEW_QUEUED + placed
+            && let Some(StoredChange { change, .. }) = history.next()
+        {
+            if lost.remove(&change.id()) && !is_covered(change.id(), &mut finding) {
+                placed += usize::from(finding.unplaced.is_empty());
+                lost.extend(change.parents.iter());
+            }
+        }
         finding
     }
 
@@ -195,7 +211,8 @@ impl Space {
         let moves = steps.iter().filter_map(|step| self.doubtful_move(core, ty, step, may_set_back).transpose());
         for next in moves.take(TREES_AHEAD) {
             let (stub, heads) = next?;
-            wanted.extend(self.weigh(core, &stub, &heads, may_set_back).unplaced.into_iter().map(|id| (stub.id, id)));
+            wanted
+                .extend(self.weigh(core, ty, &stub, &heads, may_set_back).unplaced.into_iter().map(|id| (stub.id, id)));
         }
         let Some(session) = &mut self.session else { return Ok(()) };
         for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {

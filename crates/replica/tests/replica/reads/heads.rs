@@ -303,6 +303,14 @@ fn heads_cover_what_the_device_holds_although_the_restored_object_has_been_edite
 /// Restores the cluster from a backup that lacks the crew's edit of an object, which the crew has only pinned since.
 /// Gives both, with the crew cut off.
 fn lose_an_edit_of_a_pinned_object(depot: &mut Depot, are_boots_lost: bool) -> (TreeId, ChangeId) {
+    lose_an_edit_in(depot, are_boots_lost, |world| {
+        world.begin_era(0);
+        world.wait_until("the era has begun", secs(60), World::is_map_in_force);
+    })
+}
+
+/// The same, with what the operator does before `opening` the cluster.
+fn lose_an_edit_in(depot: &mut Depot, are_boots_lost: bool, opening: fn(&mut World)) -> (TreeId, ChangeId) {
     let (crew, office, space, object) = (depot.crew, depot.office, depot.space, depot.publish("order", 1, 10)[0]);
     let world = &mut depot.world;
     world.settle();
@@ -320,8 +328,7 @@ fn lose_an_edit_of_a_pinned_object(depot: &mut Depot, are_boots_lost: bool) -> (
     world.crash(crew, Crash::Kill);
     world.restore_closed_cluster(&backup);
     world.run_for(secs(10));
-    world.begin_era(0);
-    world.wait_until("the era has begun", secs(60), World::is_map_in_force);
+    opening(world);
     world.open_cluster();
     world.isolate(crew);
     world.start(crew);
@@ -345,6 +352,22 @@ fn keep_a_lost_edit_among_the_heads(mut depot: Depot, object: TreeId, lost: Chan
 fn so_do_a_pinned_objects_if_the_restored_cluster_takes_the_cursor_for_the_end_of_its_backup() {
     let mut depot = Depot::new(0);
     let (object, lost) = lose_an_edit_of_a_pinned_object(&mut depot, false);
+    keep_a_lost_edit_among_the_heads(depot, object, lost);
+}
+
+/// 0.7.0 began no era after a restore, and its devices stored none.
+#[test]
+fn and_if_that_restore_was_before_an_upgrade() {
+    let mut depot = Depot::new(0);
+    let (object, lost) = lose_an_edit_in(&mut depot, false, |_| {});
+    let (crew, world) = (depot.crew, &mut depot.world);
+    let era = [&b"t"[..], &depot.space.0].concat();
+    world
+        .call(crew, |replica, _| replica.store_mut().remove_meta(&era).and_then(|()| replica.store_mut().commit()))
+        .unwrap();
+    world.call(crew, |replica, _| replica.flush()).unwrap();
+    world.crash(crew, Crash::Kill);
+    world.start(crew);
     keep_a_lost_edit_among_the_heads(depot, object, lost);
 }
 
@@ -467,6 +490,35 @@ fn what_a_restored_cluster_shows_is_not_unsaved_although_it_follows_a_photo_that
     world.start(office);
     world.settle();
     assert_eq!(world.heads(office, object), Heads::one(lost));
+}
+
+#[test]
+fn nor_is_it_if_the_restored_object_has_been_edited() {
+    for count in [1, 100] {
+        let mut depot = Depot::new(0);
+        let (crew, office, space, object) = (depot.crew, depot.office, depot.space, depot.publish("order", 1, 10)[0]);
+        let world = &mut depot.world;
+        (0..50).for_each(|_| _ = world.edit(office, object));
+        world.settle();
+        let backup = world.back_up_cluster();
+        world.crash(office, Crash::Kill);
+        // The backups do not know the crew's cursors, which are of later boots, so it compares.
+        world.owners(space).into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(10)));
+        world.run_for(secs(10));
+        let lost = Vec::from_iter((0..count).map(|_| world.edit(crew, object)));
+        world.sync(crew);
+        world.crash(crew, Crash::Kill);
+        world.restore_cluster(&backup);
+        world.start(office);
+        let other = world.edit(office, object);
+        world.wait_saved(other);
+        world.start(crew);
+        world.wait_until("the history is offered", secs(30), |world| world.status(crew).unsaved > 0);
+        let unsaved = world.replica(crew).unsaved(space, None, 1000).unwrap().items;
+        assert_eq!(Vec::from_iter(unsaved.iter().map(|it| it.id)), lost);
+        world.settle();
+        assert_eq!(world.heads(office, object), Heads::from_iter([lost[count - 1], other]));
+    }
 }
 
 /// An open bug: see journal/bugs/restore-sets-a-head-beside-its-descendant.md.
