@@ -27,7 +27,21 @@ Discards and refusals are as before, since those objects never come from the clu
 
 **Cost.** One hash and one more lookup for each keyed write. Members can guess which objects were made with a key, but not the key. After a restore, a new write is taken for one that has come back with a chance of 2⁻⁶⁴ for each, or 2⁻²⁴ if only its batch's earlier writes differ.
 
-**Left.** A repeat before the restored device has synced makes a second object. The copy is the very folder that made the first write, so it gives the same object only if the id follows from the key alone. Its first change is then the same, with a false time, or a second one: the first two options.
-The only other choice is to refuse all keyed writes offline. Objects that 0.7.0 made have no tags. A copy also has again what was discarded since, and a retry of the refused list saves that.
+**Tests.** `keys::a_folder_that_is_restored_from_a_copy_knows…` and `nor_does_it_call_a_key_refused…` in `crates/device`.
 
-**Tests.** `keys::a_folder_that_is_restored_from_a_copy…` and `nor_does_it_call_a_key_refused…` in `crates/device`. The one that repeats before the sync is expected to fail.
+## A repeat before the first sync
+
+**Symptom.** The same, with the repeat made offline, or just after the opening.
+
+**Cause.** The tags had not come back yet, and the folder did not know that it was a copy.
+
+**Fix.** `tar` and `cp` cannot bring back a file's time of birth. Each space stores that of `store/format`, when it is joined and when all digests have matched. While the file has another, a key that is not known gives `not_held`.
+Known keys, and writes without a key, work as before.
+
+**Cost.** A folder that has been copied, or moved to another file system, takes no new key until it has synced once. `import --records` uses keys, so it waits for that too.
+
+**Left.** A repeat before the first sync still makes a second object if that file has kept its birth: after a snapshot is rolled back, after `rsync` or `cp` over the folder, on a file system that keeps no such times, and in a copy that has not synced since 0.7.0.
+After a rollback the folder is the very one that made the first write, so it gives the same object only if the id follows from the key alone. Its first change is then the same, with a false time, or a second one: the first two options. The only other choice is to refuse all keyed writes offline.
+Objects that 0.7.0 made have no tags. A copy also has again what was discarded since, and a retry of the refused list saves that.
+
+**Tests.** `keys::a_folder_that_is_restored_from_a_copy_takes_no_new_key…`. `a_folder_that_is_rolled_back…` is expected to fail.

@@ -61,6 +61,8 @@ pub(crate) enum Table {
     ProvenEra = b't',
     /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
     Names = b'n',
+    /// No name; when the store's folder was born, as of the join or of the last time that all digests matched.
+    Born = b'y',
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -71,7 +73,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 20] = [
+    pub const OF_A_SPACE: [Self; 21] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -92,6 +94,7 @@ impl Table {
         Self::Outdated,
         Self::ProvenEra,
         Self::Names,
+        Self::Born,
     ];
 
     pub fn key(self, space: SpaceId, name: &[u8]) -> Vec<u8> {

@@ -67,6 +67,7 @@ impl Replica {
         }
         meta::claim(&mut store, config.key.id())?;
         let room = DiskRoom::new(disk.clone(), config.reserve_bytes);
+        let born = disk.born(instep_store::FORMAT_PATH).ok().flatten();
         let files = Files::open_on_device(disk, seed)?;
         let scrub = Scrub::new(now, config.scrub_pause);
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
@@ -74,6 +75,7 @@ impl Replica {
             stager: Stager { files: files.clone(), key: config.key.clone(), nonces },
             config,
             store,
+            born,
             fetcher: Fetcher::new(files.clone()),
             files,
             lost_payloads: Default::default(),
@@ -148,6 +150,7 @@ impl Replica {
         let (commit, ()) = self.core.transact(|core| {
             meta::put_identity(&mut core.store, core.config.key.id())?;
             Table::ProvenEra.put(&mut core.store, space, &[], &0u64)?;
+            Table::Born.put(&mut core.store, space, &[], &core.born)?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;
         let mut joined = Space::new(&self.core, space, joined);

@@ -137,6 +137,8 @@ fn a_key_stands_for_its_whole_batch() {
 fn back_up_a_new_tablet(site: &Site) -> impl FnOnce() {
     site.open("tablet", only(["note"])).0.close().unwrap();
     let (folder, copy) = (site.folder("tablet"), site.folder("tablet").with_file_name("copy"));
+    // Births are told apart to a hundredth of a second.
+    std::thread::sleep(std::time::Duration::from_millis(50));
     assert!(Command::new("cp").arg("-R").args([&folder, &copy]).status().unwrap().success());
     move || {
         fs::remove_dir_all(&folder).unwrap();
@@ -145,10 +147,42 @@ fn back_up_a_new_tablet(site: &Site) -> impl FnOnce() {
 }
 
 #[test]
+fn a_folder_that_is_restored_from_a_copy_takes_no_new_key_before_it_has_synced() {
+    let site = Site::start();
+    let (device, space) = site.open_with("tablet", only(["note"]), offline());
+    let before = space.create_keyed("note", "before", numbered(6)).unwrap();
+    device.close().unwrap();
+    let restore = back_up_a_new_tablet(&site);
+    let (device, space) = site.open("tablet", only(["note"]));
+    let first = space.create_keyed("note", "form", numbered(7)).unwrap();
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    restore();
+    for _ in 0..2 {
+        let (device, space) = site.open_with("tablet", only(["note"]), offline());
+        let repeat = space.create_keyed("note", "form", numbered(7));
+        assert!(matches!(repeat, Err(Error::NotHeld(_))), "{repeat:?}");
+        assert_eq!(space.create_keyed("note", "before", numbered(6)).unwrap(), before);
+        space.create("note", numbered(8)).unwrap();
+        device.close().unwrap();
+    }
+    let (device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    let (_device, space) = site.open_with("tablet", only(["note"]), offline());
+    assert_eq!(space.create_keyed("note", "form", numbered(7)).unwrap(), first);
+    space.create_keyed("note", "after", numbered(9)).unwrap();
+}
+
+/// An open bug: see journal/bugs/keyed-write-doubles-after-a-restore.md.
+#[test]
 #[should_panic(expected = "the repeat has made a second object")]
-fn a_folder_that_is_restored_from_a_copy_doubles_no_keyed_write_before_it_has_synced() {
+fn a_folder_that_is_rolled_back_doubles_no_keyed_write_before_it_has_synced() {
     let site = Site::start();
     let restore = back_up_a_new_tablet(&site);
+    // A snapshot brings back the files' times of birth too.
+    let [own, copied] = ["tablet", "copy"].map(|name| site.folder(name).join("store/format"));
+    fs::remove_file(&copied).and_then(|()| fs::hard_link(own, copied)).unwrap();
     let (device, space) = site.open("tablet", only(["note"]));
     let first = space.create_keyed("note", "form", numbered(7)).unwrap();
     space.sync(WAIT).unwrap();

@@ -1,7 +1,8 @@
 //! Creating by key, so that an application which was cut off can repeat a write without making a second object.
 //!
 //! The key is stored in the write's own commit, and never leaves the device. Where that record is lost with the folder,
-//! the object is known by its [tag](crate::write_key) once it has come back.
+//! the object is known by its [tag](crate::write_key) once it has come back. Until then, a folder that is a copy
+//! cannot tell a new key from a repeated one.
 
 use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
@@ -138,6 +139,9 @@ impl Space {
                 }
                 Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }
+            None if self.keys_born.is_some() && self.keys_born != core.born => {
+                Err(Error::NotHeld("this device's folder is a copy, so it has to sync before it takes a new key"))
+            }
             None => {
                 let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &(&new, key.earlier));
                 let (commit, written) = match long {
@@ -166,6 +170,14 @@ impl Space {
             Err(Error::NotHeld(_)) if is_dropped => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Notes that all objects have come back which were made after this folder was copied, if it was.
+    pub fn note_keys_known(&mut self, core: &mut Core) -> Result<()> {
+        if std::mem::replace(&mut self.keys_born, core.born) != core.born {
+            Table::Born.put(&mut core.store, self.id, &[], &core.born)?;
+        }
+        Ok(())
     }
 
     /// Notes the tag of an own object that comes from the cluster, and not from the outbox.
