@@ -29,11 +29,17 @@ pub struct Mark {
 impl Mark {
     /// For an export to `root`, which has no link in it.
     pub fn new(root: &Path) -> io::Result<Self> {
-        let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
-        let lock = File::create_new(root.join(format!("{name}{LOCK_SUFFIX}")))?;
-        // Where there are no locks, no export is taken for dead either.
-        drop(lock.lock());
-        Ok(Self { name, root: root.into(), _lock: lock })
+        loop {
+            let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
+            let path = root.join(format!("{name}{LOCK_SUFFIX}"));
+            let lock = File::create_new(&path)?;
+            // Where there are no locks, no export is taken for dead either.
+            drop(lock.lock());
+            // Until then it looked dead, so another export may have removed it.
+            if path.try_exists()? {
+                return Ok(Self { name, root: root.into(), _lock: lock });
+            }
+        }
     }
 
     /// The name of a draft. It differs for each `id` and `number`.
@@ -45,17 +51,20 @@ impl Mark {
     pub fn clear_away(&self, root: &Dir, folder: &Path) {
         for entry in root.read_dir(Path::new(".").join(folder)).into_iter().flatten().flatten() {
             let name = entry.file_name();
-            if mark_of(&name).is_some_and(|mark| mark != self.name && self.is_dead(mark, folder)) {
+            let mark = mark_of(&name).filter(|mark| *mark != self.name);
+            if let Some(_locks) = mark.and_then(|mark| self.lock_if_dead(mark, folder)) {
                 drop(remove_all(root, &folder.join(name)));
             }
         }
     }
 
-    fn is_dead(&self, mark: &str, folder: &Path) -> bool {
-        self.root.join(folder).ancestors().all(|above| match File::open(above.join(format!("{mark}{LOCK_SUFFIX}"))) {
-            Ok(lock) => lock.try_lock_shared().is_ok(),
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        })
+    /// The locks keep an export that is just beginning from taking up the mark while it is removed.
+    fn lock_if_dead(&self, mark: &str, folder: &Path) -> Option<Vec<File>> {
+        let lock_in = |above: &Path| match File::open(above.join(format!("{mark}{LOCK_SUFFIX}"))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            lock => Some(lock.ok().filter(|lock| lock.try_lock_shared().is_ok())),
+        };
+        self.root.join(folder).ancestors().filter_map(lock_in).collect()
     }
 }
 
@@ -95,4 +104,16 @@ fn mark_of(name: &OsStr) -> Option<&str> {
         _ => return None,
     };
     Some(&name[..PREFIX.len() + mark.len()])
+}
+
+#[test]
+fn exports_that_begin_at_once_do_not_take_each_other_for_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = Dir::open_ambient_dir(folder.path(), cap_std::ambient_authority()).unwrap();
+    let export = || {
+        let mark = Mark::new(folder.path()).unwrap();
+        mark.clear_away(&root, Path::new(""));
+        assert!(root.exists(format!("{}{LOCK_SUFFIX}", mark.name)), "a live mark has been removed");
+    };
+    std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(|| (0..2000).for_each(|_| export())))));
 }
