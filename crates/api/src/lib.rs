@@ -15,5 +15,5 @@ mod text;
 pub use error::{ApiError, Code};
 pub use json_text::{JsonText, from_json};
 pub use routes::openapi;
-pub use server::{OFFLINE_HEADER, Server, VERSION, VERSION_HEADER};
+pub use server::{IMPORT_HEADER, OFFLINE_HEADER, Server, VERSION, VERSION_HEADER};
 pub use text::as_utf8;

@@ -19,7 +19,11 @@ use axum::{
 };
 use instep_device::Device;
 use subtle::ConstantTimeEq;
-use tokio::{runtime::Runtime, sync::Semaphore, task::JoinHandle};
+use tokio::{
+    runtime::Runtime,
+    sync::{RwLock, Semaphore},
+    task::JoinHandle,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Code, error::Result, limits, routes, streams};
@@ -28,6 +32,9 @@ use crate::{Code, error::Result, limits, routes, streams};
 pub const VERSION_HEADER: &str = "instep-version";
 /// The header of a request that needs nothing from the cluster. See [`Server::start_offline`].
 pub const OFFLINE_HEADER: &str = "instep-offline";
+/// The header of the requests of a folder's import. A read that has it waits for the writes that have it, since those go
+/// on after their command has been stopped, and the next import must see what they make.
+pub const IMPORT_HEADER: &str = "instep-import";
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -89,6 +96,7 @@ impl Server {
             event_streams: Arc::new(Semaphore::new(limits::EVENT_STREAMS)),
         };
         let router = routes::router()
+            .layer(middleware::from_fn_with_state(Arc::default(), order_imports))
             .layer(middleware::from_fn(streams::drain_unread_body))
             .layer(middleware::map_request_with_state(offline, go_online))
             .layer(middleware::from_fn_with_state(tokens, authorize))
@@ -126,6 +134,22 @@ async fn go_online(State((device, is_offline)): State<(Device, Arc<AtomicBool>)>
         .await;
     }
     request
+}
+
+async fn order_imports(State(writing): State<Arc<RwLock<()>>>, request: Request, next: Next) -> Result<Response> {
+    match (request.headers().contains_key(IMPORT_HEADER), request.method().is_safe()) {
+        (false, _) => {}
+        (true, true) => drop(writing.write().await),
+        (true, false) => {
+            // This call is dropped if the client leaves, but a task of its own lasts as long as the write.
+            let write = tokio::spawn(async move {
+                let _writing = writing.read().await;
+                next.run(request).await
+            });
+            return write.await.map_err(|error| Code::Internal.because(error));
+        }
+    }
+    Ok(next.run(request).await)
 }
 
 async fn authorize(State(tokens): State<Arc<[String]>>, request: Request, next: Next) -> Result<Response> {

@@ -2,11 +2,15 @@
 
 use anyhow::Result;
 use indicatif::{HumanCount, ProgressBar};
-use instep_api::bodies::{Batch, BatchWrite, BatchWritten};
+use instep_api::{
+    Code, IMPORT_HEADER,
+    bodies::{Batch, BatchWrite, BatchWritten},
+};
 use ureq::http::Method;
 
 use crate::{
     everyday::Space,
+    exit::code_of,
     link::{CutOff, Request},
     output::count,
     signals,
@@ -71,7 +75,11 @@ impl<'a> Batches<'a> {
     /// keys: if the host dies, the next is sent the same batch, and stores it only if it has not got it.
     fn send(&mut self, request: Request) -> Result<()> {
         let Some(skipped) = self.skipped_records else {
-            return self.space.client.write_json::<BatchWritten>(request, &self.batch).map(drop);
+            return self
+                .space
+                .client
+                .write_json::<BatchWritten>(request.header(IMPORT_HEADER, 1), &self.batch)
+                .map(drop);
         };
         let request = request.query("key", format_args!("import {:032x}", instep_net::fresh_random::<u128>()));
         let (done, more) = (skipped + self.written, self.batch.writes.len() as u64);
@@ -88,7 +96,9 @@ impl<'a> Batches<'a> {
             match self.space.client.write_json::<BatchWritten>(request.clone(), &self.batch) {
                 Ok(_) => return Ok(()),
                 Err(error) if error.is::<CutOff>() && cuts < CUTS => cuts += 1,
-                Err(error) if error.is::<CutOff>() || cuts > 0 => return Err(error.context(in_doubt)),
+                Err(error) if error.is::<CutOff>() || cuts > 0 || code_of(&error) == Some(Code::Unconfirmed) => {
+                    return Err(error.context(in_doubt));
+                }
                 Err(error) => return Err(error.context(self.how_far())),
             }
         }

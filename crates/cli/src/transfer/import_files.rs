@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use instep_api::{
-    Code, JsonText,
+    Code, IMPORT_HEADER, JsonText,
     bodies::{Base64, BatchWrite, Content},
 };
 use instep_device::{TreeId, TypeName};
@@ -70,7 +70,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
     let (mut files, left_out) = find(folder, space.client.link.dir(), ty).context("nothing was imported")?;
     let types: BTreeSet<_> = files.iter().map(|file| file.ty.clone()).collect();
     let _turn = space.client.link.take_turn(Turn::Import)?;
-    ensure_selected(&space.status()?, &types)?;
+    ensure_selected(&space.client.call(space.get("").header(IMPORT_HEADER, 1))?, &types)?;
     if types.len() > TYPES_PER_SPACE {
         let message = format!("{} extensions are more types than a space can have; give --type", types.len());
         return Err(failure(Code::Invalid, message));
@@ -204,7 +204,7 @@ fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar:
             Some(object) => space.request(Method::POST, &format!("/objects/{object}/changes")),
             None => space.request(Method::POST, "/objects").query("type", &file.ty).query("patch", label),
         };
-        return space.upload(request, source, bar).map(drop);
+        return space.upload(request.header(IMPORT_HEADER, 1), source, bar).map(drop);
     }
     let mut bytes = Vec::new();
     source.read_to_end(&mut bytes).map_err(|error| source.failure.unwrap_or(error.into()))?;

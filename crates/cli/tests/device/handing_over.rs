@@ -174,3 +174,14 @@ fn a_client_that_may_not_write_in_the_folder_takes_turns_too() {
     set_mode(0o755);
     assert_eq!(device.run("status --json").json()["types"].as_array().unwrap().len(), 32);
 }
+
+#[test]
+fn an_import_whose_records_are_unconfirmed_does_not_say_that_none_is_in() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let _run = device.serve();
+    device.pipe("put - --type log", "{}").text();
+    // Every fsync fails from now on.
+    fs::rename(cluster.path("tablet"), cluster.path("moved")).unwrap();
+    device.pipe("import --records - --type log -d moved", "{}").fails(8, "it is not known whether the next 1 were");
+}

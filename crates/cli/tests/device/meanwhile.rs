@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     iter,
+    net::TcpStream,
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::Stdio,
     sync::Barrier,
@@ -33,6 +34,29 @@ fn imports_at_once_make_each_file_once() {
     let _run = device.serve();
     thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| device.run("import in").text()))));
     assert_eq!(device.run("ls").text().lines().count(), 500);
+}
+
+#[test]
+fn an_import_waits_for_a_write_that_a_stopped_one_has_left_with_the_device() {
+    let cluster = Cluster::start();
+    let device = cluster.device("office", "--all");
+    write_files(&cluster.path("in"), &Files::from([("a.md".into(), b"a".into())]));
+    device.sync();
+    let run = device.serve();
+    // The write is held up here by its body, as it would be by a slow disk.
+    let body =
+        json!({"writes": [{"type": "md", "patch": {"$file": true, "path": "a.md"}, "bytes": "YQ=="}]}).to_string();
+    let mut stopped = TcpStream::connect(run.url.trim_start_matches("http://")).unwrap();
+    let line = format!("POST /v1/spaces/{}/batch HTTP/1.1\r\nauthorization: Bearer {}", device.space, run.token);
+    let headers = format!("host: device\r\n{}: 1\r\ncontent-length: {}", instep_api::IMPORT_HEADER, body.len());
+    write!(stopped, "{line}\r\n{headers}\r\nexpect: 100-continue\r\n\r\n").unwrap();
+    stopped.read_exact(&mut [0]).unwrap();
+    let mut again = Process::start(&mut device.command("import in"));
+    thread::sleep(Duration::from_secs(3));
+    stopped.write_all(body.as_bytes()).unwrap();
+    wait_for("the write", || (run.call("GET").json(200)["present"] != 0).then_some(()));
+    assert!(again.0.wait().unwrap().success());
+    assert_eq!(device.run("ls").text().lines().count(), 1);
 }
 
 #[test]
