@@ -1,7 +1,7 @@
-//! Ctrl-C and SIGTERM for the commands that work on a device: the device is closed, and the process ends.
+//! Ctrl-C, SIGTERM and SIGHUP for the commands that work on a device: the device is closed, and the process ends.
 
 use std::{
-    process,
+    fs, process,
     sync::{
         Arc, LazyLock, Mutex, PoisonError,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use signal_hook::{
-    consts::{SIGINT, SIGTERM},
+    consts::{SIGHUP, SIGINT, SIGTERM},
     flag,
     iterator::Signals,
 };
@@ -40,15 +40,16 @@ pub enum Meaning {
 /// Makes a signal call `close`, and then end the process.
 pub fn handle(meaning: Meaning, close: impl FnOnce() + Send + 'static) -> Result<()> {
     let code_of = move |signal| if meaning == Meaning::Stop { 0 } else { 128 + signal };
-    for signal in [SIGINT, SIGTERM] {
+    let handled = Vec::from_iter([SIGINT, SIGTERM].into_iter().chain(is_ended_by_hangup().then_some(SIGHUP)));
+    for &signal in &handled {
         flag::register_usize(signal, EXIT_CODE.clone(), code_of(signal) as usize)?;
     }
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let mut signals = Signals::new(handled)?;
     thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
-        // A second signal does not wait for anything.
+        // A second signal does not wait for anything, but a terminal that closes can send two by itself.
         thread::spawn(move || {
-            if let Some(signal) = signals.forever().next() {
+            if let Some(signal) = signals.forever().find(|signal| *signal != SIGHUP) {
                 last_words().inspect(|words| note(words));
                 process::exit(128 + signal);
             }
@@ -62,6 +63,13 @@ pub fn handle(meaning: Meaning, close: impl FnOnce() + Send + 'static) -> Result
         process::exit(code_of(signal));
     });
     Ok(())
+}
+
+/// Under `nohup` it is not, and a handler would undo that. Only Linux tells without unsafe code.
+fn is_ended_by_hangup() -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    ignored.is_some_and(|mask| mask & 1 << (SIGHUP - 1) == 0)
 }
 
 /// From now on, a signal leaves it to the command to call [`check`], tidy up and say how far it got. If it is too slow,

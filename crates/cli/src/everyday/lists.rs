@@ -242,7 +242,7 @@ impl Action for Refused {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         if let Some(change) = &self.discard {
             let change = space.refused_change(change)?;
-            return space.client.open(space.request(Method::DELETE, &format!("/refused/{change}"))).map(drop);
+            return space.client.remove(space.request(Method::DELETE, &format!("/refused/{change}")));
         }
         if self.retry {
             let before = space.status()?;

@@ -108,7 +108,7 @@ impl Action for Leave {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let _turn = space.client.link.take_turn(Turn::Select)?;
         let Status { id, name, .. } = space.status()?;
-        space.client.open(space.request(Method::DELETE, ""))?;
+        space.client.remove(space.request(Method::DELETE, ""))?;
         let name = name.unwrap_or_else(|| id.to_string());
         format.print(&bodies::Resolved { id: id.to_string() }, format_args!("left {}", plain(&name)))
     }

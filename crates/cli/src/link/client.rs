@@ -100,8 +100,17 @@ impl Client {
 
     /// Makes a request that must happen at most once.
     pub fn write<T: DeserializeOwned>(&self, request: Request, body: impl AsSendBody) -> Result<T> {
+        self.once(|address| parse(self.send(address, &request, body)?))
+    }
+
+    /// [`Client::write`], with no body either way.
+    pub fn remove(&self, request: Request) -> Result<()> {
+        self.once(|address| self.send(address, &request, ()).map(drop))
+    }
+
+    fn once<T>(&self, attempt: impl FnOnce(&Address) -> Result<T, Failure>) -> Result<T> {
         let (address, _writing) = self.link.address_for_write()?;
-        self.send(&address, &request, body).and_then(parse).map_err(|failure| match failure {
+        attempt(&address).map_err(|failure| match failure {
             Failure::Final(error) => error,
             Failure::Lost(why) => CutOff(why).into(),
         })

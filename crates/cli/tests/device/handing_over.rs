@@ -5,6 +5,7 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     os::unix::fs::{PermissionsExt, symlink},
+    process::Command,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,7 +17,7 @@ use instep_server::testing::wait_for;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    fixture::{Cluster, JSON, Process},
+    fixture::{Api, Cluster, JSON, Process},
     sharing::watch,
 };
 
@@ -51,6 +52,36 @@ fn a_host_that_is_interrupted_serves_reads_until_a_write_has_ended() {
     assert!(host.0.try_wait().unwrap().is_none() && address()[1..] == serving[1..]);
     writing.unlock().unwrap();
     assert_eq!(host.0.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn so_does_one_whose_terminal_is_closed_and_under_nohup_it_goes_on() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let start = |hangups: &str| {
+        let mut run = Command::new("env");
+        run.args([hangups, env!("CARGO_BIN_EXE_instep"), "device", "run"]).arg(cluster.path("tablet"));
+        let mut run = Process::start(&mut run);
+        run.lines().next().unwrap().unwrap();
+        (run, || fs::read_to_string(cluster.path("tablet/api/address")).unwrap())
+    };
+    let hang_up = |host: &Process| kill_process(Pid::from_child(&host.0), Signal::HUP).unwrap();
+    let (mut host, address) = start("--default-signal=HUP");
+    let (serving, writing) = (address(), File::create(cluster.path("tablet/api/write.lock")).unwrap());
+    writing.lock_shared().unwrap();
+    hang_up(&host);
+    wait_for("the host to begin to stop", || (address() != serving).then_some(()));
+    hang_up(&host);
+    device.run("ls").text();
+    assert!(host.0.try_wait().unwrap().is_none());
+    writing.unlock().unwrap();
+    assert_eq!(host.0.wait().unwrap().code(), Some(0));
+
+    let (mut host, _) = start("--ignore-signal=HUP");
+    hang_up(&host);
+    device.pipe("put - --type order", "{}").text();
+    assert!(host.0.try_wait().unwrap().is_none());
 }
 
 #[test]
@@ -90,18 +121,26 @@ fn a_reader_that_may_not_write_gives_way_to_the_owner() {
     assert_eq!(listed.iter().filter(|&&byte| byte == b'\n').count(), RECORDS);
 }
 
-/// Passes requests on to `host`, but cuts the connection in place of every other answer to a batch.
-fn lose_answers(listener: TcpListener, host: String) {
-    let batches = Arc::new(AtomicUsize::new(0));
+/// Has commands reach the tablet's `api` over a connection that is cut in place of every other answer with this `mark`.
+fn reroute(cluster: &Cluster, api: &Api, mark: &'static str) {
+    let address = cluster.path("tablet/api/address");
+    let (lossy, host) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.url.replace("http://", ""));
+    let rerouted = fs::read_to_string(&address).unwrap().replace(&host, &lossy.local_addr().unwrap().to_string());
+    fs::write(address, rerouted).unwrap();
+    thread::spawn(move || lose_answers(lossy, host, mark));
+}
+
+fn lose_answers(listener: TcpListener, host: String, mark: &'static str) {
+    let marked = Arc::new(AtomicUsize::new(0));
     for mut near in listener.incoming().map(Result::unwrap) {
-        let (mut far, batches) = (TcpStream::connect(&host).unwrap(), batches.clone());
+        let (mut far, marked) = (TcpStream::connect(&host).unwrap(), marked.clone());
         let (mut from, mut to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
         thread::spawn(move || io::copy(&mut from, &mut to));
         thread::spawn(move || {
             let mut answer = vec![0; 1 << 20];
             while let Ok(count @ 1..) = far.read(&mut answer) {
-                let is_batch = answer[..count].windows(10).any(|part| part == b"{\"writes\":");
-                if is_batch && batches.fetch_add(1, Relaxed) % 2 == 0 || near.write_all(&answer[..count]).is_err() {
+                let is_marked = answer[..count].windows(mark.len()).any(|part| part == mark.as_bytes());
+                if is_marked && marked.fetch_add(1, Relaxed) % 2 == 0 || near.write_all(&answer[..count]).is_err() {
                     break;
                 }
             }
@@ -115,13 +154,19 @@ fn records_are_imported_once_although_answers_are_lost() {
     const RECORDS: usize = 4010;
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "--all");
-    let (api, address) = (device.serve(), cluster.path("tablet/api/address"));
-    let (lossy, host) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.url.replace("http://", ""));
-    let rerouted = fs::read_to_string(&address).unwrap().replace(&host, &lossy.local_addr().unwrap().to_string());
-    fs::write(address, rerouted).unwrap();
-    thread::spawn(move || lose_answers(lossy, host));
+    let api = device.serve();
+    reroute(&cluster, &api, r#"{"writes":"#);
     let imported = device.pipe("import --records - --type log --json", "{}\n".repeat(RECORDS)).json();
     assert_eq!([&imported["imported"], &api.call("GET").json(200)["present"]], [RECORDS; 2]);
+}
+
+#[test]
+fn a_leave_whose_answer_is_lost_does_not_say_that_it_has_failed() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let api = device.serve();
+    reroute(&cluster, &api, "204 No Content");
+    device.run("leave").fails(1, "may or may not have been made");
 }
 
 #[test]
