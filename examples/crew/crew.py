@@ -37,9 +37,10 @@ def read_orders(space: instep.Space) -> Iterator[Order]:
         page = space.list_objects(type_name="work_order", after=after)
         for view in (space.get(entry.id) for entry in page.items):
             if isinstance(value := json.loads(view.json), dict):
-                photos = value.get("photos", {})
+                # Any writer can have put anything there.
+                photos = value["photos"] if isinstance(value.get("photos"), dict) else {}
                 title, done = str(value.get("title", "")), bool(value.get("done"))
-                in_order = sorted(photos, key=photos.get)
+                in_order = sorted(photos, key=lambda photo: str(photos[photo]))
                 yield Order(title, view.entry.id, view.entry.held_heads, done, in_order, view.conflicts)
         if (after := page.next) is None:
             return
@@ -59,6 +60,8 @@ def is_here(space: instep.Space, photo: str) -> bool:
     """Asks the photo's stub, which needs neither the network nor the photo."""
     try:
         return space.entry(photo).state == instep.State.PRESENT
+    except instep.Invalid:
+        return False  # It is no id.
     except (instep.NotFound, instep.NotHeld):
         return False  # Stubs of skipped types come on a slower beat than the order that names them.
 

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from conftest import Site
 
+import instep
+
 APP = Path(__file__).parents[3] / "examples/crew/crew.py"
 
 
@@ -45,3 +47,14 @@ def test_two_titles_show_as_a_conflict_until_one_is_chosen(site: Site) -> None:
     assert "conflict in /title" in crew(site, tablet, ["sync"])
     crew(site, tablet, ["title 1 Both clips", "sync"])
     assert "conflict" not in crew(site, tablet, [])
+
+
+def test_an_order_with_odd_photos_is_listed(site: Site) -> None:
+    tablet = site.enrol("tablet")
+    space = site.join(tablet, None, offline=True)
+    space.create("work_order", instep.patch({"title": "A list", "photos": ["a.jpg"]}))
+    space.create("work_order", instep.patch({"title": "No ids", "photos": {"a": 1, "b": "b.jpg"}}))
+    site.devices[0].shutdown()
+    listed = crew(site, tablet, [], "--offline")
+    assert "A list" in listed
+    assert "No ids" in listed

@@ -68,3 +68,11 @@ fn both_devices_show_a_conflict_until_one_writes_the_field() {
     sync();
     assert_eq!(tablet.run("conflicts").text(), "");
 }
+
+#[test]
+fn an_array_is_never_the_label_of_a_file() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let id = device.pipe("put - --type log --as json", r#"[true,"ok",null]"#).text();
+    assert_eq!(device.run(&format!("get {id}")).json(), serde_json::json!([true, "ok", null]));
+}
