@@ -169,5 +169,9 @@ fn check(dir: &Path, read_only: bool) -> Result<Verified> {
         report.add(problem);
         (!read_only).then(|| key.mend());
     }
+    if folder::lacks_token(dir) {
+        report.add("token is damaged or missing; a repair makes a new one".into());
+        (!read_only).then(|| folder::replace_token(dir)).transpose()?;
+    }
     Ok(report.into())
 }

@@ -72,6 +72,18 @@ fn cannot_make(dir: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("cannot make {}: {error}", dir.display()))
 }
 
+/// Whether the token is missing or no text. One that cannot be read for another reason may be sound.
+pub(crate) fn lacks_token(dir: &Path) -> bool {
+    let is_lost = |error: io::Error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData);
+    fs::read_to_string(dir.join(TOKEN_FILE)).map_or_else(is_lost, |token| token.trim().is_empty())
+}
+
+/// Nothing stored depends on the token, so a new one will do.
+pub(crate) fn replace_token(dir: &Path) -> Result<()> {
+    RealDisk::open(dir)?.remove(TOKEN_FILE)?;
+    Ok(write_token(&dir.join(TOKEN_FILE))?)
+}
+
 /// Reads the folder's key and cluster, and lets `open` take its disk.
 pub(crate) fn open<T>(
     dir: &Path,

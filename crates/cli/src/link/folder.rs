@@ -25,7 +25,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use instep_api::{Code, VERSION};
 
 pub use self::announcement::Announcement;
@@ -80,7 +80,17 @@ pub struct Folder {
 impl Folder {
     /// Checks that `path` is a device's folder.
     pub fn open(path: &Path) -> Result<Self> {
+        let lost = || anyhow!("{} has lost its token; `instep verify --repair` makes a new one", path.display());
         let token = match fs::read_to_string(path.join("token")) {
+            Ok(token) if token.trim().is_empty() => return Err(lost()),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(lost()),
+            Err(error)
+                if error.kind() == io::ErrorKind::NotFound
+                    && path.join("device.key").exists()
+                    && path.join("cluster.toml").exists() =>
+            {
+                return Err(lost());
+            }
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
                 let advice = "`instep device init DIR --cluster FILE` makes one";
                 return Err(failure(Code::Invalid, format!("{} is not a device's folder; {advice}", path.display())));

@@ -132,3 +132,18 @@ fn a_pending_object_in_a_read_only_folder_is_not_held() {
     set_mode(0o755);
     outcome.fails(4, "is pending");
 }
+
+#[test]
+fn a_repair_replaces_a_lost_token() {
+    let cluster = Cluster::offline();
+    let (device, token) = (cluster.device("tablet", "--all"), cluster.path("tablet/token"));
+    device.pipe("put - --type order", "{}").text();
+    for left in [None, Some(&b"\n"[..]), Some(b"\xff")] {
+        left.map_or_else(|| fs::remove_file(&token), |text| fs::write(&token, text)).unwrap();
+        assert_eq!(device.run("verify").code, Some(1));
+        device.run("unsaved").fails(1, "verify --repair");
+        device.run("verify --repair");
+        device.run("verify").text();
+        assert_eq!(device.run("unsaved").text().lines().count(), 1);
+    }
+}
