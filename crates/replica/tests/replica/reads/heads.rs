@@ -537,12 +537,14 @@ fn a_restore_does_not_set_a_skipped_objects_head_beside_an_unsaved_descendant() 
     world.restore_cluster(&backup);
     world.isolate(crew);
     world.start(crew);
-    world.edit(crew, object);
+    let own = world.edit(crew, object);
     world.select(crew, &[]);
     depot.come_back();
     for _ in 0..10_000 {
         depot.world.run_for(ms(1));
-        assert!(depot.world.heads(crew, object).len() == 1, "a head is beside its descendant");
+        let heads = depot.world.heads(crew, object);
+        assert!(heads.has(&own), "the unsaved edit is no head");
+        assert!(heads.len() == 1, "a head is beside its descendant");
     }
 }
 
