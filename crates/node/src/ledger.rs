@@ -84,7 +84,8 @@ pub(crate) struct Ledger {
     /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
     #[serde(skip)]
     pub old_keepers: BTreeSet<NodeIndex>,
-    /// Where the log has the spaces that were given up with no handover, while losses may make these the last copies.
+    /// Where the log has spaces that the index may not show. Either they have moved away and are not dropped yet, or they
+    /// were dropped while losses may make these the last copies.
     pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
     /// Where each space begins on the lanes that are not yet read to the end.
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
@@ -163,6 +164,11 @@ impl Ledger {
     /// Whether such a record is one that the node keeps.
     pub fn is_live(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
         places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
+    }
+
+    /// Whether it is of a space that has moved away, and has not been dropped yet.
+    pub fn is_left_behind(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
+        !places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
     }
 
     /// Begins the boot of a start. A peer takes a boot that it remembers, and the node does not, for a loss. So in a crash

@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::Disk;
-use instep_store::{Damage, Store};
+use instep_store::{Damage, Entry, Record, Store};
 use instep_wire::Now;
 
 use crate::{
     Config, Counters, Error, damage,
     imprint::Imprint,
-    layout::{Layout, Placements},
+    layout::{Layout, Phase, Placements},
     ledger::{Ledger, LedgerFile},
     log::{Log, replay::is_index_of_this_log},
     restore::{Birthmark, LossId},
@@ -84,6 +84,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     for offset in offsets.into_iter().chain(ledger.dropped.values_mut()).chain(leftovers) {
         *offset = store.log_end().min(*offset);
     }
+    if ledger_file.was_old || has_lost_its_ledger {
+        find_leftovers(&store, &mut ledger);
+    }
     ledger.begin_boot(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
     if lost {
         ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
@@ -127,6 +130,22 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     Ok(shared)
 }
 
+/// An index that was built again leaves out the spaces that had moved away, so a ledger with no note of those has to get
+/// them from the log. None is needed before the first change of map, or after one that all nodes have seen through.
+fn find_leftovers(store: &Store, ledger: &mut Ledger) {
+    if ledger.layout.origin().version == 1 || ledger.layout.phase == (Phase::Steady { complete: true }) {
+        return;
+    }
+    let mut places = Placements::default();
+    for Record { entry, end, .. } in store.read_log(0).map_while(Result::ok) {
+        if let Entry::Change(logged, _) = entry
+            && ledger.is_left_behind(&mut places, logged.space, end)
+        {
+            ledger.keep_leftovers(logged.space, store.log_end());
+        }
+    }
+}
+
 /// Indexes what the index lacks of the log, or all of it anew. If that cannot be read, the log is set apart.
 pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<(), Error> {
     let outcome = match replay(shared, anew) {
@@ -155,12 +174,11 @@ fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
     }
     let (mut replay, mut left, mut noted) = (log.begin_replay(ledger.saved)?, BTreeSet::new(), 0);
     while log.read_part(&mut replay, |space, end| {
-        let is_live = ledger.is_live(places, space, end);
-        left.extend((!is_live && !ledger.is_dropped(space, end)).then_some(space));
-        is_live
+        left.extend(ledger.is_left_behind(places, space, end).then_some(space));
+        ledger.is_live(places, space, end)
     })? {
         // Once the index is past the spaces that have moved away, nothing else shows the handover that they are here.
-        if left.len() > noted && ledger.losses.may_hold_last_copies() {
+        if left.len() > noted {
             left.iter().for_each(|space| ledger.keep_leftovers(*space, log.end()));
             ledger.synced = log.synced();
             ledger_file.save(ledger).map_err(Error::Ledger)?;

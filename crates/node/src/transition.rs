@@ -246,7 +246,7 @@ impl Saver {
         // The nodes that were given a space may have lost it again, and be back on older disks than this one.
         let keeps_all = ledger.losses.may_hold_last_copies();
         let (may_drop, mut dropped, mut kept) = (may_drop && !keeps_all, BTreeSet::new(), Vec::new());
-        for space in shared.log.spaces() {
+        for space in &shared.log.spaces() | &ledger.leftovers.keys().copied().collect() {
             let (place, held) = (layout.place(&space), before.place(&space).is_holder(me));
             // A node that has missed some stages may have lost the space in one of them.
             let (holds, held) = (place.is_holder(me), held && (continues || !place.is_gained_by(me)));
@@ -301,6 +301,7 @@ impl Saver {
         ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
         ledger.witnessed.retain(|peer, _| peers.contains(peer));
         ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));
+        ledger.forget_dropped_leftovers();
         if !in_step || !dropped.is_empty() {
             ledger.boots.renew(log_end);
         }

@@ -134,9 +134,7 @@ impl Handover {
         files: &Files,
         old_logs: &[Arc<SetApart>],
     ) {
-        if !shared.ledger.losses.may_hold_last_copies() {
-            shared.ledger.leftovers.clear();
-        }
+        shared.ledger.forget_dropped_leftovers();
         if !self.is_current(shared) {
             let spaces = due_leftovers(shared);
             if !spaces.is_empty() {
@@ -280,6 +278,14 @@ impl Ledger {
     /// Notes that the log has a space before `log_end`, which the index may not show.
     pub fn keep_leftovers(&mut self, space: SpaceId, log_end: Offset) {
         self.leftovers.entry(space).or_insert(self.dropped.get(&space).copied().unwrap_or(0)..log_end).end = log_end;
+    }
+
+    /// Dropped records are of no more use once they cannot be the last copies.
+    pub fn forget_dropped_leftovers(&mut self) {
+        if !self.losses.may_hold_last_copies() {
+            self.leftovers
+                .retain(|space, records| self.dropped.get(space).is_none_or(|dropped| records.end > *dropped));
+        }
     }
 }
 

@@ -3,6 +3,8 @@
 mod closures;
 mod former_nodes;
 mod lost_payloads;
+mod moved_spaces;
+mod upgrades;
 
 use std::time::Duration;
 

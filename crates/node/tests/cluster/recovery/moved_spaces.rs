@@ -1,0 +1,84 @@
+//! The spaces that a node keeps after they have moved away, since another node has missed that change of map.
+
+use instep_disk::SimDisk;
+use instep_model::SpaceId;
+
+use crate::network::{Cluster, admin, seconds};
+
+/// Node 3 has been added while node 2 was down. Also gives the spaces that node 1 has lost to it, of five objects each.
+pub(super) fn with_moved_spaces() -> (Cluster, Vec<SpaceId>) {
+    let mut cluster = Cluster::new(3);
+    let mut spaces = cluster.fill(16, 5);
+    cluster.stop(2);
+    cluster.grow_to(4);
+    cluster.start(2);
+    cluster.until_changed();
+    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    spaces.retain(|space| !cluster.owners(*space).contains(&1));
+    assert!(!spaces.is_empty());
+    (cluster, spaces)
+}
+
+impl Cluster {
+    pub(super) fn rebuild_index(&mut self, node: usize) {
+        self.run(seconds(2));
+        self.stop(node);
+        let disk = &self.machines[node].disk;
+        let (checkpoint, _) = disk.files().into_iter().find(|(path, _)| path.ends_with("/checkpoint")).unwrap();
+        disk.shared().remove(&checkpoint).unwrap();
+        self.start(node);
+        self.until_ready();
+    }
+
+    /// Its index gets past the records of moved spaces only with a later change.
+    pub(super) fn write_beside_node_1(&mut self) {
+        let is_its = |name: &String| self.owners(SpaceId::named(&admin().id(), name)).contains(&1);
+        self.create_space(&(0..).map(|number| format!("other{number}")).find(is_its).unwrap());
+    }
+
+    /// Loses all disks, and restores node 1 alone.
+    #[track_caller]
+    pub(super) fn assert_restored_from(&mut self, backup: SimDisk, spaces: &[SpaceId]) {
+        self.restore(&[0, 1, 2, 3], &[SimDisk::new(0), backup]);
+        self.until_ready();
+        let is_back = |space: &SpaceId| self.node(self.owners(*space)[0]).space(*space).is_some();
+        assert!(spaces.iter().all(is_back), "a space that had moved has not come back");
+        spaces.iter().for_each(|space| assert_eq!(self.agree(*space), 5));
+    }
+}
+
+#[test]
+fn a_backup_brings_back_the_spaces_that_had_moved_before_its_index_was_built_again() {
+    for how in ["kept", "built again", "built again, and the ledger is lost"] {
+        let (mut cluster, spaces) = with_moved_spaces();
+        if how != "kept" {
+            cluster.rebuild_index(1);
+        }
+        cluster.write_beside_node_1();
+        let backup = cluster.back_up().remove(1);
+        if how.contains("ledger") {
+            ["ledger-0", "ledger-1"].into_iter().for_each(|name| backup.shared().remove(name).unwrap());
+        }
+        cluster.assert_restored_from(backup, &spaces);
+    }
+}
+
+#[test]
+fn spaces_that_a_new_index_has_left_out_are_dropped_after_the_next_change_that_all_see() {
+    let (mut cluster, spaces) = with_moved_spaces();
+    cluster.rebuild_index(1);
+    cluster.grow_to(5);
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
+fn a_space_that_a_new_index_has_left_out_and_that_comes_back_is_indexed_once() {
+    let (mut cluster, spaces) = with_moved_spaces();
+    cluster.rebuild_index(1);
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    cluster.rebuild_index(1);
+    cluster.assert_placed(&spaces, 5);
+    cluster.run(seconds(2));
+    assert_eq!(instep_node::verify(cluster.machines[1].disk.snapshot().shared()).unwrap().problems, [""; 0]);
+}

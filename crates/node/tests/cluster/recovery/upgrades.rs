@@ -1,0 +1,62 @@
+//! Backups of clusters that have run under 0.7.0, whose ledger says nothing of openings, moved spaces or earlier maps.
+
+use instep_disk::SimDisk;
+use instep_model::{ClusterMap, SpaceId};
+use instep_node::AdminRequest;
+use instep_store::Store;
+
+use super::moved_spaces::with_moved_spaces;
+use crate::network::{Cluster, admin, info, seconds};
+
+/// A copy of a quiet node's folder with a ledger of format 3, on a steady map whose change was `complete` or not.
+fn as_of_0_7_0(disk: &SimDisk, node: usize, map: &ClusterMap, complete: bool) -> SimDisk {
+    let copy = disk.snapshot();
+    let mut store = Store::open(copy.shared(), instep_store::Config::node(0)).unwrap();
+    // An imprint that cannot be read counts as none.
+    store.put_meta(b"ledger", &[]).and_then(|()| store.commit()).and_then(|()| store.sync()).unwrap();
+    // An empty map or set, a false and the first variant are each one zero.
+    let head = (info(node).id, node as u16, (map, 0u8, complete), true, [0u8; 4], [store.log_end(); 3], [0u8; 10]);
+    let body = instep_wire::encode(&(3u8, 1u64, head, [0u8; 6]));
+    let checksum = xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes();
+    let frame = [&checksum[..], &(body.len() as u32).to_le_bytes(), &body].concat();
+    let (files, folder) = (copy.files(), copy.shared());
+    let is_new = |path: &&String| path.starts_with("ledger-") || path.starts_with("born-");
+    files.iter().map(|(path, _)| path).filter(is_new).for_each(|path| folder.remove(path).unwrap());
+    let ledger = folder.create("ledger-0").unwrap();
+    ledger.write_at(0, &frame).and_then(|()| ledger.sync()).and_then(|()| folder.sync_dir("")).unwrap();
+    copy.snapshot()
+}
+
+impl Cluster {
+    fn back_up_as_0_7_0(&mut self, complete: bool) -> Vec<SimDisk> {
+        let backups = self.back_up().into_iter().enumerate();
+        backups.map(|(node, disk)| as_of_0_7_0(&disk, node, &self.map, complete)).collect()
+    }
+}
+
+#[test]
+fn a_backup_brings_back_the_spaces_that_had_moved_before_0_7_0_built_its_index_again() {
+    let (mut cluster, spaces) = with_moved_spaces();
+    cluster.rebuild_index(1);
+    cluster.write_beside_node_1();
+    let backup = cluster.back_up_as_0_7_0(false).remove(1);
+    cluster.assert_restored_from(backup, &spaces);
+}
+
+/// The cluster takes a former node's word only with a signed map that had it, and 0.7.0 kept none.
+#[test]
+fn a_node_that_was_removed_under_0_7_0_hands_over_with_the_cluster_file_that_it_ran_with() {
+    let mut cluster = Cluster::new(4);
+    let mut spaces: Vec<SpaceId> = cluster.fill(16, 5);
+    spaces.retain(|space| cluster.owners(*space).contains(&1));
+    cluster.propose(0, &[0, 2, 3]);
+    cluster.until_changed();
+    let backups = [SimDisk::new(0), cluster.back_up_as_0_7_0(true).remove(1)];
+    [0, 2, 3].into_iter().for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.restore(&[0, 1, 2, 3], &backups);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    cluster.ask(3, &admin(), &AdminRequest::Trust(info(1).id));
+    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.is_empty());
+    cluster.assert_placed(&spaces, 5);
+}
