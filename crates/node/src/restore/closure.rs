@@ -265,6 +265,14 @@ impl Losses {
         self.empty_starts.insert(start);
     }
 
+    /// Up to 0.7.0 nothing recorded an opening, so any backup of that time may be from before one. A node that is upgraded
+    /// with its data kept therefore counts the upgrade as an opening, under the same name as all others.
+    pub fn note_upgrade(&mut self) {
+        if self.own.is_none() {
+            self.open(std::iter::once(LossId(0).beside(b"upgrade")));
+        }
+    }
+
     /// The empty starts that `me` knows of, once it has heard of other nodes.
     pub fn ancestry(&self, me: NodeIndex) -> Option<&BTreeSet<LossId>> {
         self.births.keys().any(|other| *other != me).then_some(&self.empty_starts)

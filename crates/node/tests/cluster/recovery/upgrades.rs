@@ -32,6 +32,33 @@ impl Cluster {
         let backups = self.back_up().into_iter().enumerate();
         backups.map(|(node, disk)| as_of_0_7_0(&disk, node, &self.map, complete)).collect()
     }
+
+    /// Starts the map's nodes on these folders, as after a stop.
+    fn upgrade(&mut self, folders: &[SimDisk]) {
+        let nodes = self.live();
+        nodes.iter().for_each(|node| self.rewind(*node, &folders[*node]));
+        nodes.iter().for_each(|node| self.start(*node));
+        assert!(nodes.iter().all(|node| !self.status(*node).has_loss));
+        self.until_ready();
+    }
+}
+
+/// No ledger of 0.7.0 tells of a restore that has been opened, so the cluster's are like those of the `early` time.
+#[test]
+fn a_space_that_a_restore_under_0_7_0_has_lost_is_closed_when_a_late_backup_brings_it_back() {
+    let mut cluster = Cluster::new(3);
+    let kept = cluster.create_space("yard");
+    let early = cluster.back_up_as_0_7_0(true);
+    let lost = cluster.create_space("depot");
+    let late = cluster.back_up_as_0_7_0(true);
+    cluster.upgrade(&early);
+    for (backups, is_closed) in [(early, false), (late, true)] {
+        cluster.restore(&[1], &backups);
+        cluster.until_ready();
+        assert_eq!([kept, lost].map(|space| cluster.status(0).closure.closes(&space)), [false, is_closed]);
+    }
+    cluster.assert_closed(lost);
+    assert_eq!(cluster.read(0, kept), Ok(0));
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# A space that a restore under 0.7.0 had lost comes back open
+
+**Found by** a review, and shown by a test. A cluster was restored and opened under 0.7.0, and then upgraded. One node was then restored from a newer backup of 0.7.0, which had a space that the cluster lacked. That space was served at once, with the members of the backup's time.
+
+**Cause.** A backup is [late](../late-backups.md) if it has missed an opening, and 0.7.0 kept no record of openings. So the owners took themselves to be merely behind. Nor did they ask for the backup of a removed node.
+
+**Fix.** A node that is upgraded with its data kept counts the upgrade as an opening. A restored one does not, so every backup of 0.7.0 or earlier is late in an upgraded cluster.
+
+**Cost.** Such a backup hands over all that its node no longer owns, and a removed node's is listed until `cluster open`. One that adds nothing closes nothing, unless an owner has been away since before one of its spaces was made.
+
+**Test.** `upgrades::a_space_that_a_restore_under_0_7_0_has_lost…` in `crates/node/tests`.
