@@ -137,6 +137,15 @@ pub(crate) struct OwnLoss {
     pub is_certain: bool,
 }
 
+/// What a node that the map leaves out says of its backup.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    /// The loss under which it offers that, once it knows that it has left.
+    pub loss: Option<LossId>,
+    /// Whether it has found the backup late. If all the cluster's nodes have started empty, nobody else knows of a loss.
+    pub is_late: bool,
+}
+
 /// What the ledger keeps, and what each peer is told before any `Pong`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Losses {
@@ -193,9 +202,10 @@ impl Losses {
         self.end_closure();
     }
 
-    /// Whether the cluster may lack what a former node has. That tells of its `loss` once it knows that it has left.
-    pub fn wants_backup(&self, loss: Option<LossId>) -> bool {
-        !self.closure.is_empty() || !self.opened.is_empty() && loss.is_some_and(|loss| !self.is_opened(loss))
+    /// Whether the cluster may lack what a former node has.
+    pub fn wants_backup(&self, Offer { loss, is_late }: Offer) -> bool {
+        let is_new = loss.is_some_and(|loss| !self.is_opened(loss));
+        !self.closure.is_empty() || is_new && (is_late || !self.opened.is_empty())
     }
 
     pub fn is_opened(&self, loss: LossId) -> bool {
@@ -203,16 +213,11 @@ impl Losses {
     }
 
     /// Notes a former node's call, with the closure that it knows of, and whether it `is_done` with that.
-    pub fn note_call(
-        &mut self,
-        (id, index): (DeviceId, NodeIndex),
-        loss: Option<LossId>,
-        (its, is_done): (&Closure, bool),
-    ) {
+    pub fn note_call(&mut self, (id, index): (DeviceId, NodeIndex), offer: Offer, (its, is_done): (&Closure, bool)) {
         self.callers.extend((!self.closure.is_empty()).then_some((id, index)));
-        if self.closure.trusts(&id) && loss.is_some() {
+        if self.closure.trusts(&id) && offer.loss.is_some() {
             // With a new loss it may be on another backup.
-            self.trust((id, index), loss);
+            self.trust((id, index), offer);
             // It may know of losses that a further restore has made all others forget. Only an opening ends those.
             self.close(its);
             self.receipts.extend(Some(its.receipt(&id)).filter(|it| is_done && *it == self.closure.receipt(&id)));
@@ -220,9 +225,9 @@ impl Losses {
     }
 
     /// Has a former node's backup taken in. That takes a further opening, since it may close spaces.
-    pub fn trust(&mut self, (id, index): (DeviceId, NodeIndex), loss: Option<LossId>) {
+    pub fn trust(&mut self, (id, index): (DeviceId, NodeIndex), offer @ Offer { loss, .. }: Offer) {
         let is_known = loss.map_or(self.closure.trusts(&id), |loss| self.closure.trusted.contains_key(&loss));
-        if self.wants_backup(loss) && !is_known {
+        if self.wants_backup(offer) && !is_known {
             self.closure.trusted.insert(loss.unwrap_or(LossId(self.closure.receipt(&id))), id);
             self.callers.insert(id, index);
         }
@@ -367,10 +372,12 @@ impl Losses {
 
     /// [`Losses::merge`], for a node that has left the map. It is late until an opening has named its loss, so after any
     /// opening for which it has not handed over, it needs a loss that has not been named yet.
-    pub fn merge_as_former(&mut self, theirs: &Self, id: &DeviceId) {
+    pub fn merge_as_former(&mut self, (id, me): (&DeviceId, NodeIndex), (peer, theirs): (NodeIndex, &Self)) {
         // The receipt outlasts the restarts and changes of map that make the node offer everything again.
         let is_done = self.has_taken_in(id);
         let missed = self.unseen_opening(theirs, Some(&self.closure).filter(|_| is_done));
+        // A cluster that knows of no loss may have begun anew all the same.
+        let missed = missed.or(self.loss_between(me, theirs.ancestry(peer).filter(|_| !theirs.has_ever_closed())));
         self.merge(theirs);
         match self.own.filter(|own| self.is_opened(own.id)) {
             Some(own) => {

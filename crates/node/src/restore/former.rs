@@ -11,7 +11,7 @@ use instep_payload::Files;
 use instep_wire::{ConnId, Now, PayloadMessage};
 use serde::{Deserialize, Serialize};
 
-use super::{Closure, LossId, Losses};
+use super::{Closure, LossId, Losses, closure::Offer};
 use crate::{
     FormerNode, Output, Saver,
     message::{Message, View},
@@ -27,11 +27,11 @@ const SILENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
-    /// From the former node: a map that had it, its [loss](Shared::offered_loss), what it knows to be closed, and whether
-    /// it has handed over all that this asks for.
+    /// From the former node: a map that had it, its offer, what it knows to be closed, and whether it has handed
+    /// over all that this asks for.
     Ask {
         map: ClusterMap,
-        loss: Option<LossId>,
+        offer: Offer,
         closure: Closure,
         is_done: bool,
     },
@@ -54,7 +54,7 @@ struct Caller {
     index: NodeIndex,
     conn: ConnId,
     heard: Now,
-    loss: Option<LossId>,
+    offer: Offer,
 }
 
 #[derive(Default)]
@@ -103,7 +103,7 @@ impl Former {
     pub fn waiting(&self, shared: &Shared) -> Vec<FormerNode> {
         let losses = &shared.ledger.losses;
         let calling =
-            self.callers.iter().filter(|(_, it)| losses.wants_backup(it.loss)).map(|(id, it)| (*id, it.index));
+            self.callers.iter().filter(|(_, it)| losses.wants_backup(it.offer)).map(|(id, it)| (*id, it.index));
         let describe = |(id, index)| FormerNode {
             index,
             id,
@@ -115,8 +115,8 @@ impl Former {
     }
 
     pub fn trust(&self, shared: &mut Shared, peers: &mut Peers, id: DeviceId) {
-        if let Some(&Caller { index, loss, .. }) = self.callers.get(&id) {
-            peers.change_losses(shared, |losses| losses.trust((id, index), loss));
+        if let Some(&Caller { index, offer, .. }) = self.callers.get(&id) {
+            peers.change_losses(shared, |losses| losses.trust((id, index), offer));
         }
     }
 
@@ -143,9 +143,9 @@ impl Former {
         self.ask_at = now + ASK_EVERY;
         let nodes = map_to_call(shared).map(|map| map.nodes.clone()).unwrap_or_default();
         if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
-            let loss = shared.offered_loss();
+            let offer = Offer { loss: shared.offered_loss(), is_late: losses.missed.is_some() };
             let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
-            let frame = Message::Former(Box::new(Note::Ask { map, loss, closure, is_done })).frame();
+            let frame = Message::Former(Box::new(Note::Ask { map, offer, closure, is_done })).frame();
             self.calls.keys().for_each(|conn| shared.send_frame(*conn, frame.clone()));
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
@@ -167,13 +167,13 @@ impl Saver {
     /// Answers a former node. Returns false if the key is none.
     pub(crate) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
         let (shared, callers) = (&mut self.shared, &mut self.former.callers);
-        let Note::Ask { map, loss, closure, is_done } = note else { return false };
+        let Note::Ask { map, offer, closure, is_done } = note else { return false };
         let (layout, known) = (&shared.ledger.layout, callers.get(&id));
         let is_former = layout.index_of(&id).is_none() && (known.is_some() || map.is_signed_by(&layout.map.admin));
         let Some(node) = map.node_with_id(&id).filter(|_| is_former) else { return false };
         let index = known.map_or(node.index, |it| it.index);
-        let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, loss });
-        self.peers.change_losses(shared, |losses| losses.note_call((id, index), loss, (&closure, is_done)));
+        let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, offer });
+        self.peers.change_losses(shared, |losses| losses.note_call((id, index), offer, (&closure, is_done)));
         let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone() };
         shared.send(conn, &Message::Former(Box::new(answer)));
         if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
@@ -201,12 +201,12 @@ impl Saver {
         match message {
             Message::Former(note) => {
                 let Note::Answer { view, losses } = *note else { return false };
-                let sender = call.node.1;
+                let (peer, sender) = call.node;
                 call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
                 self.compare_views(sender, &view);
                 if self.shared.ledger.is_removed() {
-                    let id = self.shared.ledger.id;
-                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former(&losses, &id));
+                    let (id, me) = (self.shared.ledger.id, self.shared.me());
+                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former((&id, me), (peer, &losses)));
                 }
             }
             Message::HandedOver(answer) => self.handover.hear(&mut self.shared, conn, answer),

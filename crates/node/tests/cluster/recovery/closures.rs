@@ -1,7 +1,7 @@
 //! Two owners that lose data together, and restores across changes of map.
 
 use instep_disk::SimDisk;
-use instep_model::{Change, ClusterMap, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
+use instep_model::{Change, ClusterMap, Digest, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
 use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{End, Record, Refusal, Verdict};
 
@@ -23,6 +23,16 @@ impl Cluster {
             self.machines[*node].config.recover = true;
             self.start(*node);
         }
+    }
+
+    /// Writes a history, which the backups of nodes 0 and 1 have only between them. Also gives the space's digest.
+    pub(super) fn damaged_backups_of_one_history(&mut self, space: SpaceId) -> (Vec<SimDisk>, Digest) {
+        let mut history = vec![self.client.create(&writer(), space, 1000)];
+        (0..100).for_each(|_| history.push(self.client.edit(history.last().unwrap(), 1000)));
+        history.iter().for_each(|change| self.save(0, space, std::slice::from_ref(change)));
+        let (backups, digest) = (self.back_up(), self.node(0).space(space).unwrap().digest);
+        (1..8).for_each(|eighths| damage_log(&backups[eighths as usize % 2], eighths));
+        (backups, digest)
     }
 
     pub(super) fn grow_to(&mut self, count: usize) {

@@ -251,11 +251,7 @@ fn a_damaged_backup_hands_over_a_history_that_takes_several_parcels() {
 fn with_two_damaged_backups() -> (Cluster, SpaceId, Vec<SimDisk>, Digest) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
-    let mut history = vec![cluster.client.create(&writer(), space, 1000)];
-    (0..100).for_each(|_| history.push(cluster.client.edit(history.last().unwrap(), 1000)));
-    history.iter().for_each(|change| cluster.save(0, space, std::slice::from_ref(change)));
-    let (backups, digest) = (cluster.back_up(), cluster.node(0).space(space).unwrap().digest);
-    (1..8).for_each(|eighths| damage_log(&backups[eighths as usize % 2], eighths));
+    let (backups, digest) = cluster.damaged_backups_of_one_history(space);
     cluster.grow_to(7);
     for first in 1..4 {
         cluster.propose(3, &Vec::from_iter(first..7));
@@ -420,4 +416,28 @@ fn nodes_that_all_start_empty_on_a_later_map_without_the_flag_wait_for_the_only_
     cluster.restore(&[1], &backups);
     cluster.trust_the_caller();
     cluster.assert_handed_over(&spaces);
+}
+
+#[test]
+fn a_removed_nodes_backup_is_taken_in_by_nodes_that_have_all_started_empty_on_the_first_map() {
+    let mut cluster = Cluster::new(3);
+    let (first, mut spaces) = (cluster.map.clone(), cluster.fill(16, 5));
+    cluster.grow_to(4);
+    spaces.retain(|space| cluster.owners(*space).contains(&3));
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    let backups = cluster.back_up();
+    cluster.map = first;
+    (0..4).for_each(|node| cluster.wipe(node));
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.until_ready();
+    cluster.restore(&[3], &backups);
+    cluster.run(seconds(2));
+    assert!((0..3).all(|node| cluster.status(node).former_nodes.len() == 1), "its backup is not asked for");
+    cluster.ask(0, &admin(), &AdminRequest::Trust(info(3).id));
+    cluster.until("it has handed over", seconds(10), |it| it.status(0).former_nodes.is_empty());
+    spaces.iter().for_each(|space| cluster.assert_closed(*space));
+    cluster.open();
+    cluster.until("it may be switched off", seconds(2), |it| !it.status(3).offers_backup);
+    cluster.assert_placed(&spaces, 5);
 }
