@@ -41,6 +41,11 @@ impl Shared {
         })
     }
 
+    /// The name that this node's loss has, or would have.
+    fn own_loss_id(&self) -> LossId {
+        self.ledger.losses.own.map_or(LossId(self.boot().0), |own| own.id)
+    }
+
     /// Whether the space is closed, which lets in nobody but the admin.
     pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
         device != self.ledger.layout.map.admin && self.is_closed(space)
@@ -111,15 +116,17 @@ impl Peers {
 
     /// Takes proof that this disk once had more.
     pub fn confirm_loss(&mut self, shared: &mut Shared) {
-        let id = shared.ledger.losses.own.map_or(LossId(shared.boot().0), |own| own.id);
+        let id = shared.own_loss_id();
         self.change_losses(shared, |losses| losses.lose(id, true));
     }
 
-    /// A peer that an operator gives up while this node waits for its log is as good as wiped.
+    /// A peer that an operator gives up while this node waits for its log is as good as wiped. The node may learn of its own
+    /// loss only later, from a third one. One that is being added has had nothing to lose.
     pub fn note_given_up(&mut self, shared: &mut Shared, peer: NodeIndex) {
-        let own = shared.ledger.losses.own.filter(|own| own.is_certain && self.standing.awaited.contains(&peer));
-        if let Some(own) = own {
-            self.heard_losses.losses.insert(peer, OwnLoss { id: own.id.beside(&peer.to_le_bytes()), ..own });
+        let (own, is_old) = (shared.ledger.losses.own, shared.ledger.layout.origin().node(shared.me()).is_some());
+        if self.standing.awaited.contains(&peer) && (is_old || own.is_some_and(|own| own.is_certain)) {
+            let id = shared.own_loss_id().beside(&peer.to_le_bytes());
+            self.heard_losses.losses.insert(peer, OwnLoss { id, is_certain: true });
             self.change_losses(shared, |_| ());
         }
     }

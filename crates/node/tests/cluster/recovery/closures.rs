@@ -235,6 +235,31 @@ fn giving_up_the_peer_that_a_restored_node_waits_for_closes_their_spaces() {
 }
 
 #[test]
+fn giving_up_a_peer_closes_their_spaces_although_the_loss_of_the_node_that_waits_shows_only_later() {
+    for how in ["wiped", "rolled back", "restarted"] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        let backups = cluster.back_up();
+        cluster.write(0, space, 1, 10);
+        cluster.run(seconds(2));
+        (0..3).for_each(|node| cluster.stop(node));
+        match how {
+            "wiped" => cluster.wipe(0),
+            "rolled back" => cluster.rewind(0, &backups[0]),
+            _ => {}
+        }
+        cluster.start(0);
+        cluster.map = cluster.map.successor(&admin(), [0, 2, 3].map(info).into()).unwrap();
+        cluster.ask(0, &admin(), &AdminRequest::ProposeAcceptingLoss(cluster.map.clone()));
+        cluster.run(seconds(10));
+        let new = cluster.add_machine();
+        [2, new].into_iter().for_each(|node| cluster.start(node));
+        cluster.until_changed();
+        assert_eq!(cluster.read(2, space).is_ok(), how == "restarted", "{how}");
+    }
+}
+
+#[test]
 fn opening_does_not_cover_a_loss_that_came_after_the_operator_looked() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
