@@ -23,7 +23,7 @@ use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Placements},
     peers::{Floors, Intents, Pledges},
-    restore::Losses,
+    restore::{LossId, Losses},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -79,6 +79,9 @@ pub(crate) struct Ledger {
     pub settled: bool,
     pub pledges: Pledges,
     pub losses: Losses,
+    /// The [empty starts](Losses::ancestry) that were known when the first of this line of maps was changed. They travel
+    /// with the layout, since a node that passes that on may itself be from after a loss of all disks.
+    pub lineage: Option<BTreeSet<LossId>>,
     /// The last map that had this node, once it has left.
     pub left_map: Option<ClusterMap>,
     /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
@@ -121,6 +124,7 @@ impl Ledger {
             settled: false,
             pledges: Pledges::default(),
             losses: Losses::default(),
+            lineage: None,
             left_map: None,
             old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),

@@ -143,8 +143,8 @@ pub(crate) struct Inventory {
 /// A node's layout, and whether it is more than a guess.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct View {
-    /// See [`Losses::ancestry`].
-    pub ancestry: Option<BTreeSet<restore::LossId>>,
+    /// See [`crate::ledger::Ledger::lineage`]. Before there is one, the sender's own empty starts.
+    pub lineage: Option<BTreeSet<restore::LossId>>,
     pub layout: Layout,
     pub confirmed: bool,
 }

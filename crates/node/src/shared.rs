@@ -75,7 +75,7 @@ impl Shared {
 
     pub fn view(&self) -> View {
         View {
-            ancestry: self.ledger.losses.ancestry(self.me()).cloned(),
+            lineage: self.ledger.lineage.as_ref().or(self.ledger.losses.ancestry(self.me())).cloned(),
             layout: self.ledger.layout.clone(),
             confirmed: self.ledger.confirmed,
         }

@@ -52,10 +52,11 @@ impl Saver {
             if theirs.layout.index_of(&ledger.id).is_some() || witnesses < QUORUM || self.may_depart(known) {
                 // A map from before a loss of all disks knows nothing of what this node has saved since.
                 let ledger = &mut self.shared.ledger;
-                let loss = ledger.losses.loss_between(ledger.index, theirs.ancestry.as_ref());
+                let loss = ledger.losses.loss_between(ledger.index, theirs.lineage.as_ref());
                 if theirs.layout.index_of(&ledger.id).is_none() && !ledger.is_removed() {
                     ledger.losses.missed = loss.or(ledger.losses.missed);
                 }
+                ledger.lineage.clone_from(&theirs.lineage);
                 self.adopt(theirs.layout.clone());
             }
             return true;
@@ -234,6 +235,9 @@ impl Saver {
         let departs = layout.index_of(&ledger.id).is_none() && !ledger.is_removed();
         if departs {
             ledger.left_map = ledger.last_own_map().cloned();
+        }
+        if ledger.lineage.as_ref().is_none_or(BTreeSet::is_empty) {
+            ledger.lineage = ledger.losses.ancestry(me).cloned();
         }
         let before = std::mem::replace(&mut ledger.layout, layout);
         let layout = &ledger.layout;

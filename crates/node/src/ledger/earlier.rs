@@ -101,6 +101,7 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
         sealed_at: head.sealed_at,
         settled: head.settled,
         pledges: tail.pledges,
+        lineage: losses.ancestry(head.index).cloned(),
         losses,
         old_keepers: if head.lossy { BTreeSet::new() } else { tail.keepers },
         floors,

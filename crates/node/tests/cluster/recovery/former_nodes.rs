@@ -379,13 +379,28 @@ fn overtaken_cluster(cuts: &[(usize, usize)]) -> (Cluster, SpaceId) {
     (cluster, space)
 }
 
-/// An open bug: see journal/bugs/late-map-takes-saved-changes-out-of-the-cluster.md.
 #[test]
-#[should_panic(expected = "a node has left without offering its folder")]
-fn a_node_that_hears_of_a_late_backups_map_only_from_empty_nodes_offers_what_it_has_saved() {
+fn a_node_that_hears_of_a_late_backups_map_only_at_second_hand_offers_what_it_has_saved() {
     let (cluster, _) = overtaken_cluster(&[(0, 1)]);
     assert!(cluster.status(0).removed);
     assert!(cluster.status(0).offers_backup, "a node has left without offering its folder");
+}
+
+#[test]
+fn a_node_that_was_removed_while_it_was_down_offers_nothing_whatever_the_others_have_been_through() {
+    let mut cluster = Cluster::new(4);
+    cluster.fill(4, 2);
+    cluster.stop_for_long(3);
+    cluster.propose(0, &[0, 1, 2]);
+    cluster.until_changed();
+    for node in 0..3 {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.until_changed();
+    }
+    cluster.start(3);
+    cluster.until("it has left", seconds(5), |it| it.status(3).removed);
+    assert!(!cluster.status(3).offers_backup);
 }
 
 #[test]
