@@ -16,5 +16,4 @@
 
 **Test.** `damaged_backups_that_have_a_history_between_them…` in `crates/node/tests/cluster/recovery/former_nodes.rs`. Its first form passed without the fix, since both nodes repeated their one parcel in turn.
 
-**Left.** A node says that it can be switched off although it still has changes without parents. A backup that comes later completes them only if that node is running, or once it is started again.
-`damaged_backups_bring_all_of_a_history_back_if…` is expected to fail for that.
+What still lacks its parents after that is [kept for a later backup](damaged-log-is-given-up-before-a-later-backup.md).

@@ -90,6 +90,9 @@ pub(crate) struct Ledger {
     /// Where the log has spaces that the index may not show. Either they have moved away and are not dropped yet, or they
     /// were dropped while losses may make these the last copies.
     pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
+    /// The spaces of which a log that was set apart has changes whose parents the owners lack, each with the number of such
+    /// trees. A device or a later backup may bring those parents, so that log is kept.
+    pub stranded: BTreeMap<SpaceId, u64>,
     /// Where each space begins on the lanes that are not yet read to the end.
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
     /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
@@ -128,6 +131,7 @@ impl Ledger {
             left_map: None,
             old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),
+            stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
             intents: Intents::default(),

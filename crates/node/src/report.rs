@@ -125,7 +125,7 @@ impl Report<'_> {
             unsaved: shared.log.unsaved_count(),
             missing_payloads: self.saver.payloads.missing_count(),
             lost_payloads: places.iter().map(|place| self.saver.payloads.lost_count(place.space)).sum(),
-            damaged_trees: self.saver.salvage.stranded_trees(),
+            damaged_trees: ledger.stranded.values().sum(),
             lacks_bbr: shared.config.lacks_bbr,
             set_apart_bytes: self.saver.salvage.log_bytes(),
             peers: kept().map(peer).collect(),

@@ -6,7 +6,7 @@
 //! or a device may have brought its parents, and until the node is whole also what could not be read.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -34,6 +34,9 @@ const RETRY_BYTES_PER_S: f64 = 16e6;
 /// For how long the disk is asked again before a peer that has lost data too may go on without what is unreadable.
 const PATIENCE: Duration = Duration::from_secs(7);
 
+/// Each space that a pass over the old logs has tried, with the trees in which a change still lacks a parent.
+pub(crate) type Stranded = BTreeMap<SpaceId, BTreeSet<TreeId>>;
+
 /// How far a node has got with the logs that it has set apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Salvaged {
@@ -55,7 +58,6 @@ pub(crate) struct Salvage {
     retries: Option<(Now, Now)>,
     /// Where the node's log ended when the last pass did.
     logged_to: Offset,
-    stranded_trees: u64,
 }
 
 /// Some whole records of an old log.
@@ -70,7 +72,7 @@ struct Leftovers {
     bytes: u64,
     unreadable_bytes: u64,
     /// The trees of the saved changes among them whose parents no owner has.
-    stranded: BTreeSet<TreeId>,
+    stranded: Stranded,
 }
 
 struct Pass {
@@ -112,12 +114,7 @@ impl Salvage {
         }
         shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
         let left = Leftovers { spans, ..Leftovers::default() };
-        Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0, stranded_trees: 0 })
-    }
-
-    /// How many trees have saved changes that only an old log has, since no owner has their parents.
-    pub fn stranded_trees(&self) -> u64 {
-        self.stranded_trees
+        Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
     }
 
     /// The logs that are set apart.
@@ -132,8 +129,11 @@ impl Salvage {
 
     /// Takes a turn's share of the work. Call it between the peers' changes and the fsync.
     pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
+        if self.logs.is_empty() {
+            return shared.ledger.stranded.clear();
+        }
         // A copy is the quicker way, and needs the node to have nothing of its space.
-        if self.logs.is_empty() || peers.is_withholding() {
+        if peers.is_withholding() {
             return;
         }
         if self.pass.is_none() {
@@ -153,7 +153,8 @@ impl Salvage {
         let since = self.retries.map_or(shared.now, |(since, _)| since);
         self.retries =
             Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
-        (self.logged_to, self.stranded_trees) = (shared.log.end(), self.left.stranded.len() as u64);
+        self.logged_to = shared.log.end();
+        shared.note_stranded(&self.left.stranded);
         if shared.salvaged == Salvaged::NotYet {
             if unreadable_bytes > 0 && peers.may_have_lost_data() {
                 if shared.now < since + PATIENCE {
@@ -192,6 +193,17 @@ impl Salvage {
 }
 
 impl Shared {
+    /// Takes the outcome of a whole pass over the old logs. It decides whether they are kept, so it has to outlast a restart.
+    pub fn note_stranded(&mut self, found: &Stranded) {
+        let mut stranded = self.ledger.stranded.clone();
+        stranded.extend(found.iter().map(|(space, trees)| (*space, trees.len() as u64)));
+        stranded.retain(|_, trees| *trees > 0);
+        if stranded != self.ledger.stranded {
+            self.ledger.stranded = stranded;
+            self.save_ledger();
+        }
+    }
+
     /// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
     /// has been given up since must stay so. All else is left to the handover.
     pub fn salvages(&self, space: SpaceId) -> bool {
@@ -249,19 +261,14 @@ impl Pass {
 
 impl Changes {
     /// Logs those that the node lacks, if they fit. Returns whether any has to be tried again.
-    fn take(
-        &self,
-        shared: &mut Shared,
-        peers: &mut Peers,
-        span: &Span,
-        stranded: &mut BTreeSet<TreeId>,
-    ) -> Result<bool> {
+    fn take(&self, shared: &mut Shared, peers: &mut Peers, span: &Span, stranded: &mut Stranded) -> Result<bool> {
         let (place, me) = (shared.place(self.space), shared.me());
         let was_saved = span.range.end <= span.log.limits.saved;
         if !shared.salvages(self.space) {
             // The node may yet come to own the space, or the handover need them.
             let may_own = place.is_holder(me) && !shared.ledger.is_dropped(self.space, 1);
-            return Ok(may_own || shared.ledger.losses.may_hold_last_copies());
+            let is_stranded = shared.ledger.stranded.contains_key(&self.space);
+            return Ok(may_own || is_stranded || shared.ledger.losses.may_hold_last_copies());
         }
         for Record { change, .. } in self.records.iter().filter(|record| record.ty.is_members()) {
             // Only once the co-owners have been read does it show whether the cluster has lost the space.
@@ -274,6 +281,7 @@ impl Changes {
             }
         }
         if log_all(shared, peers, self.space, &self.records, self.cut != Ties::default())? {
+            stranded.entry(self.space).or_default();
             return Ok(false);
         }
         // A node that is whole has all that was saved. The rest is still in its devices' outboxes.
@@ -283,13 +291,17 @@ impl Changes {
         let has_read_all = shared.ledger.layout.extra_lane().is_none()
             && place.co_owners(me).all(|peer| peers.read.contains(&(peer, Lane::Kept)));
         if !has_read_all {
+            // What an earlier pass has found holds until then, since the space may be about to move away.
+            if shared.ledger.stranded.contains_key(&self.space) {
+                stranded.entry(self.space).or_default().extend(self.records.iter().map(|it| it.change.tree()));
+            }
             return Ok(true);
         }
         // No owner has all of this saved batch. Its pieces are better than nothing, and the peers may have the others.
-        let mut is_stranded = false;
+        let (trees, mut is_stranded) = (stranded.entry(self.space).or_default(), false);
         for record in &self.records {
             if !log_all(shared, peers, self.space, std::slice::from_ref(record), false)? {
-                stranded.insert(record.change.tree());
+                trees.insert(record.change.tree());
                 is_stranded = true;
             }
         }

@@ -34,7 +34,7 @@ pub struct Status {
     pub transition: Option<Transition>,
     /// The successors of the newest map that have been proposed, and of which none has been chosen yet.
     pub proposals: Vec<ClusterMap>,
-    /// Whether the node has left the cluster. It can then be switched off, unless it [offers a backup](Self::offers_backup).
+    /// Whether the node has left the cluster. It [may be needed](Self::may_be_switched_off) all the same.
     pub removed: bool,
     /// Whether it has left with spaces that a restored cluster may lack, and that cluster has yet to be opened with them.
     pub offers_backup: bool,
@@ -84,6 +84,13 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.
     pub counters: Counters,
+}
+
+impl Status {
+    /// Whether the node has left the cluster, and has nothing that the cluster may yet need.
+    pub fn may_be_switched_off(&self) -> bool {
+        self.removed && !self.offers_backup && self.damaged_trees == 0
+    }
 }
 
 /// A node of an earlier map.

@@ -343,6 +343,7 @@ impl Saver {
             // The next start tries again, before it takes in anything of the space.
             self.shared.fatal = Some(error.into());
         } else if !self.shared.ledger.leftovers.contains_key(&space)
+            && !self.shared.ledger.stranded.contains_key(&space)
             && let Err(error) = self.payloads.files.remove_space(space)
         {
             tracing::warn!(%space, %error, "cannot remove the payloads of a space that has moved away");

@@ -95,11 +95,15 @@ fn log_differences(old: &Status, new: &Status) {
     if new.map.version != old.map.version {
         info!(version = new.map.version, nodes = new.map.nodes.len(), "a new map is in force");
     }
-    match (new.removed, new.offers_backup) {
-        both if both == (old.removed, old.offers_backup) => {}
-        (false, _) => {}
-        (true, false) => info!("this node has left the cluster, and can be switched off"),
-        (true, true) => warn!(
+    let need = |status: &Status| status.removed.then(|| (status.may_be_switched_off(), status.offers_backup));
+    match need(new).filter(|_| need(new) != need(old)) {
+        None => {}
+        Some((true, _)) => info!("this node has left the cluster, and can be switched off"),
+        Some((false, false)) => warn!(
+            "this node has left the cluster with changes whose parents that lacks; keep this node running while any \
+             further backup may be restored"
+        ),
+        Some((false, true)) => warn!(
             "this node has left the cluster; if that has been restored, keep this node running until `cluster open` has \
              taken in its spaces"
         ),

@@ -9,6 +9,7 @@
 //!
 //! A node offers the closed spaces, or all if its backup is [late](super::Losses::missed). An owner closes any space to which a
 //! parcel adds something. That may be what a damaged log lacks, so those are offered again until no pass adds anything.
+//! What still lacks its parents then stays in the old log, for any backup that comes later.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +19,7 @@ use std::{
 };
 
 use instep_disk::{Job, Ticket};
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::{NodeIndex, SpaceId, TreeId};
 use instep_payload::Files;
 use instep_store::{Entry, Error, Offset, Result, SetApart};
 use instep_wire::{ConnId, Now, Offered, PayloadKey};
@@ -33,7 +34,7 @@ use crate::{
     log::{BATCH_BYTES, Placed, record_of},
     message::{Batch, Message},
     peers::log_record,
-    salvage::Salvaged,
+    salvage::{Salvaged, Stranded},
     second_look::Urgency,
     share::TURN_CHANGES,
     shared::Shared,
@@ -59,12 +60,14 @@ pub(crate) struct Parcel {
 }
 
 /// An owner's word on a parcel.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Answer {
     name: Offset,
     is_saved: bool,
     /// Whether this offer has added to the owner's log.
     has_added: bool,
+    /// The trees in which the owner has passed over a change of a salvaged parcel, since it lacks a parent.
+    stranded: BTreeSet<TreeId>,
 }
 
 struct Unsaved {
@@ -95,6 +98,8 @@ pub(crate) struct Handover {
     spaces: BTreeMap<SpaceId, Range<Offset>>,
     /// The logs that were set apart, which follow those from the last to the first.
     old_logs: Vec<Arc<SetApart>>,
+    /// What the owners have said of those so far.
+    stranded: Stranded,
     next: Offset,
     reading: Option<Ticket<Result<Read>>>,
     read_at: Now,
@@ -160,6 +165,9 @@ impl Handover {
         self.offer(shared, &link, files);
         if self.is_through() && std::mem::take(&mut self.has_added) {
             shared.note_addition();
+        }
+        if self.is_through() && !self.stranded.is_empty() {
+            shared.note_stranded(&std::mem::take(&mut self.stranded));
         }
         // Until the node has passed on the spaces that it owns, a change of map may make those due too.
         let has_passed_on = shared.ledger.losses.own.is_none()
@@ -254,13 +262,16 @@ impl Handover {
     }
 
     /// Takes an owner's answer.
-    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, Answer { name, is_saved, has_added }: Answer) {
+    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, Answer { name, is_saved, has_added, stranded }: Answer) {
         self.has_added |= has_added;
         let Some(at) = self.unsaved.iter().position(|it| it.parcel.name == name && it.asked == Some(conn)) else {
             return;
         };
         if is_saved {
-            self.unsaved.remove(at);
+            let Parcel { batch, is_salvaged, .. } = self.unsaved.remove(at).parcel;
+            if is_salvaged {
+                self.stranded.entry(batch.space).or_default().extend(stranded);
+            }
         } else {
             let unsaved = &mut self.unsaved[at];
             (unsaved.asked, unsaved.due) = (None, shared.now + unsaved.pause);
@@ -377,18 +388,24 @@ impl Saver {
         }
         let has_room = !self.intake.paused && !shared.has_too_much_unsaved() && !shared.log.store.is_backlogged();
         let lacking: Vec<_> = payloads.into_iter().filter(|key| !self.payloads.files.has(key)).take(FETCHES).collect();
+        let mut stranded = BTreeSet::new();
         let is_saved = if !may_log || !has_room {
             false
         } else if lacking.is_empty() {
             let absorbed = &mut self.peers.absorbed;
-            let is_logged =
-                |record| log_record(shared, space, record, None, None, absorbed).is_ok_and(|fits| fits || is_salvaged);
+            let is_logged = |record| {
+                log_record(shared, space, record, None, None, absorbed).is_ok_and(|fits| {
+                    stranded.extend((!fits).then(|| record.change.tree()));
+                    fits || is_salvaged
+                })
+            };
             records.iter().all(is_logged) && !records.iter().any(|record| shared.log.is_unsaved(space, &record.change))
         } else {
             lacking.into_iter().for_each(|key| self.payloads.hold(shared, conn, key));
             false
         };
-        shared.send(conn, &Message::HandedOver(Answer { name, is_saved, has_added: shared.log.end() > log_end }));
+        let has_added = shared.log.end() > log_end;
+        shared.send(conn, &Message::HandedOver(Answer { name, is_saved, has_added, stranded }));
         true
     }
 }

@@ -708,3 +708,38 @@ fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out
     cluster.until_ready();
     assert!(cluster.read(0, space).is_err(), "a revoked device is served");
 }
+
+#[test]
+fn a_node_in_the_map_keeps_its_damaged_log_until_a_later_backup_has_brought_the_parents_of_its_changes() {
+    for moves_first in [true, false] {
+        let mut cluster = Cluster::new(3);
+        let seven = ClusterMap::new(&admin(), (0..7).map(info).collect()).unwrap();
+        let owners = |name: &String| seven.owners(&SpaceId::named(&admin().id(), name));
+        let moves = |name: &String| owners(name).iter().all(|owner| (2..6).contains(owner));
+        let space = cluster.create_space(&(0..).map(|number| format!("s{number}")).find(moves).unwrap());
+        let (mut backups, digest) = cluster.damaged_backups_of_one_history(space);
+        let late = [SimDisk::new(0), backups.remove(1)];
+        backups.truncate(1);
+        if moves_first {
+            cluster.grow_to(7);
+            // Node 6 has the newest map, and not the space.
+            backups.extend((1..6).map(SimDisk::new).chain(cluster.back_up().pop()));
+        }
+        cluster.restore(&cluster.live(), &backups);
+        cluster.until("it has damaged trees", seconds(20), |it| it.status(0).damaged_trees == 1);
+        cluster.until_ready();
+        cluster.open();
+        cluster.grow_to(7);
+        cluster.stop(0);
+        cluster.start(0);
+        cluster.until_ready();
+        cluster.run(seconds(3));
+        cluster.restore(&[1], &late);
+        cluster.until_ready();
+        cluster.run(seconds(3));
+        assert_eq!(cluster.node(cluster.owners(space)[0]).space(space).unwrap().digest, digest, "a part is lost");
+        cluster.open();
+        let is_rid = |it: &Cluster, node| it.status(node).set_apart_bytes + it.status(node).damaged_trees == 0;
+        cluster.until("no old log is kept", seconds(5), |it| (0..2).all(|node| is_rid(it, node)));
+    }
+}

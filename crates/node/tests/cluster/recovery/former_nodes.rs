@@ -264,23 +264,31 @@ fn with_two_damaged_backups() -> (Cluster, SpaceId, Vec<SimDisk>, Digest) {
     (cluster, space, backups, digest)
 }
 
-/// An open bug: see journal/bugs/two-damaged-backups-are-not-put-together.md.
 #[test]
-#[should_panic(expected = "a node was switched off with changes that nobody else has")]
 fn damaged_backups_bring_all_of_a_history_back_if_each_is_switched_off_when_it_may_be() {
     let (mut cluster, space, backups, digest) = with_two_damaged_backups();
     for node in [0, 1] {
         cluster.restore(&[node], &backups);
         cluster.until_former_nodes(1);
         cluster.run(seconds(3));
-        cluster.ask(3, &admin(), &AdminRequest::Trust(info(node).id));
+        // As `cluster open` does, this trusts whoever calls.
+        for caller in (0..=node).rev() {
+            cluster.ask(3, &admin(), &AdminRequest::Trust(info(caller).id));
+            cluster.run(seconds(1));
+        }
         cluster.until_former_nodes(0);
         cluster.open();
-        cluster.until("it may be switched off", seconds(2), |it| !it.status(node).offers_backup);
+        cluster.until("it has been taken in", seconds(2), |it| !it.status(node).offers_backup);
         cluster.stop(node);
+        cluster.start(node);
+        cluster.run(seconds(2));
+        if cluster.status(node).may_be_switched_off() {
+            cluster.stop(node);
+        }
     }
     let now = cluster.node(cluster.owners(space)[0]).space(space).unwrap().digest;
     assert_eq!(now, digest, "a node was switched off with changes that nobody else has");
+    assert!(cluster.status(0).may_be_switched_off() && cluster.machines[1].node.is_none());
 }
 
 #[test]
