@@ -15,3 +15,6 @@
 **Again.** A model testing the operator's tools had a device bring a space back while the operator was checking the list. `open` compared only with its own first look, a moment earlier, and opened it.
 `cluster status` now notes what it has listed in `closed-spaces.json` in the cluster's folder, and `open` refuses once if there is more. A monitor that runs `status` from the same folder counts as the operator.
 The test is `a_space_that_comes_back_after_the_operator_has_looked…` in `crates/cli/tests/restoring`.
+
+**And again.** A model testing the operator's tools ran `status` while too few nodes were up to list anything, and `open` then opened a space at once. With no list in the folder, the command took the operator to know what was closed.
+That exception is gone, so a first `open` with no `status` before it refuses once too. The test is `a_clusters_first_closure_is_not_opened…` in `crates/cli/tests/restoring`.

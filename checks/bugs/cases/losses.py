@@ -20,7 +20,7 @@ def space_create_after_a_restore_lets_a_revoked_device_in(rig: Rig) -> Seen:
     stolen.stop()
     rig.revoke(late, stolen)
     rig.restore(rig.nodes)
-    rig.instep("cluster", "open", rig.cluster)
+    rig.open()
     if not rig.is_control:
         rig.attempt("space", "create", "late", *rig.admin)
     stolen.start()

@@ -264,7 +264,7 @@ def devices_never_take_the_map_of_a_restored_cluster(rig: Rig) -> Seen:
     time.sleep(2)
     rig.map.write_text(old_file)
     rig.restore(first)
-    rig.instep("cluster", "open", rig.cluster)
+    rig.open()
     for address in addresses:
         add_node(rig, address)
     need(rig.is_healthy(30), "the cluster is healthy")
@@ -292,7 +292,7 @@ def devices_ignore_the_copied_file_of_a_restored_cluster(rig: Rig) -> Seen:
     for mark in rig.cluster.glob("node-*.removed"):
         mark.unlink()
     rig.restore(first)
-    rig.instep("cluster", "open", rig.cluster)
+    rig.open()
     tablet.stop()
     shutil.copy(rig.map, tablet.data / "cluster.toml")
     tablet.start()
@@ -317,7 +317,7 @@ def revoking_an_admin_again_after_a_restore_wedges_devices(rig: Rig) -> Seen:
     rig.restore(nodes)
     rig.revoke(rig.space, foreman)
     rig.grant(rig.space, hire)
-    rig.instep("cluster", "open", rig.cluster)
+    rig.open()
 
     def is_in_step(tablet: Device) -> bool:
         status = tablet.status()

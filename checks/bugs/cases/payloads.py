@@ -28,6 +28,7 @@ def photo_stays_lost_though_its_device_holds_it(rig: Rig) -> Seen:
     for node in rig.nodes if rig.is_control else lost:
         node.start()
     rig.ready(120)
+    rig.attempt("cluster", "status", rig.cluster)
     rig.attempt("cluster", "open", rig.cluster)
     camera.syncs(30)
     path = f"{camera.base}/objects/{made['id']}/changes/{made['change']}"

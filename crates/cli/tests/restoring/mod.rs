@@ -238,6 +238,17 @@ fn a_space_that_comes_back_after_the_operator_has_looked_is_not_opened_unseen() 
 }
 
 #[test]
+fn a_clusters_first_closure_is_not_opened_before_it_has_been_listed() {
+    let shell = Shell::new();
+    let (_, _ports) = stopped_with_a_space(&shell);
+    let _nodes = [0, 1, 2].map(|node| restore(&shell, node));
+    in_shell(&shell, "cp -a c elsewhere");
+    shell.run("cluster status elsewhere --wait 30");
+    shell.fails(1, "cluster open c", "\"old\" had not been listed");
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+}
+
+#[test]
 fn a_second_restore_is_not_opened_on_a_list_that_was_made_while_a_node_was_down() {
     let shell = Shell::new();
     let (start, _ports) = stopped_with_a_space(&shell);

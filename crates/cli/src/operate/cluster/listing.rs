@@ -46,20 +46,9 @@ impl Listing {
         }
     }
 
-    /// The one that was shown last. If none ever was, the operator is taken to know what the restore has closed, by this
-    /// `first` look, but not what devices and former nodes have brought since.
-    pub fn shown(folder: &ClusterFolder, first: &Survey) -> Self {
-        if let Ok(bytes) = fs::read(folder.0.join(FILE)) {
-            return serde_json::from_slice(&bytes).unwrap_or_default();
-        }
-        let (mut listing, closure) = (Self::of(first), first.closure());
-        closure.handovers().for_each(|loss| _ = listing.losses.remove(&loss));
-        for space in closure.returned() {
-            listing.spaces.remove(&space);
-            listing.is_complete = false;
-        }
-        listing.keep(folder);
-        listing
+    /// The one that was shown last, which is empty if none ever was.
+    pub fn shown(folder: &ClusterFolder) -> Self {
+        fs::read(folder.0.join(FILE)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
     }
 
     /// What has happened since, so that the operator has members to check.

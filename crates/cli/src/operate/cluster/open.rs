@@ -20,9 +20,8 @@ const SETTLING: Duration = Duration::from_secs(10);
 
 pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
-    let first = Survey::take(&client, Depth::Spaces).await;
-    first.require_newest()?;
-    let listed = Listing::shown(folder, &first);
+    Survey::take(&client, Depth::Nodes).await.require_newest()?;
+    let listed = Listing::shown(folder);
     let survey = settled(folder, &client, accept_loss).await?;
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
     Listing::of(&survey).keep(folder);
