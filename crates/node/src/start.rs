@@ -67,8 +67,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         damage::set_apart(&store, &ledger)?;
         return Err(Error::Damaged);
     }
-    if store.log_end() < ledger.synced || store.has_lost_its_end() {
-        tracing::warn!(expected = ledger.synced, found = store.log_end(), "the log has lost its end");
+    let expected = ledger.synced.max(birthmark.durable_log().map_err(Error::Ledger)?);
+    if store.log_end() < expected || store.has_lost_its_end() {
+        tracing::warn!(expected, found = store.log_end(), "the log has lost its end");
         ledger.start_over();
         lost = true;
     }

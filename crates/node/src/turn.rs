@@ -182,12 +182,11 @@ impl Saver {
 
     /// The group commit: one fsync at a time, for all that any space has logged since the last began.
     fn sync_log(&mut self) {
+        let move_mark = self.shared.birthmark.mover(self.shared.boot(), self.shared.log.members_edited_to);
         if self.timers.log_trouble.is_none_or(|(retry_at, _)| self.shared.now >= retry_at)
-            && let Some(job) = self.shared.log.store.log_sync_job()
+            && let Some(job) = self.shared.log.store.log_sync_job_then(move_mark)
         {
             self.shared.counters.log_syncs += 1;
-            let (boot, edited) = (self.shared.boot(), self.shared.log.members_edited_to);
-            let job = self.shared.birthmark.follow(job, boot, edited);
             self.shared.outputs.push_back(Output::Job(self.disk_watch.time_log(job, self.shared.now)));
         }
     }

@@ -13,7 +13,7 @@ use crate::{
     copy::DRAFTS,
     folder::Folder,
     history::Walk,
-    index::{Index, Reach, Section, SyncJob, TableId, sync_job},
+    index::{Index, Reach, Section, SyncJob, TableId, sync_job_then},
     log::{HEADER_BYTES, Log, Parity, Segments, View},
     record::{Address, COPY, Link, NOTE, Repairs},
     set_apart,
@@ -302,9 +302,14 @@ impl Store {
     /// A job that writes and fsyncs the log as it is now, or `None` if all is durable or such a job is out.
     /// A failure shows in [`Store::take_job_error`] and loses nothing: pause, then ask for another.
     pub fn log_sync_job(&mut self) -> Option<Job> {
+        self.log_sync_job_then(|| ())
+    }
+
+    /// The same, and the job calls `then` if it has succeeded.
+    pub fn log_sync_job_then(&mut self, then: impl FnOnce() + Send + 'static) -> Option<Job> {
         let log = &mut self.side;
         log.collect();
-        sync_job("sync log", &self.index.folder, &log.log, &mut log.syncing)
+        sync_job_then("sync log", &self.index.folder, &log.log, &mut log.syncing, then)
     }
 
     /// The log's records from `from`, where one starts, to the end, durable or not.

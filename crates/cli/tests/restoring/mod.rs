@@ -441,6 +441,26 @@ fn snapshots_that_are_copied_over_the_folders_close_the_spaces_if_they_lack_a_re
 }
 
 #[test]
+fn a_revocation_that_is_gone_from_the_end_of_a_log_counts_as_a_loss_before_the_ledger_knows_of_it() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let ([wiped, damaged, stale], stolen) = ([0, 1, 2].map(&start), generate_key().id());
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run(&format!("space grant old {stolen} --role writer {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    require_birth_times(&shell);
+    drop(stale);
+    let stop = format!("node={}; kill -STOP $node; {UNTIL_STOPPED}", damaged.child.id());
+    in_shell(&shell, &format!("{stop}; mkdir before; cp -a d1/store d1/ledger-? before; kill -CONT $node"));
+    shell.run(&format!("space revoke old {stolen} {ACCESS}"));
+    drop((wiped, damaged));
+    // So the files are if a start cuts the last record off, and the node died before its next checkpoint.
+    in_shell(&shell, "rm -r d0 d1/store; cp -a before/. d1");
+    let _nodes = [0, 1, 2].map(&start);
+    assert_eq!(shell.json("cluster status c --wait 30")["closed"], true, "the loss is taken for a torn write");
+}
+
+#[test]
 fn backups_of_a_release_that_left_no_mark_close_the_spaces_and_its_own_folders_do_not() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

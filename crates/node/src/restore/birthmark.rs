@@ -4,10 +4,19 @@
 //! time back. They keep it if they write over a file of the same name, so the file is renamed at each start, and with each
 //! edit of members: a copy that lacks a revocation then has to make its own mark anew. A rollback of the file system
 //! brings back everything, and some file systems keep no such time, so this is only one sign among others.
+//!
+//! The name also says where that edit ends in the log. The ledger learns of it up to a second later, and until then only the
+//! mark tells a revocation that damage has taken from a torn write.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
-use instep_disk::{Disk, Job};
+use instep_disk::Disk;
 use instep_store::Offset;
 use instep_wire::BootId;
 
@@ -21,12 +30,12 @@ const DRAFT: &str = "born.new";
 pub(crate) struct Birthmark {
     disk: Arc<dyn Disk>,
     /// The edits of members before this offset have moved it.
-    moved_for: Offset,
+    moved_for: Arc<AtomicU64>,
 }
 
 impl Birthmark {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, moved_for: 0 }
+        Self { disk, moved_for: Arc::default() }
     }
 
     /// Whether any mark was not born when its name says. Releases up to 0.7.0 made none, so if the ledger `is_old`, it has
@@ -51,14 +60,20 @@ impl Birthmark {
         leave_one(&*self.disk, boot, 0);
     }
 
-    /// The same fsync of the log, after which the mark moves if members have been `edited` at a later offset than before.
-    pub fn follow(&mut self, sync: Job, boot: BootId, edited: Offset) -> Job {
-        if edited <= self.moved_for {
-            return sync;
+    /// What is to follow a successful fsync of the log: the mark moves if members have been `edited` at a later offset than before.
+    pub fn mover(&self, boot: BootId, edited: Offset) -> impl FnOnce() + Send + use<> {
+        let (disk, moved_for) = (self.disk.clone(), self.moved_for.clone());
+        move || {
+            if moved_for.fetch_max(edited, Ordering::Relaxed) < edited {
+                leave_one(&*disk, boot, edited);
+            }
         }
-        self.moved_for = edited;
-        let disk = self.disk.clone();
-        Job::new(sync.label(), move || (sync.run(), leave_one(&*disk, boot, edited))).0
+    }
+
+    /// How much of the log was durable when the mark last moved.
+    pub fn durable_log(&self) -> io::Result<Offset> {
+        let offsets = marks(&*self.disk)?.into_iter().filter_map(|(name, _)| name.rsplit_once('-')?.1.parse().ok());
+        Ok(offsets.max().unwrap_or(0))
     }
 }
 

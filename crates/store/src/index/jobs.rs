@@ -40,11 +40,22 @@ pub type SyncJob = Option<Ticket<io::Result<()>>>;
 
 /// A job for `log`, unless it is durable or `slot` has one out.
 pub fn sync_job(label: &'static str, folder: &Folder, log: &Log, slot: &mut SyncJob) -> Option<Job> {
+    sync_job_then(label, folder, log, slot, || ())
+}
+
+/// The same, and the job calls `then` if it has succeeded.
+pub fn sync_job_then(
+    label: &'static str,
+    folder: &Folder,
+    log: &Log,
+    slot: &mut SyncJob,
+    then: impl FnOnce() + Send + 'static,
+) -> Option<Job> {
     if slot.is_some() || log.synced() == log.end() {
         return None;
     }
     let save = log.saver();
-    Some(start(label, folder, slot, save))
+    Some(start(label, folder, slot, move || save().map(|()| then())))
 }
 
 /// Makes a job that holds the folder's lock while it works, and puts its ticket in `slot`.

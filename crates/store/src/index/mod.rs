@@ -36,7 +36,7 @@ use hashing::LazyHash;
 pub use heads_run::{HeadsRun, HeadsWriter};
 use instep_model::{Prefix, SetHash, SpaceId, TreeId, TypeName};
 use jobs::{Cleanup, Jobs};
-pub use jobs::{FSYNC_JOB, SyncJob, sync_job};
+pub use jobs::{FSYNC_JOB, SyncJob, sync_job_then};
 pub use lending::Shard;
 pub use look_ahead::{Candidates, Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
