@@ -455,3 +455,31 @@ fn restart_at_the_seal(restarted: std::ops::Range<usize>) {
         assert_eq!(cluster.owners(space).map(|owner| cluster.read(owner, space)), [const { Ok(3) }; 3]);
     }
 }
+
+#[test]
+fn a_change_of_map_beside_a_refill_that_has_no_room_loses_nothing_and_stops_no_space() {
+    for nodes in [&[0, 1, 2, 3, 4][..], &[0, 2, 3], &[0, 1, 2], &[0, 2, 3, 4]] {
+        let mut cluster = Cluster::new(4);
+        let spaces = cluster.fill(12, 100);
+        cluster.run(seconds(2));
+        cluster.wipe(1);
+        cluster.machines[1].disk.set_capacity(Some(500_000));
+        cluster.start(1);
+        cluster.run(seconds(5));
+        assert!(!cluster.status(1).ready);
+        cluster.propose(0, nodes);
+        (4..cluster.machines.len()).for_each(|node| cluster.start(node));
+        cluster.run(seconds(40));
+        for space in &spaces {
+            let owners = cluster.status(0).map.owners(space).map(usize::from);
+            cluster.write(owners.into_iter().find(|node| *node != 1).unwrap(), *space, 1, 10);
+        }
+        if nodes.contains(&1) {
+            cluster.machines[1].disk.set_capacity(None);
+        } else {
+            cluster.stop(1);
+        }
+        cluster.until_changed();
+        spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 101));
+    }
+}
