@@ -1,5 +1,7 @@
 //! The caller's own ordered keys and values, committed together with the entries.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use crate::{
@@ -26,6 +28,12 @@ impl<S: Side> StoreOf<S> {
     /// the metadata takes the trace of that, so act on it before [`crate::Damage::Metadata`] counts as dealt with.
     pub fn may_meta_be_outdated(&self, key: &[u8]) -> Result<bool> {
         self.index.table(TableId::Meta).may_be_outdated(&stored_key(key))
+    }
+
+    /// The keys that a power cut could still take back to earlier values. It reads all commits since the last fsync.
+    pub fn unsynced_meta_keys(&self) -> Result<BTreeSet<Vec<u8>>> {
+        let stored = self.index.unsynced_meta_keys()?;
+        Ok(stored.iter().filter_map(|key| key.strip_prefix(&[Section::Caller as u8])).map(<[u8]>::to_vec).collect())
     }
 
     /// Sets a metadata key of at most 1 KiB to a value of at most 16 MiB.

@@ -274,7 +274,9 @@ impl Outbox {
         let discards =
             Table::Discarded.scan(store, space).map(|entry| entry.map(|(id, it)| (id, meta::decode(&it).ok())));
         let discards: HashMap<Vec<u8>, Option<Seq>> = discards.collect::<Result<_>>()?;
-        for entry in Table::Outbox.scan(store, space) {
+        let mut entries = Table::Outbox.scan(store, space).peekable();
+        let unsynced = if entries.peek().is_some() { store.unsynced_meta_keys()? } else { BTreeSet::new() };
+        for entry in entries {
             let (name, value) = entry?;
             let (Ok(seq), Ok(record)) = (name.try_into().map(Seq::from_be_bytes), decode_record(&value, space)) else {
                 continue;
@@ -290,12 +292,15 @@ impl Outbox {
             }
             outbox.upset(record.change.tree());
             outbox.foreign.extend((Lane::of(seq) == Lane::Local && record.change.author != me).then_some(seq));
-            let may_have_left = store.may_meta_be_outdated(&Table::Outbox.key(space, &seq.to_be_bytes()))?;
-            outbox.doubted.extend(may_have_left.then_some(seq));
-            let bytes = marks::split_tag(&value).1.len();
-            // What was durable is still offered if later commits never are.
-            let commit = earlier.changes.get(&seq).map_or(store.committed(), |queued| queued.commit);
-            outbox.insert(seq, &record.ty, Queued::new(space, &record, bytes, commit));
+            let key = Table::Outbox.key(space, &seq.to_be_bytes());
+            outbox.doubted.extend(store.may_meta_be_outdated(&key)?.then_some(seq));
+            let (tag, encoded) = marks::split_tag(&value);
+            // What is durable is still offered if later commits never are. A long write is durable with its receipt.
+            let receipt = tag.map(|tag| Table::Receipts.key(space, &tag.to_be_bytes()));
+            let is_durable = !unsynced.contains(&key) && receipt.is_none_or(|key| !unsynced.contains(&key));
+            let latest = if is_durable { store.synced() } else { store.committed() };
+            let commit = earlier.changes.get(&seq).map_or(latest, |queued| queued.commit);
+            outbox.insert(seq, &record.ty, Queued::new(space, &record, encoded.len(), commit));
         }
         (outbox.batches, outbox.broken) = Batches::load(store, space, &earlier.batches, &outbox.changes)?;
         outbox.batches.lasts().collect::<Vec<_>>().into_iter().for_each(|last| outbox.note_taken(last));

@@ -454,6 +454,34 @@ fn a_tablet_whose_fsyncs_hang_says_so_and_still_has_its_outbox_saved() {
     write_and_save(&mut world, tablet, "order");
 }
 
+/// The world checks that the last write, which no fsync has covered, is not offered.
+#[test]
+fn a_tablet_that_restarts_on_a_disk_whose_fsyncs_fail_still_has_its_durable_writes_saved() {
+    for is_long in [false, true] {
+        let (mut world, space, _) = cluster(Options::large(6));
+        let tablet = world.join(space, &["order"]);
+        world.sync(tablet);
+        world.isolate(tablet);
+        let durable = world.create(tablet, "order").change;
+        let begun = is_long.then(|| world.begin_long_write(tablet, "order"));
+        world.run_for(secs(2));
+        world.set_disk_stalled(tablet, true);
+        match begun {
+            Some(finish) => finish(&mut world),
+            None => drop(world.create(tablet, "order")),
+        }
+        world.crash(tablet, Crash::Kill);
+        world.disk(tablet).fail_syncs(1000);
+        world.set_disk_stalled(tablet, false);
+        world.start(tablet);
+        world.heal();
+        world.wait_until("the durable write is saved", secs(10), |world| world.is_saved(durable));
+        world.run_for(secs(10));
+        assert!(world.status(tablet).unsaved > 0);
+        world.settle();
+    }
+}
+
 #[test]
 fn a_tablet_gets_a_photo_from_another_owner_if_its_own_has_no_room_for_it() {
     for victim in 0..3 {

@@ -1,6 +1,9 @@
 //! Making an index, and bringing one back from its checkpoint and the commits after it.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use super::{
     Index, Section, TableId, TypeState,
@@ -167,6 +170,22 @@ impl Index {
             self.load_catalog()?;
         }
         Ok(lost)
+    }
+
+    /// The keys of the metadata that are written by the commits which are not known to be durable.
+    pub fn unsynced_meta_keys(&self) -> Result<BTreeSet<Vec<u8>>> {
+        let (mut records, mut keys) = (self.commits.view().records(self.commits.synced()), BTreeSet::new());
+        while let Some(record) = records.next()? {
+            // Nothing of a damaged one has been applied.
+            let Some(body) = record.body else { continue };
+            operation::for_each(body, |operation| {
+                if let Operation::Put(TableId::Meta, key, _) = operation {
+                    keys.insert(key.to_vec());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(keys)
     }
 
     /// Says whether the stub was there to amend.
