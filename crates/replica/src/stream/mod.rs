@@ -411,8 +411,11 @@ impl Space {
     }
 
     /// Turns to another node if this one has lacked a payload for long. Its disk may have no room for it.
+    ///
+    /// Leaving ends the comparisons that are under way, and heads never wait for content. So it waits for those.
     fn leave_if_lacking(&mut self, core: &mut Core, key: &PayloadKey) {
-        if self.lacked.is_too_long(key, core.clock.now) {
+        let has_heads = self.session.as_ref().is_some_and(|session| session.covers(0));
+        if has_heads && self.lacked.is_too_long(key, core.clock.now) {
             self.fail_session(core, "the node lacks a payload");
         }
     }

@@ -1,11 +1,12 @@
 //! Full disks, hung disks and clusters that cannot save: what can go on does, and what cannot says so and waits quietly.
 
 use instep_model::{ChangeId, Role, Selection};
+use instep_node::FeedConfig;
 use instep_replica::{Error, Link, Problem};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use instep_wire::ToDevice;
 
-use crate::{cluster, fill};
+use crate::{cluster, fill, link, never_sampling};
 
 const MB: usize = 1_000_000;
 
@@ -480,6 +481,33 @@ fn a_tablet_that_restarts_on_a_disk_whose_fsyncs_fail_still_has_its_durable_writ
         assert!(world.status(tablet).unsaved > 0);
         world.settle();
     }
+}
+
+/// A node that has no room for a second request answers it as if it lacked the payload.
+#[test]
+fn a_tablet_stays_with_an_owner_that_gives_no_photo_until_it_has_all_heads() {
+    let options = never_sampling(Options::large(7));
+    let (mut world, space, _) = cluster(Options { feed: FeedConfig { request_bytes: 1, ..options.feed }, ..options });
+    let types = ["photo", "a", "b", "c", "d", "e", "f", "g", "h"];
+    let (office, tablet) = (world.join(space, &types), world.join(space, &["photo"]));
+    let objects = Vec::from_iter(types[1..].iter().map(|ty| fill(&mut world, office, ty, 100, None)[0]));
+    world.sync(tablet);
+    world.set_link(tablet, link(0.02, 600));
+    fill(&mut world, office, "photo", 2, Some(130_000));
+    world.wait_until("the photos are pending", secs(10), |world| world.status(tablet).counts.pending == 2);
+    world.crash(tablet, Crash::Kill);
+    objects.into_iter().for_each(|object| _ = world.edit(office, object));
+    world.sync(office);
+    world.start(tablet);
+    world.call(tablet, |replica, now| replica.forget_cursors(now)).unwrap();
+    let mut links = Vec::new();
+    world.wait_until("it has all heads", secs(90), |world| {
+        let status = world.status(tablet);
+        links.extend(Some(status.link).filter(|link| *link != Link::Connecting));
+        status.digest == world.status(office).digest
+    });
+    links.dedup();
+    assert_eq!(links.len(), 1, "it has left a node that was sending it heads: {links:?}");
 }
 
 #[test]
