@@ -135,6 +135,8 @@ fn finish<S: Side>(mut store: StoreOf<S>, mut report: Report) -> Result<Report> 
     while store.needs_scrub() {
         store.scrub(STEP)?;
     }
+    // A merge that was the first to meet damage has failed. The report has that damage, and the merge is made again.
+    store.take_job_error().filter(|error| !matches!(error, Error::Damaged(_))).map_or(Ok(()), Err)?;
     if store.has_lost_metadata() {
         report.add("some of the device's own records are lost in both copies; unsaved writes may be among them".into());
         store.forget_lost_metadata();

@@ -203,6 +203,25 @@ fn a_disk_that_fails_reads_of_both_copies_for_a_while_loses_nothing() {
     }
 }
 
+/// A run with an unreadable copy is written anew at once, so a merge is the first to meet the loss.
+#[test]
+fn a_repair_reports_a_loss_that_a_merge_meets_first() {
+    let (disk, order) = (SimDisk::new(0), ty("order"));
+    let mut store = device(&disk, 1 << 20);
+    hold(&mut store, &root(&order, 0), "text").unwrap();
+    (1..200).for_each(|number| put(&mut store, number));
+    store.flush_next();
+    store.commit_durably().unwrap();
+    store.run_jobs();
+    drop(store);
+    let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("/meta-")).unwrap();
+    disk.fail_reads(&path, 0..len);
+    assert!(flip(&disk, &spare_of(&path), b"write 100.") > 0);
+    let report = verify(disk.shared(), &mut |_, _, _| None).expect("the repair ends with a report");
+    assert!(report.problems.iter().any(|it| it.contains("lost in both copies")), "{report:?}");
+    assert_eq!(problems(&disk), 0);
+}
+
 #[test]
 fn an_unreadable_sector_of_what_can_be_fetched_again_is_damage_like_any_other() {
     for part in ["/stubs-", "/roots-", "/content/"] {
