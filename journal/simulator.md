@@ -179,3 +179,13 @@ One kind was still out of reach: no seed's app ever discarded or retried a refus
 In 1,500 such seeds the product was never wrong, and the new check twice: it took a failed write for a listed one, and held a waiting `sync` to a change that had been refused and was then retried.
 
 A build for each bug would have taken hours. So for this run all were built into one program, each as a second body of its function behind a variable of the environment.
+
+## The first 100,000 seeds of 0.8.0
+
+Three failing seeds were the product's: [undecided writes](bugs/undecided-writes-are-sent-again-and-again.md), [a restart on a failing disk](bugs/restarted-device-on-a-failing-disk-offers-nothing.md), and
+[a device that left its node](bugs/device-leaves-its-node-during-a-comparison.md). In two, the simulator asked for more than is promised.
+
+| the seed | what is promised | the simulator now |
+|---|---|---|
+| A device never opened again. A block of its metadata was unreadable in one copy, and flipped in the other | it [waits for the sector](second-copies.md), until `verify --repair` gives that up | runs the repair for a damaged device whose opening fails with `EIO`, and then asks all that it did before. That showed [a bug in the repair](bugs/repair-ends-with-an-error-and-no-report.md) |
+| A tablet stayed out of step for a photo that had lost its second copy in a change of map. The only holder and the author were cut off | such a change can be shown before its payload is safe | excuses that after the 45 s, if the tablet has every head, its own writes are saved, and each pending object has such a payload that nobody in reach has |

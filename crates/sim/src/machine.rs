@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use instep_disk::{Job, SimDisk};
+use instep_disk::{Job, SimDisk, is_bad_sector};
 use instep_model::SecretKey;
 use instep_node::Node;
 use instep_replica::Replica;
@@ -237,8 +237,16 @@ impl World {
                 let stash_bytes = self.options.stash_bytes.unwrap_or(usual.stash_bytes);
                 let reserve_bytes = self.options.reserve_bytes.unwrap_or(usual.reserve_bytes);
                 let config = instep_replica::Config { beat, overlay_bytes, stash_bytes, reserve_bytes, ..usual };
-                let replica = Replica::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?;
-                Process::Device(Box::new(replica))
+                let opened = Replica::open(disk.clone(), config, seed, Now::ZERO).map_err(|error| match error {
+                    instep_replica::Error::Storage(error) => error,
+                    other => std::io::Error::other(other),
+                });
+                // A device waits for a sector that it cannot read if the second copy is damaged too. Its user repairs it.
+                if machine.corrupted && is_bad_sector(&opened) {
+                    let report = instep_replica::verify(disk).map(|report| report.problems);
+                    self.trace(host, format_args!("REPAIR {report:?}"));
+                }
+                Process::Device(Box::new(opened.map_err(|error| error.to_string())?))
             }
             Kind::Operator => Process::Operator(Box::default()),
         })

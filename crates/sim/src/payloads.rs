@@ -2,9 +2,12 @@
 
 use instep_disk::Disk;
 use instep_model::{ChangeId, limits::INLINE_PAYLOAD_BYTES};
-use instep_replica::SaveState;
+use instep_replica::{Entry, SaveState, State};
 
-use crate::{Crash, Host, Tablet, World, ms, record::Written};
+use crate::{
+    Crash, Host, Tablet, World, ms,
+    record::{Tree, Written},
+};
 
 impl Written {
     /// Whether it has a large payload, and no node has yet told a device that it is saved.
@@ -79,6 +82,36 @@ impl World {
                 && self.nodes.iter().any(|node| self.has_record(*id, *node))
                 && holders().count() < 2
         })
+    }
+
+    /// Whether a tablet has all but payloads that are [left to their authors](Self::is_left_to_its_author), and that no owner
+    /// in its reach has or can get.
+    pub(crate) fn lacks_only_stranded_payloads(&self, tablet: Tablet) -> bool {
+        let owners = self.owners(tablet.space).into_iter().filter(|owner| self.is_up(*owner));
+        let near = Vec::from_iter(owners.clone().filter(|owner| self.are_linked(tablet.host, *owner)));
+        let sources =
+            Vec::from_iter(owners.filter(|it| near.iter().any(|near| near == it || self.are_linked(*near, *it))));
+        let is_stranded = |change: &ChangeId| {
+            let Written { author, saved, .. } = self.record.changes[change];
+            let can_upload = self.can_save(author) && !self.is_on_thin_link(author.host);
+            saved.is_some()
+                && self.is_left_to_its_author(*change)
+                && !can_upload
+                && !sources.iter().any(|owner| self.has_large_payload(*change, *owner))
+        };
+        let (Ok(status), Ok(entries)) =
+            (self.replica(tablet).status(tablet.space, self.clock(tablet)), self.list(tablet))
+        else {
+            return false;
+        };
+        let has_heads = |entry: &Entry| entry.heads == self.record.saved_heads(entry.id);
+        let is_saved = |tree: &&Tree| tree.changes.iter().any(|id| self.record.changes[id].saved.is_some());
+        let saved = self.record.trees.values().filter(|it| it.space == tablet.space && !it.ty.is_members());
+        status.counts.pending > 0
+            && entries.iter().all(has_heads)
+            && entries.len() == saved.filter(is_saved).count()
+            && (entries.iter().filter(|entry| entry.state == State::Pending))
+                .all(|entry| self.record.trees[&entry.id].changes.iter().any(is_stranded))
     }
 
     /// A tablet takes none of its large payloads for saved on the strength of the feed.

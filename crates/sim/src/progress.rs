@@ -23,12 +23,12 @@ impl World {
         self.is_up(host) && !machine.disk_stalled && !machine.corrupted && !machine.disk.is_limited()
     }
 
-    fn are_linked(&self, a: Host, b: Host) -> bool {
+    pub(crate) fn are_linked(&self, a: Host, b: Host) -> bool {
         !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
     }
 
     /// Whether two owners can save, and the tablet is a writer that can reach one of them.
-    fn can_save(&self, tablet: Tablet) -> bool {
+    pub(crate) fn can_save(&self, tablet: Tablet) -> bool {
         let [a, b, c] = self.owners(tablet.space);
         let is_pair = |(a, b)| self.is_sound(a) && self.is_sound(b) && self.are_linked(a, b);
         let pairs = [(a, b), (b, c), (a, c)];
@@ -51,8 +51,11 @@ impl World {
 
     /// A tablet whose disk is full or hung still has to get its durable writes saved.
     fn has_gone_on(&self, tablet: Tablet) -> bool {
+        self.has_its_writes_saved(tablet) && (!self.is_sound(tablet.host) || self.is_in_step(tablet))
+    }
+
+    fn has_its_writes_saved(&self, tablet: Tablet) -> bool {
         self.record.owed().all(|(_, change)| change.author != tablet)
-            && (!self.is_sound(tablet.host) || self.is_in_step(tablet))
     }
 
     fn is_in_step(&self, tablet: Tablet) -> bool {
@@ -92,6 +95,7 @@ impl World {
         if ended.is_none() && lives != self.sound_lives() {
             return gone_on + self.check_progress();
         }
+        bound.retain(|tablet| !(self.has_its_writes_saved(*tablet) && self.lacks_only_stranded_payloads(*tablet)));
         let stuck = Vec::from_iter(bound.iter().map(|tablet| (self.name(*tablet), tablet.space)));
         assert!(stuck.is_empty(), "could go on, and did not: {stuck:?}\n{}", self.describe());
         gone_on
