@@ -44,6 +44,8 @@ Past 524,288 names of one node, or if a full disk has no room for them in the le
 `Unavailable` would send the device from owner to owner, and each would name the batch to the next for a heartbeat. So `Undecided` is new: the device rests the batch, and [after three tries](bugs/undecided-writes-are-sent-again-and-again.md) offers only one such batch at a time.
 At first it also stayed with that owner. A model testing the fix cut two owners apart, and the one that missed the other could never decide, though the third could. So after the rest, the batch goes to the next owner (`refusals::a_device_leaves_an_owner_that_cannot_decide…`).
 
+The verdict names the owner. Without that, the status said only that the cluster was not saving, or nothing at all on a revoked device ([the bug](bugs/wait-for-an-absent-owner-does-not-name-it.md)).
+
 ## What is left
 
 The same model found that handing intents down makes a refusal wait for a dead node that never heard of the write, if its owner has restarted during the upload (`an_upload_is_refused_beside_a_dead_node…`, which is expected to fail).

@@ -42,6 +42,8 @@ pub enum Problem {
     SlowDevice,
     /// The oldest unsaved change has not been saved for a while.
     NotSaved,
+    /// A write would be refused, but the owner at this address had it in hand, and may have logged it.
+    AwaitsOwner(String),
     /// No owner has room for an unsaved payload, or the large payloads of a batch, of so many bytes.
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
@@ -72,6 +74,10 @@ impl fmt::Display for Problem {
             }
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
+            Self::AwaitsOwner(address) => write!(
+                f,
+                "a write waits for the node at {address} to be back or replaced: the others would refuse it, but that node may have taken it",
+            ),
             Self::ClusterFull(bytes) => {
                 write!(f, "the nodes' disks have no room for a payload or batch of {bytes} bytes, which is offered again")
             }
@@ -213,18 +219,20 @@ impl Space {
         if let Some(why) = self.meter.lag.storage_failure.clone().or(failure) {
             return Some(Problem::Storage(why));
         }
+        let address = |node| core.config.map.node(node).map(|node| node.address.clone());
+        let awaited = self.offers.awaited_owner().and_then(address).map(Problem::AwaitsOwner);
         if self.session.as_ref().is_some_and(|session| session.started && core.links.open.contains_key(&session.conn)) {
             let held =
                 (self.syncs.hold_the_feed() && self.meter.lag.withheld.is_some()).then_some(Problem::HeldForSync);
             let full = self.offers.lacks_room_for().map(Problem::ClusterFull);
-            return full.or(held).or_else(|| self.meter.lag.slowness.clone());
+            return full.or(held).or(awaited).or_else(|| self.meter.lag.slowness.clone());
         }
         if core.links.is_up() {
-            return (self.route.has_tried_all() && self.route.has_asked_in_vain).then_some(Problem::NotServed);
+            let is_not_served = self.route.has_tried_all() && self.route.has_asked_in_vain;
+            return awaited.or(is_not_served.then_some(Problem::NotServed));
         }
         let (node, why) = core.links.failure?;
-        let address = core.config.map.node(node).map_or("", |node| &node.address);
-        Some(Problem::NoLink(format!("no link to the node at {address}: {why}")))
+        Some(Problem::NoLink(format!("no link to the node at {}: {why}", address(node).unwrap_or_default())))
     }
 }
 

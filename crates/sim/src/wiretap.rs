@@ -85,7 +85,7 @@ impl World {
                     | Verdict::Crowded
                     | Verdict::NoRoom
                     | Verdict::Outdated(_)
-                    | Verdict::Undecided => {}
+                    | Verdict::Undecided(_) => {}
                 }
             }
         }

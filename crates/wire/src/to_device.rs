@@ -305,8 +305,9 @@ pub enum Verdict {
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
-    /// This node would refuse it, but another owner may have logged it. Offer it again later, to the next owner.
-    Undecided,
+    /// This node would refuse it, but that owner may have logged it. Offer it again later, to the next owner.
+    /// It names no owner if the change has just reached this node.
+    Undecided(Option<NodeIndex>),
 }
 
 /// Why a change was refused.

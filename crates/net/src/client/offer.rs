@@ -94,7 +94,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                             | Verdict::Crowded
                             | Verdict::NoRoom
                             | Verdict::Outdated(_)
-                            | Verdict::Undecided => setback = Some(ClientError::Unavailable),
+                            | Verdict::Undecided(_) => setback = Some(ClientError::Unavailable),
                         }
                     }
                 }

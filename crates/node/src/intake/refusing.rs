@@ -83,11 +83,11 @@ impl Intake {
         question.refused.retain(|Refused { ruling, ty, tree }| {
             let verdict = match peers.prospect(shared, space, Intent::of(ruling.last), question.round) {
                 Prospect::Unknown => return true,
-                Prospect::Some => Verdict::Undecided,
+                Prospect::Some(owner) => Verdict::Undecided(Some(owner)),
                 // The round may have brought it.
                 Prospect::None => match shared.log.has_all(space, ty, *tree, &Heads::one(ruling.last)) {
                     Ok(false) => ruling.verdict,
-                    Ok(true) => Verdict::Undecided,
+                    Ok(true) => Verdict::Undecided(None),
                     Err(_) => Verdict::Unavailable,
                 },
             };

@@ -147,6 +147,6 @@ fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
         | Verdict::Crowded
         | Verdict::NoRoom
         | Verdict::Outdated(_)
-        | Verdict::Undecided => &mut counters.deferred,
+        | Verdict::Undecided(_) => &mut counters.deferred,
     } += u64::from(changes);
 }

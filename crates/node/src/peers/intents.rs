@@ -85,8 +85,8 @@ pub(crate) enum Prospect {
     /// An answer is still to come.
     Unknown,
     None,
-    /// Another owner may have logged it, or be about to.
-    Some,
+    /// This owner may have logged it, or be about to.
+    Some(NodeIndex),
 }
 
 /// The batches of the chosen spaces that have had their `Ping`, or are about to, and may yet be logged here.
@@ -254,13 +254,15 @@ impl Peers {
             }
         };
         if answers().next().is_none() || !self.is_clear(shared, &place) {
-            Prospect::Unknown
-        } else if !place.holders().any(|node| node != me && may_log(node)) {
-            Prospect::None
-        } else if self.voters(me, &place).any(|it| it.can_answer(shared.now, &place) && answer_of(it.peer).is_none()) {
+            return Prospect::Unknown;
+        }
+        // Of two, the one that has not answered is the one to wait for.
+        let intending = place.holders().filter(|node| *node != me && may_log(*node));
+        let Some(node) = intending.min_by_key(|node| answer_of(*node).is_some()) else { return Prospect::None };
+        if self.voters(me, &place).any(|it| it.can_answer(shared.now, &place) && answer_of(it.peer).is_none()) {
             Prospect::Unknown
         } else {
-            Prospect::Some
+            Prospect::Some(node)
         }
     }
 }

@@ -483,7 +483,7 @@ impl Space {
         let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
         if verdicts
             .iter()
-            .any(|(_, verdict)| matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided))
+            .any(|(_, verdict)| matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided(_)))
         {
             return denial.appealed.clear();
         }

@@ -1,7 +1,7 @@
 //! A write is refused or saved, never both, although an absent owner may have logged it.
 
 use instep_model::{ChangeId, Role, SpaceId};
-use instep_replica::{SaveState, Target};
+use instep_replica::{Problem, SaveState, Target};
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 use crate::cluster;
@@ -65,6 +65,27 @@ fn a_write_that_only_an_absent_owner_has_logged_waits_for_that_owner_whoever_has
         let mut story = Stranded::new(bytes, witnesses);
         story.offer_to(story.others[0]);
         story.see_it_saved();
+    }
+}
+
+#[test]
+fn its_author_is_told_for_which_owner_it_waits_until_that_is_back() {
+    for is_member in [true, false] {
+        let mut story = Stranded::new(None, &[0]);
+        let (world, tablet) = (&mut story.world, story.tablet);
+        if !is_member {
+            let revocation = world.grant(&[tablet], None);
+            world.wait_saved(revocation);
+        }
+        let address = world.map().node(world.map().owners(&story.space)[0]).unwrap().address.clone();
+        story.offer_to(story.others[0]);
+        for _ in 0..60 {
+            story.world.run_for(secs(1));
+            assert_eq!(story.world.status(tablet).problem, Some(Problem::AwaitsOwner(address.clone())));
+        }
+        story.world.heal();
+        story.world.set_paused(story.absent, false);
+        story.world.wait_until("it says so no more", secs(30), |world| world.status(tablet).problem.is_none());
     }
 }
 
@@ -172,7 +193,9 @@ fn an_upload_is_refused_beside_a_dead_node_although_its_owner_has_restarted() {
     let demotion = world.grant(&[tablet], Some(Role::Reader));
     world.wait_saved(demotion);
     world.run_for(secs(120));
-    assert_eq!(world.status(tablet).refused, 1, "it waits for a node that never heard of it");
+    let status = world.status(tablet);
+    assert_eq!(status.unsaved + status.refused, 1, "the write is saved");
+    assert_eq!(status.refused, 1, "it waits for a node that never heard of it");
 }
 
 #[test]

@@ -179,6 +179,11 @@ impl Offers {
         self.aside.lacks_room_for()
     }
 
+    /// The owner without which a batch can be neither saved nor refused.
+    pub fn awaited_owner(&self) -> Option<NodeIndex> {
+        self.undecided.awaited()
+    }
+
     /// Whether a batch is only tried every few seconds, maybe for days.
     fn is_set_aside(&self, last: Seq) -> bool {
         self.aside.has(last) || self.undecided.has(last)

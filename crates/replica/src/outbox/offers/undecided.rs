@@ -3,9 +3,9 @@
 //! That mostly takes a moment, or another owner. But it can take as long as a node is dead. So a batch that every owner
 //! could have had waits here, and one of those is offered after each pause. Once one is decided, the others follow.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use instep_model::OWNERS;
+use instep_model::{NodeIndex, OWNERS};
 use rand::seq::IteratorRandom;
 
 use super::{Outbox, Seq};
@@ -15,20 +15,26 @@ use crate::{core::Core, route::Backoff};
 pub(super) struct Undecided {
     /// How often each batch has been called undecided.
     tries: BTreeMap<Seq, usize>,
-    waiting: BTreeSet<Seq>,
+    /// Each with the owner that it was last said to wait for.
+    waiting: BTreeMap<Seq, Option<NodeIndex>>,
     pause: Backoff,
 }
 
 impl Undecided {
     pub fn has(&self, last: Seq) -> bool {
-        self.waiting.contains(&last)
+        self.waiting.contains_key(&last)
+    }
+
+    /// The owner that the oldest waits for.
+    pub fn awaited(&self) -> Option<NodeIndex> {
+        *self.waiting.values().next()?
     }
 
     /// Takes in that verdict, and says whether the batch waits here from now on.
-    pub fn note_undecided(&mut self, last: Seq) -> bool {
+    pub fn note_undecided(&mut self, last: Seq, owner: Option<NodeIndex>) -> bool {
         let tries = self.tries.entry(last).or_default();
         *tries += 1;
-        self.waiting.extend((*tries >= OWNERS).then_some(last));
+        self.waiting.extend((*tries >= OWNERS).then_some((last, owner)));
         self.has(last)
     }
 
@@ -38,12 +44,13 @@ impl Undecided {
             return None;
         }
         self.pause.pause(core);
-        outbox.first_leading_to(*self.waiting.iter().choose(&mut core.rng)?)
+        outbox.first_leading_to(*self.waiting.keys().choose(&mut core.rng)?)
     }
 
     /// Forgets a batch that is saved or gone. If it had waited here, returns the others, which may fare better now.
-    pub fn note_decided(&mut self, last: Seq) -> BTreeSet<Seq> {
+    pub fn note_decided(&mut self, last: Seq) -> impl Iterator<Item = Seq> + use<> {
         self.tries.remove(&last);
-        if self.waiting.remove(&last) { std::mem::take(self).waiting } else { BTreeSet::new() }
+        let freed = if self.waiting.remove(&last).is_some() { std::mem::take(self) } else { Self::default() };
+        freed.waiting.into_keys()
     }
 }

@@ -53,7 +53,7 @@ impl Space {
             let offers = &mut self.offers;
             let sent = offers.sent.get(&last).filter(|sent| sent.conn == conn);
             sent.inspect(|sent| offers.hedging.note_verdict(sent, verdict == Verdict::Saved, now));
-            offers.hedging.is_undecided = verdict == Verdict::Undecided;
+            offers.hedging.is_undecided = matches!(verdict, Verdict::Undecided(_));
             // A late refusal from a node that was left must not cut short the patience with the next.
             is_answer |= sent.is_some() || verdict == Verdict::Saved;
             match (verdict, sent) {
@@ -66,7 +66,7 @@ impl Space {
                 (Verdict::Refused(Refusal::NotPermitted), Some(sent)) if !sent.membership_agreed => {
                     offers.probing.note_failed(sent)
                 }
-                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Undecided, _) => {
+                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Undecided(_), _) => {
                     offers.probing.note_decided()
                 }
                 (Verdict::ParentMissing, Some(sent)) => offers.probing.note_parent_missing(sent),
@@ -95,11 +95,11 @@ impl Space {
                     offers.forget(last);
                     offers.again.insert(last);
                 }
-                (Verdict::Undecided, _) => {
+                (Verdict::Undecided(owner), _) => {
                     offers.forget(last);
                     // If it was tried for the uploads that are set aside, those must not wait for its outcome.
                     offers.again.extend(offers.aside.note_decided(last));
-                    if !offers.undecided.note_undecided(last) {
+                    if !offers.undecided.note_undecided(last, owner) {
                         offers.put_to_rest(core, last);
                     }
                     // Another owner may be in touch with the one that this one misses.
