@@ -46,3 +46,6 @@ A device that brings back saved changes after a restore [says so](bugs/own-saved
 The case that asks for an exact limit stays, as expected to fail.
 `large_data/space_past_the_limit_on_types_fails_or_keeps_growing` passes the limit in the same way, and then requires that each owner refuses further types,
 that the saved ones can be written to, that a wiped owner refills, and that a new device gets them all.
+
+That case once failed on a loaded machine, where the new device took 40 s. Work that grows with the square of the types was suspected, since each of a device's turns goes over all of them. But a turn takes in all that has come, so a slower one is also a rarer one.
+A new device used 0.6 core-seconds for 2,000 types, 1.5 for 4,000, 2.0 for 6,000 and 4.3 for 9,000. With the nodes and the device on one busy core, 6,000 took 4.1 to 5.3 s in ten runs. The 40 s did not show again, and their cause is not known.

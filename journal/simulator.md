@@ -182,7 +182,7 @@ A build for each bug would have taken hours. So for this run all were built into
 
 ## The first 100,000 seeds of 0.8.0
 
-Three failing seeds were the product's: [undecided writes](bugs/undecided-writes-are-sent-again-and-again.md), [a restart on a failing disk](bugs/restarted-device-on-a-failing-disk-offers-nothing.md), and
+Six failed. Four were the product's: [undecided writes](bugs/undecided-writes-are-sent-again-and-again.md) twice, [a restart on a failing disk](bugs/restarted-device-on-a-failing-disk-offers-nothing.md), and
 [a device that left its node](bugs/device-leaves-its-node-during-a-comparison.md). In two, the simulator asked for more than is promised.
 
 | the seed | what is promised | the simulator now |

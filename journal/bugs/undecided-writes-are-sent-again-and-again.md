@@ -1,6 +1,6 @@
 # Writes that wait for an absent owner were sent again and again
 
-**Found by** the simulator, in one seed of the first 20,000 of a sweep: a device that got nowhere moved 9 kB/s.
+**Found by** the simulator, in two seeds of 100,000. A device that got nowhere moved 9 kB/s in one. In the other it moved 160 kB/s, since it was revoked, and each denial ended the pause.
 
 **How it showed.** An owner went away with a demoted tablet's writes in hand, so the others [could not refuse them](../intents.md). The tablet sent all of them again every few seconds. A backlog of 512 kB took 6 MB a minute, for as long as that owner stayed away.
 
