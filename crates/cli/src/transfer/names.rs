@@ -118,12 +118,14 @@ impl Names {
     }
 
     fn make_folder(&self, path: &Path) -> Result<()> {
+        // Another export may be making it too, so the look comes second.
+        let Err(error) = self.root.create_dir(path) else { return Ok(()) };
         match self.root.symlink_metadata(path) {
             Ok(old) if old.is_dir() => Ok(()),
             Ok(_) => {
                 Err(failure(Code::Invalid, format!("{path:?} is in the way: it is a link or a file, not a folder")))
             }
-            Err(_) => Ok(self.root.create_dir(path)?),
+            Err(_) => Err(error.into()),
         }
     }
 }
@@ -187,4 +189,15 @@ fn the_file_system_says_which_names_are_the_same_and_which_it_refuses() {
     for (id, (name, expected)) in (0..).zip(cases) {
         assert_eq!(first_free(name, TreeId([id; 32]), &mut like_fat).unwrap(), expected);
     }
+}
+
+#[test]
+fn exports_at_once_share_their_folders() {
+    let folder = tempfile::tempdir().unwrap();
+    let export = || {
+        let root = Dir::open_ambient_dir(folder.path(), cap_std::ambient_authority()).unwrap();
+        let names = Names::new(root, Mark::new(folder.path()).unwrap());
+        (0..5000).for_each(|number| names.make_folder(Path::new(&number.to_string())).unwrap());
+    };
+    std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(export))));
 }
