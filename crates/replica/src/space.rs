@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{Change, Heads, Members, SpaceId, TreeId, TypeName};
+use instep_model::{Change, ChangeId, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{Damage, Stub};
 use instep_wire::{Cursor, Cut, Goal};
 
@@ -16,7 +16,7 @@ use crate::{
     changed::ChangedLog,
     core::Core,
     meta::{self, Joined, Table, undamaged},
-    outbox::{Marks, Offers, Outbox, RefusedList, Unconfirmed},
+    outbox::{Marks, Offers, Outbox, RefusedList, Seq, Unconfirmed},
     read::{Bookmarks, LikelyTypes},
     reclaim::Reclaim,
     route::{Backoff, Route},
@@ -79,6 +79,8 @@ pub(crate) struct Space {
     pub offers: Offers,
     /// The latest writes, which may not be durable yet.
     pub unconfirmed: Vec<Unconfirmed>,
+    /// The changes that leave the outbox as saved in the open commit, and whether each was known to be saved before.
+    pub retired: Vec<(Seq, ChangeId, bool)>,
     pub stash: Stash,
     pub guesses: Guesses,
     pub lacked: Lacking,
@@ -122,6 +124,7 @@ impl Space {
             denied: None,
             offers: Offers::default(),
             unconfirmed: Vec::new(),
+            retired: Vec::new(),
             guesses: Guesses::default(),
             stash: Stash::new(core.config.stash_bytes),
             lacked: Lacking::default(),
@@ -241,6 +244,7 @@ impl Space {
             (self.meter.moved, self.meter.storage_full, self.meter.lag.storage_failure) = (true, false, None);
         }
         self.syncs.commit();
+        self.retired = Vec::new();
         let Uncommitted { changed, events, .. } = std::mem::take(&mut self.uncommitted);
         changed.into_iter().for_each(|(ty, objects)| core.tell(Event::Changed { space: self.id, ty, objects }));
         events.into_iter().for_each(|event| core.tell_durably(event));

@@ -330,6 +330,7 @@ impl Space {
     fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &BTreeSet<Seq>) -> Result<bool> {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
         for &seq in covered {
+            self.retired.push((seq, self.outbox.changes[&seq].id, !self.outbox.unsaved.contains(&seq)));
             self.mark_saved(core, seq);
             let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];
             let (id, mut is_dropped) = (*id, *overlaid);

@@ -290,3 +290,19 @@ fn a_long_write_that_waits_for_a_hung_disk_keeps_back_no_write_that_is_durable()
     world.run_for(secs(5));
     assert!(world.status(crew).unsaved > 0, "the long write is not durable, so it stays");
 }
+
+#[test]
+fn a_saved_write_stays_so_if_the_commit_fails_in_which_it_leaves_the_outbox() {
+    let mut depot = Depot::new(0);
+    let (crew, world) = (depot.crew, &mut depot.world);
+    world.intercept(crew, |message| {
+        if let ToDevice::Verdicts { verdicts, .. } = message {
+            verdicts.clear();
+        }
+    });
+    let written = world.create(crew, "order");
+    world.run_for(ms(25));
+    world.set_quota(crew, 0);
+    world.wait_until("the feed's commit fails", secs(5), |world| world.status(crew).storage_full);
+    assert_eq!(world.replica(crew).save_state(depot.space, written.change).unwrap(), SaveState::Saved);
+}

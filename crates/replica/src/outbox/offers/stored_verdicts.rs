@@ -73,9 +73,12 @@ impl Space {
 
     /// Marks what is saved of an outbox that has just been read, by the store and by the `earlier` one in memory.
     pub(in crate::outbox) fn load_verdicts(&mut self, core: &Core, earlier: &Outbox) -> Result<()> {
+        // A commit that has failed has brought these back. Being shown says nothing of the rest of a batch.
+        let (mut retired, batches) = (std::mem::take(&mut self.retired), &self.outbox.batches);
+        retired.retain(|&(seq, _, was_saved)| was_saved || batches.get(batches.last_of(seq)).is_none());
         let known = earlier.changes.iter().filter(|(seq, _)| !earlier.unsaved.contains(seq));
-        for (seq, queued) in known {
-            self.recall_verdict(*seq, queued.id).then(|| self.offers.unstored.seqs.push(*seq));
+        for (seq, id) in known.map(|(seq, it)| (*seq, it.id)).chain(retired.into_iter().map(|(seq, id, _)| (seq, id))) {
+            self.recall_verdict(seq, id).then(|| self.offers.unstored.seqs.push(seq));
         }
         for entry in Table::Verdicts.scan(&core.store, self.id) {
             let (name, value) = entry?;
