@@ -126,7 +126,8 @@ fn reroute(cluster: &Cluster, api: &Api, mark: &'static str) {
     let address = cluster.path("tablet/api/address");
     let (lossy, host) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.url.replace("http://", ""));
     let rerouted = fs::read_to_string(&address).unwrap().replace(&host, &lossy.local_addr().unwrap().to_string());
-    fs::write(address, rerouted).unwrap();
+    // The host would write the file again if it saw it empty.
+    File::options().write(true).open(address).unwrap().write_all(rerouted.as_bytes()).unwrap();
     thread::spawn(move || lose_answers(lossy, host, mark));
 }
 
