@@ -245,6 +245,9 @@ impl World {
                 if machine.corrupted && is_bad_sector(&opened) {
                     let report = instep_replica::verify(disk).map(|report| report.problems);
                     self.trace(host, format_args!("REPAIR {report:?}"));
+                    let is_excused =
+                        |problems: &Vec<String>| problems.iter().any(|it| it.contains("lost in both copies"));
+                    assert!(report.iter().all(is_excused), "{} did not open on its sound copy", self.name(host));
                 }
                 Process::Device(Box::new(opened.map_err(|error| error.to_string())?))
             }
