@@ -155,7 +155,7 @@ pub struct Counters {
     pub offered: u64,
     /// Offers answered as saved.
     pub saved: u64,
-    /// Offers refused for good.
+    /// Offers refused.
     pub refused: u64,
     /// Offers to be made again.
     pub deferred: u64,

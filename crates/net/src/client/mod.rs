@@ -44,7 +44,7 @@ pub enum ClientError {
     /// The request does not fit in a change.
     #[error(transparent)]
     Invalid(#[from] InvalidChange),
-    /// The cluster refused a change for good.
+    /// The cluster refused a change.
     #[error("the cluster refused the change {0}: {reason}", reason = describe(.1))]
     Refused(ChangeId, Refusal),
 }
