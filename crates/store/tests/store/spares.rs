@@ -203,6 +203,28 @@ fn a_disk_that_fails_reads_of_both_copies_for_a_while_loses_nothing() {
     }
 }
 
+/// Removes both copies of a small file, and repairs the store.
+fn repair_without(name: &str) {
+    let (disk, all, _) = filled();
+    let copies = Vec::from_iter(disk.files().into_iter().filter(|(path, _)| path.ends_with(name)));
+    assert_eq!(copies.len(), 2);
+    copies.iter().for_each(|(path, _)| disk.shared().remove(path).unwrap());
+    verify(disk.shared(), &mut |_, _, _| None).expect("its sound records are stranded");
+    assert!(healed(&disk).0 == all);
+}
+
+#[test]
+#[should_panic(expected = "its sound records are stranded")]
+fn a_repair_gets_over_the_loss_of_both_copies_of_the_format() {
+    repair_without("format");
+}
+
+#[test]
+#[should_panic(expected = "its sound records are stranded")]
+fn a_repair_gets_over_the_loss_of_both_copies_of_the_checkpoint() {
+    repair_without("checkpoint");
+}
+
 /// A run with an unreadable copy is written anew at once, so a merge is the first to meet the loss.
 #[test]
 fn a_repair_reports_a_loss_that_a_merge_meets_first() {
