@@ -154,6 +154,7 @@ fn a_folder_from_after_a_nodes_removal_starts_with_the_newest_cluster_file_and_i
     let client = instep_net::Client::new(admin, map.clone());
     shell.run("cluster remove-node c 0");
     wait_for("it to leave", || ask(&client, &map.nodes[0], &AdminRequest::Status).filter(|status| status.removed));
+    shell.fails(1, "cluster replace-node c 0", "node 0 has been removed");
     nodes.clear();
 
     shell.fails(2, "node run --cluster c/cluster.toml --key c/node-0.key --data d0", "is not the key of any node");

@@ -177,6 +177,12 @@ impl Command<'_> {
             index < unused_index(self.folder, newest)?,
             failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
         );
+        // With an address, the map shows whether a node has taken its place.
+        ensure!(
+            !matches!(self.reshape, Reshape::Replace(_, None))
+                || Retirement::of(self.folder, index) != Some(Retirement::Removed),
+            "nothing was changed: node {index} has been removed, and none has taken its place; `add-node` adds one"
+        );
         note(format_args!("Node {index} is already out of the map."));
         if survey.is_changing() {
             // The change may be waiting for it, and the loss be accepted only now.
