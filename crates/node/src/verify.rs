@@ -40,6 +40,9 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         report.add("neither copy of the ledger can be read; the node will recover from its peers".into());
         return Ok(report);
     };
+    if file.sound_copies < ledger::COPIES.len() {
+        report.add("one copy of the ledger cannot be read; the node will write it again".into());
+    }
     if store.log_end() < ledger.synced {
         report.add("the log has lost its end; the node will recover from its peers".into());
     }

@@ -132,3 +132,18 @@ fn a_power_cut_at_any_write_of_a_start_is_no_loss() {
         life.cluster.stop(NODE);
     }
 }
+
+#[test]
+fn verify_tells_of_one_copy_of_the_ledger_that_is_gone_or_damaged_until_a_start_has_written_it_again() {
+    let harms: [fn(&SimDisk); 2] = [|disk| disk.remove("ledger-0").unwrap(), |disk| disk.flip_byte("ledger-1", 20)];
+    let mut cluster = Cluster::new(3);
+    let problems = |it: &Cluster| instep_node::verify(it.machines[NODE].disk.snapshot().shared()).unwrap().problems;
+    for harm in harms {
+        cluster.run(seconds(2));
+        cluster.stop(NODE);
+        harm(&cluster.machines[NODE].disk);
+        assert_eq!(problems(&cluster), ["one copy of the ledger cannot be read; the node will write it again"]);
+        cluster.start(NODE);
+        assert_eq!(problems(&cluster), [""; 0]);
+    }
+}
