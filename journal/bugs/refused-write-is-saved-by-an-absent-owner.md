@@ -19,7 +19,7 @@ No answer could be right before then, since the others cannot tell whether it wa
 A model testing the fix found this, and another showed it on real processes. If the absent owner comes back on an empty folder, the write is refused. If its old folder is put back after that, the write is saved
 (`it_stays_refused_if_that_owner_then_gets_its_old_folder_back`, which is expected to fail).
 
-No fix can end that and keep the other promises. Owner C logs a write, while B is cut off. Then one of two things happens.
+If another owner has restarted meanwhile, no fix can end that and keep the other promises. Owner C logs a write, while B is cut off. Then one of two things happens.
 
 1. A crashes before the write reaches it, and C dies.
 2. A logs the write, so it is saved, and others may have seen it. C dies, and A's disk is rolled back to just before the write.
@@ -34,8 +34,10 @@ B has heard the same, and the old folder need not have recorded A's acknowledgem
 | refuse it, and take it from the old folder | in the first, that it goes only one way |
 
 The last loses nothing and hangs nothing, and the write was made and first offered while its author could write. So that is what happens.
+The second history has two losses at once, so this gives up a promise within the assumptions for one beyond them.
 `an_old_folder_brings_back_a_refused_write…` in `crates/node` plays both histories.
 
-**A partial fix** could cover the runs in which neither co-owner has restarted, since those know that they have lost nothing. It was worked through, and not built.
+**A partial fix** could cover the runs in which neither co-owner has restarted, since those know that they have lost nothing. It was worked through, and not built, so those runs are an open bug and no exception to the guarantees.
+The guarantees first excepted them too, until a review saw that the proof needs the restart.
 A log only grows, so C would have to set its log apart, and its salvage, which exists to lose nothing, would have to leave changes out. C could also ship nothing until both co-owners had told it of the later boot,
 though owners that start together come up by reading each other. A mistake in either would lose saved changes.
