@@ -10,4 +10,7 @@
 
 **Test.** `refusals::its_author_is_told_for_which_owner_it_waits…` in the simulator, for a reader and for a revoked device.
 
+**Two mistakes in the fix,** found by a model that tested it on real processes. The library put the denial in place of any problem, above what the simulator reads, so a revoked device was not told. It now gives both (`a_revoked_device_is_also_told…` in `crates/device`).
+And after a new grant the notice stayed for a whole upload, since only a verdict ended it. A change of the device's standing now does too (`refusals::an_upload_no_longer_waits…`).
+
 **Cost.** Two bytes in that verdict.

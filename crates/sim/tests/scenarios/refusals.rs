@@ -90,6 +90,24 @@ fn its_author_is_told_for_which_owner_it_waits_until_that_is_back() {
 }
 
 #[test]
+fn an_upload_no_longer_waits_for_that_owner_once_its_author_may_write_again() {
+    for role in [Some(Role::Reader), None] {
+        let mut story = Stranded::new(Some(2_000_000), &[0]);
+        let (world, tablet) = (&mut story.world, story.tablet);
+        let demotion = world.grant(&[tablet], role);
+        world.wait_saved(demotion);
+        story.offer_to(story.others[1]);
+        let world = &mut story.world;
+        let waits = |world: &mut World| matches!(world.status(tablet).problem, Some(Problem::AwaitsOwner(_)));
+        assert!(waits(world));
+        story.others.into_iter().for_each(|node| world.hold_jobs(node, Some("sync payloads")));
+        let grant = world.grant(&[tablet], Some(Role::Writer));
+        world.wait_saved(grant);
+        world.wait_until("it says so no more", secs(12), |world| !waits(world));
+    }
+}
+
+#[test]
 fn it_still_waits_after_the_other_owners_have_restarted_together_or_lost_their_disks_in_turn() {
     for loses_disks in [false, true] {
         let mut story = Stranded::new(None, &[0]);

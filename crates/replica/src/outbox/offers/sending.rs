@@ -45,7 +45,11 @@ impl Space {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
         self.offers.again.extend(self.offers.aside.take_due(core));
-        self.offers.again.extend(self.offers.undecided.take_due(core, &self.outbox));
+        if !self.offers.undecided.is_empty() {
+            let (standing, offers) = (self.standing(core, &[]), &mut self.offers);
+            offers.again.extend(offers.undecided.take_outdated(standing));
+            offers.again.extend(offers.undecided.take_due(core, &self.outbox));
+        }
         let is_disk_stuck = core.check_disk().is_err();
         if !is_disk_stuck {
             self.offers.again.extend(std::mem::take(&mut self.offers.stranded));

@@ -3,9 +3,10 @@
 //! That mostly takes a moment, or another owner. But it can take as long as a node is dead. So a batch that every owner
 //! could have had waits here, and one of those is offered after each pause. Once one is decided, the others follow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use instep_model::{NodeIndex, OWNERS};
+use instep_wire::Standing;
 use rand::seq::IteratorRandom;
 
 use super::{Outbox, Seq};
@@ -18,9 +19,15 @@ pub(super) struct Undecided {
     /// Each with the owner that it was last said to wait for.
     waiting: BTreeMap<Seq, Option<NodeIndex>>,
     pause: Backoff,
+    /// This device's, when the first began to wait.
+    standing: Option<Standing>,
 }
 
 impl Undecided {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn has(&self, last: Seq) -> bool {
         self.waiting.contains_key(&last)
     }
@@ -47,10 +54,21 @@ impl Undecided {
         outbox.first_leading_to(*self.waiting.keys().choose(&mut core.rng)?)
     }
 
+    /// Lets all go if this device's role has been edited. They may now be saved, which needs no absent owner.
+    pub fn take_outdated(&mut self, standing: Standing) -> impl Iterator<Item = Seq> + use<> {
+        let is_outdated = *self.standing.get_or_insert(standing) != standing;
+        self.take_all_if(is_outdated)
+    }
+
     /// Forgets a batch that is saved or gone. If it had waited here, returns the others, which may fare better now.
     pub fn note_decided(&mut self, last: Seq) -> impl Iterator<Item = Seq> + use<> {
         self.tries.remove(&last);
-        let freed = if self.waiting.remove(&last).is_some() { std::mem::take(self) } else { Self::default() };
+        let has_waited = self.waiting.remove(&last).is_some();
+        self.take_all_if(has_waited)
+    }
+
+    fn take_all_if(&mut self, is_time: bool) -> btree_map::IntoKeys<Seq, Option<NodeIndex>> {
+        let freed = if is_time { std::mem::take(self) } else { Self::default() };
         freed.waiting.into_keys()
     }
 }
