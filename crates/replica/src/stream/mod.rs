@@ -74,8 +74,8 @@ pub(crate) struct Denial {
     is_unappealable: bool,
     /// When that comes to be so, if the last subscription was that relay's.
     unappealable_at: Option<Now>,
-    /// The heads of the membership that was offered in answer, until each has a verdict.
-    appealed: Vec<ChangeId>,
+    /// The changes of the membership that were offered in answer, until each has a verdict.
+    appealed: BTreeSet<ChangeId>,
     /// Whether a node has decided on all of that. An appeal that is cut off or put off is made again.
     is_heard: bool,
     backoff: Backoff,
@@ -462,15 +462,15 @@ impl Space {
     fn appeal(&mut self, core: &mut Core, conn: ConnId) -> Result<bool> {
         let ty = TypeName::members();
         let Some(stub) = core.store.stub(self.id, &ty, self.members.tree())? else { return Ok(false) };
-        let (mut frames, mut frame) = (Vec::new(), Vec::new());
-        for record in self.held_records(core, &ty, &stub)? {
+        let (mut frames, mut frame, held) = (Vec::new(), Vec::new(), self.held_records(core, &ty, &stub)?);
+        for record in &held {
             record.encode(&mut frame);
             if frame.len() >= APPEAL_FRAME_BYTES {
                 frames.push(std::mem::take(&mut frame));
             }
         }
         frames.extend(Some(frame).filter(|frame| !frame.is_empty()));
-        self.denied.get_or_insert_default().appealed = stub.held.heads.to_vec();
+        self.denied.get_or_insert_default().appealed = held.iter().map(|record| record.change.id()).collect();
         for records in &frames {
             self.meter.sent +=
                 core.send(conn, &ToNode::Offer { space: self.id, standing: None, records: records.clone().into() });
@@ -481,13 +481,13 @@ impl Space {
     /// Subscribes again once the node has decided on all the membership that it was offered.
     pub fn hear_appeal(&mut self, verdicts: &[(ChangeId, Verdict)]) {
         let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
-        if verdicts
-            .iter()
-            .any(|(_, verdict)| matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided(_)))
-        {
-            return denial.appealed.clear();
+        // Verdicts on the outbox come in between, and say nothing of the appeal.
+        for (id, verdict) in verdicts {
+            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided(_));
+            if denial.appealed.remove(id) && is_put_off {
+                return denial.appealed.clear();
+            }
         }
-        denial.appealed.retain(|head| verdicts.iter().all(|(id, _)| id != head));
         if denial.appealed.is_empty() {
             denial.is_heard = true;
             self.ask_again();

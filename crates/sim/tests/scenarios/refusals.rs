@@ -279,6 +279,20 @@ fn writes_that_wait_for_an_absent_owner_cost_little_traffic_and_are_all_decided_
     }
 }
 
+/// Each subscription offers the backlog again, so its verdicts come among those on the appeal.
+#[test]
+fn a_device_whose_writes_wait_for_an_absent_owner_is_told_that_it_is_revoked() {
+    let (mut world, tablet, _) =
+        backlog_at_a_dead_owner(|world, tablet| (0..64).for_each(|_| _ = world.create(tablet, "order")));
+    world.isolate(tablet);
+    world.drop_connections(tablet, None);
+    let revocation = world.grant(&[tablet], None);
+    world.wait_saved(revocation);
+    world.heal();
+    let is_told = |world: &mut World| matches!(world.status(tablet).link, instep_replica::Link::Denied(_));
+    world.wait_until("it is told", secs(10), is_told);
+}
+
 #[test]
 fn an_offer_that_its_owner_had_turned_away_before_it_died_is_refused() {
     let (mut world, space, [absent, ..]) = cluster(Options::large(5));
