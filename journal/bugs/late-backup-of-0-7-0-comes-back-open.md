@@ -4,8 +4,11 @@
 
 **Cause.** A backup is [late](../late-backups.md) if it has missed an opening, and 0.7.0 kept no record of openings. So the owners took themselves to be merely behind. Nor did they ask for the backup of a removed node.
 
-**Fix.** A node that is upgraded with its data kept counts the upgrade as an opening. A restored one does not, so every backup of 0.7.0 or earlier is late in an upgraded cluster.
+**Fix.** A node that is upgraded with its data kept counts the upgrade as an opening. A restored one does not, so its backup is late in an upgraded cluster.
+
+**Found in the fix,** by a model testing it. A folder that was only moved at the upgrade counted as late too, and closed a space that another owner had yet to hear of. After a restore, peers remember a boot that no earlier backup has. So a folder that has the boot which a peer remembers now counts the upgrade as seen.
+Letting the owner first read the third one would also do, but it would have to keep the backup's records out meanwhile, for all their spaces.
 
 **Cost.** Such a backup hands over all that its node no longer owns, and a removed node's is listed until `cluster open`. One that adds nothing closes nothing, unless an owner has been away since before one of its spaces was made.
 
-**Test.** `upgrades::a_space_that_a_restore_under_0_7_0_has_lost…` in `crates/node/tests`.
+**Tests.** `upgrades::a_space_that_a_restore_under_0_7_0_has_lost…` and `a_folder_that_is_moved_at_the_upgrade…` in `crates/node/tests`.

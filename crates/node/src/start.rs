@@ -100,7 +100,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         ledger.doubt_earlier_boots();
         ledger.boots.forget_emptied();
     }
-    if ledger_file.was_old {
+    if ledger_file.was_old && ledger.losses.own.is_none() {
         ledger.losses.note_upgrade();
     }
 

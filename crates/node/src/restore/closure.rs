@@ -270,12 +270,10 @@ impl Losses {
         self.empty_starts.insert(start);
     }
 
-    /// Up to 0.7.0 nothing recorded an opening, so any backup of that time may be from before one. A node that is upgraded
-    /// with its data kept therefore counts the upgrade as an opening, under the same name as all others.
+    /// Up to 0.7.0 nothing recorded an opening, so any backup of that time may be from before one. So the upgrade counts as an
+    /// opening, under one name for all nodes. This notes that the disk has missed none before that.
     pub fn note_upgrade(&mut self) {
-        if self.own.is_none() {
-            self.open(std::iter::once(LossId(0).beside(b"upgrade")));
-        }
+        self.open(std::iter::once(LossId(0).beside(b"upgrade")));
     }
 
     /// The empty starts that `me` knows of, once it has heard of other nodes.

@@ -4,18 +4,22 @@ use instep_disk::SimDisk;
 use instep_model::{ClusterMap, SpaceId};
 use instep_node::AdminRequest;
 use instep_store::Store;
+use instep_wire::{BootId, Position};
 
 use super::moved_spaces::with_moved_spaces;
 use crate::network::{Cluster, admin, info, seconds};
 
-/// A copy of a quiet node's folder with a ledger of format 3, on a steady map whose change was `complete` or not.
-fn as_of_0_7_0(disk: &SimDisk, node: usize, map: &ClusterMap, complete: bool) -> SimDisk {
+/// A copy of a quiet node's folder with a ledger of format 3, on a steady map whose change was `complete` or not. Each
+/// node has had this one `boot`, which all remember.
+fn as_of_0_7_0(disk: &SimDisk, node: usize, (map, complete): (&ClusterMap, bool), boot: BootId) -> SimDisk {
     let copy = disk.snapshot();
     let mut store = Store::open(copy.shared(), instep_store::Config::node(0)).unwrap();
     // An imprint that cannot be read counts as none.
     store.put_meta(b"ledger", &[]).and_then(|()| store.commit()).and_then(|()| store.sync()).unwrap();
     // An empty map or set, a false and the first variant are each one zero.
-    let head = (info(node).id, node as u16, (map, 0u8, complete), true, [0u8; 4], [store.log_end(); 3], [0u8; 10]);
+    let head = (info(node).id, node as u16, (map, 0u8, complete), true, [0u8; 3], vec![(boot, 0u64)]);
+    let witnessed = Vec::from_iter(map.nodes.iter().map(|it| (it.index, Position { node: it.index, boot, offset: 0 })));
+    let head = (head, [store.log_end(); 3], 0u8, witnessed, [0u8; 8]);
     let body = instep_wire::encode(&(3u8, 1u64, head, [0u8; 6]));
     let checksum = xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes();
     let frame = [&checksum[..], &(body.len() as u32).to_le_bytes(), &body].concat();
@@ -28,9 +32,9 @@ fn as_of_0_7_0(disk: &SimDisk, node: usize, map: &ClusterMap, complete: bool) ->
 }
 
 impl Cluster {
-    fn back_up_as_0_7_0(&mut self, complete: bool) -> Vec<SimDisk> {
+    fn back_up_as_0_7_0(&mut self, complete: bool, boot: u64) -> Vec<SimDisk> {
         let backups = self.back_up().into_iter().enumerate();
-        backups.map(|(node, disk)| as_of_0_7_0(&disk, node, &self.map, complete)).collect()
+        backups.map(|(node, disk)| as_of_0_7_0(&disk, node, (&self.map, complete), BootId(boot))).collect()
     }
 
     /// Starts the map's nodes on these folders, as after a stop.
@@ -43,14 +47,14 @@ impl Cluster {
     }
 }
 
-/// No ledger of 0.7.0 tells of a restore that has been opened, so the cluster's are like those of the `early` time.
+/// No ledger of 0.7.0 tells of a restore that has been opened, so the cluster's are like those of the `early` time, in a new boot.
 #[test]
 fn a_space_that_a_restore_under_0_7_0_has_lost_is_closed_when_a_late_backup_brings_it_back() {
     let mut cluster = Cluster::new(3);
     let kept = cluster.create_space("yard");
-    let early = cluster.back_up_as_0_7_0(true);
+    let early = cluster.back_up_as_0_7_0(true, 2);
     let lost = cluster.create_space("depot");
-    let late = cluster.back_up_as_0_7_0(true);
+    let late = cluster.back_up_as_0_7_0(true, 1);
     cluster.upgrade(&early);
     for (backups, is_closed) in [(early, false), (late, true)] {
         cluster.restore(&[1], &backups);
@@ -62,11 +66,31 @@ fn a_space_that_a_restore_under_0_7_0_has_lost_is_closed_when_a_late_backup_brin
 }
 
 #[test]
+fn a_folder_that_is_moved_at_the_upgrade_closes_nothing_and_a_late_backup_in_its_place_does() {
+    for is_late in [false, true] {
+        let mut cluster = Cluster::new(3);
+        let early = cluster.back_up_as_0_7_0(true, 2);
+        let space = cluster.create_space("depot");
+        let late = cluster.back_up_as_0_7_0(true, if is_late { 1 } else { 2 });
+        // Node 2 has missed the space in either case.
+        for (node, folders) in [&late, if is_late { &early } else { &late }, &early].into_iter().enumerate() {
+            cluster.rewind(node, &folders[node]);
+        }
+        cluster.machines[0].config.recover = true;
+        [0, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.run(seconds(1));
+        cluster.start(1);
+        cluster.until_ready();
+        assert_eq!(cluster.read(2, space).is_err(), is_late);
+    }
+}
+
+#[test]
 fn a_backup_brings_back_the_spaces_that_had_moved_before_0_7_0_built_its_index_again() {
     let (mut cluster, spaces) = with_moved_spaces();
     cluster.rebuild_index(1);
     cluster.write_beside_node_1();
-    let backup = cluster.back_up_as_0_7_0(false).remove(1);
+    let backup = cluster.back_up_as_0_7_0(false, 1).remove(1);
     cluster.assert_restored_from(backup, &spaces);
 }
 
@@ -89,7 +113,7 @@ fn removed_node_hands_over(with_newest_file: &[usize]) {
     spaces.retain(|space| cluster.owners(*space).contains(&1));
     cluster.propose(0, &[0, 2, 3]);
     cluster.until_changed();
-    let backups = [SimDisk::new(0), cluster.back_up_as_0_7_0(true).remove(1)];
+    let backups = [SimDisk::new(0), cluster.back_up_as_0_7_0(true, 1).remove(1)];
     with_newest_file.iter().for_each(|node| cluster.machines[*node].config.map = cluster.map.clone());
     cluster.restore(&[0, 1, 2, 3], &backups);
     cluster.until_ready();
