@@ -229,5 +229,8 @@ fn an_import_whose_records_are_unconfirmed_does_not_say_that_none_is_in() {
     device.pipe("put - --type log", "{}").text();
     // Every fsync fails from now on.
     fs::rename(cluster.path("tablet"), cluster.path("moved")).unwrap();
+    // By then the host has looked at its address, and must not have given that up.
+    thread::sleep(std::time::Duration::from_millis(1200));
+    assert!(File::open(cluster.path("moved/api/address")).unwrap().try_lock_shared().is_err(), "it cannot be found");
     device.pipe("import --records - --type log -d moved", "{}").fails(8, "it is not known whether the next 1 were");
 }

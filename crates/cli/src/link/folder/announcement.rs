@@ -57,7 +57,8 @@ impl Entry {
 
     fn mend(&mut self) {
         let is_readable = |_: &File| File::open(&self.path).and_then(|file| file.read_exact_at(&mut [0], 0)).is_ok();
-        if !self.file.as_ref().is_some_and(is_readable) {
+        // If the folder has been moved, the file that is held has gone with it, and no other can be made.
+        if !self.file.as_ref().is_some_and(is_readable) && self.path.parent().is_some_and(Path::exists) {
             self.write().ok();
         }
     }
