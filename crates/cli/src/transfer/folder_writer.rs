@@ -4,6 +4,7 @@
 //! handle on the folder that refuses to follow a link out of it.
 
 use std::{
+    ffi::OsStr,
     fs::File,
     io::Write,
     panic::resume_unwind,
@@ -63,14 +64,27 @@ fn side_by_side<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) ->
     })
 }
 
+/// Where `path` leads, or will once its missing folders are made.
+fn resolved(path: &Path) -> Result<PathBuf> {
+    let step = |mut so_far: PathBuf, name: &OsStr| {
+        if name == ".." {
+            _ = so_far.pop()
+        } else {
+            so_far.push(name)
+        }
+        so_far.canonicalize().unwrap_or(so_far)
+    };
+    Ok(std::path::absolute(path)?.iter().fold(PathBuf::new(), step))
+}
+
 impl FolderWriter {
     /// Makes `folder` if need be. Nothing will be written in `device`, the device's own folder.
     pub fn new(folder: &Path, device: &Path) -> Result<Self> {
-        durable::make_folder(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
-        let (folder, device) = (folder.canonicalize()?, device.canonicalize()?);
+        let (folder, device) = (resolved(folder)?, device.canonicalize()?);
         if folder.starts_with(&device) {
             return Err(failure(Code::Invalid, "that is the device's own folder; export to another"));
         }
+        durable::make_folder(&folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
         let root = Dir::open_ambient_dir(&folder, ambient_authority())?;
         let mark = Mark::new(&folder).with_context(|| format!("cannot write in {folder:?}"))?;
         let mut names = Names::new(root.try_clone()?, mark);

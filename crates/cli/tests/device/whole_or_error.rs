@@ -113,6 +113,10 @@ fn nothing_is_written_into_the_devices_folder() {
         device.run(&format!("get {id} --output {file}")).fails(2, "own folder");
         device.run(&format!("export --records {file} --type order")).fails(2, "own folder");
     }
+    for folder in ["tablet/out/deep", "new/../tablet/out"] {
+        device.run(&format!("export {folder}")).fails(2, "own folder");
+        assert!(!cluster.path("tablet/out").exists(), "{folder}");
+    }
 }
 
 #[test]
