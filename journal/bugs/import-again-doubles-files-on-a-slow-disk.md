@@ -8,6 +8,8 @@
 
 **Fix.** An import marks its requests with a header. The server keeps a marked write going as a task of its own, and a marked read waits for all of those. An import begins with such a read.
 
+**What the first fix missed.** An import of records that is stopped tells its user to look with `export --records` whether the last batch is in. A model testing the fix saw none, imported them again, and got them twice. Those batches are now marked too, and that export begins with a marked read.
+
 | not chosen | why |
 |---|---|
 | Drop a write whose client has left | The server does not see it leave until it has read the whole body |

@@ -32,8 +32,8 @@ use crate::{Code, error::Result, limits, routes, streams};
 pub const VERSION_HEADER: &str = "instep-version";
 /// The header of a request that needs nothing from the cluster. See [`Server::start_offline`].
 pub const OFFLINE_HEADER: &str = "instep-offline";
-/// The header of the requests of a folder's import. A read that has it waits for the writes that have it, since those go
-/// on after their command has been stopped, and the next import must see what they make.
+/// The header of an import's writes, and of a read that waits for those. They go on after their command has been stopped,
+/// and whoever finishes the import must see what they make.
 pub const IMPORT_HEADER: &str = "instep-import";
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -156,6 +156,11 @@ impl Space {
         self.client.call(self.get(""))
     }
 
+    /// [`Space::status`], once the device has ended the writes that imports have sent it.
+    pub fn status_after_imports(&self) -> Result<Status> {
+        self.client.call(self.get("").header(instep_api::IMPORT_HEADER, 1))
+    }
+
     /// The object whose id is, or starts with, `text`.
     pub fn object(&self, text: &str) -> Result<TreeId> {
         if let Ok(id) = text.parse() {

@@ -44,19 +44,21 @@ fn an_import_waits_for_a_write_that_a_stopped_one_has_left_with_the_device() {
     device.sync();
     let run = device.serve();
     // The write is held up here by its body, as it would be by a slow disk.
-    let body =
-        json!({"writes": [{"type": "md", "patch": {"$file": true, "path": "a.md"}, "bytes": "YQ=="}]}).to_string();
+    let file = json!({"type": "md", "patch": {"$file": true, "path": "a.md"}, "bytes": "YQ=="});
+    let body = json!({"writes": [file, {"type": "log", "patch": {}}]}).to_string();
     let mut stopped = TcpStream::connect(run.url.trim_start_matches("http://")).unwrap();
     let line = format!("POST /v1/spaces/{}/batch HTTP/1.1\r\nauthorization: Bearer {}", device.space, run.token);
     let headers = format!("host: device\r\n{}: 1\r\ncontent-length: {}", instep_api::IMPORT_HEADER, body.len());
     write!(stopped, "{line}\r\n{headers}\r\nexpect: 100-continue\r\n\r\n").unwrap();
     stopped.read_exact(&mut [0]).unwrap();
     let mut again = Process::start(&mut device.command("import in"));
+    let mut export = Process::start(&mut device.command("export --records - --type log"));
     thread::sleep(Duration::from_secs(3));
     stopped.write_all(body.as_bytes()).unwrap();
     wait_for("the write", || (run.call("GET").json(200)["present"] != 0).then_some(()));
     assert!(again.0.wait().unwrap().success());
-    assert_eq!(device.run("ls").text().lines().count(), 1);
+    assert_eq!(device.run("ls --type md").text().lines().count(), 1);
+    assert_eq!(export.lines().count(), 1, "an export, which shows how far records have come, has not waited");
 }
 
 #[test]
