@@ -10,6 +10,6 @@
 
 **What the first try missed.** It took in only admissions. A refusal from just before the grant then lay in the inbox, so the device never asked again.
 
-**Left.** A full device that is revoked during a session does not hear of it until it subscribes again or has room. Its status says that the disk is full.
+**The other way round.** A review saw that a full device which was revoked during a session never heard of it. That word lay behind frames in the inbox, or at the node for want of credit. It now needs no credit, and a full device takes it in at once. What it overtakes is dropped, as if the link had been cut.
 
-**Test.** `retrying::a_device_with_a_full_disk_hears…` in `crates/replica`.
+**Tests.** `retrying::a_device_with_a_full_disk_hears…` and `and_that_it_is_revoked` in `crates/replica`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use instep_model::{ClusterMap, SpaceId};
 use instep_payload::Setback;
 use instep_wire::{
-    ConnId, Now, PayloadMessage, ToDevice, ToNode,
+    ConnId, End, Now, PayloadMessage, ToDevice, ToNode,
     limits::{HUSHED_FRAME_BYTES, OPEN_REQUESTS},
 };
 
@@ -325,7 +325,10 @@ impl Replica {
         let Some(session) = &mut space.session else { return };
         space.meter.lag.hear(&message, bytes);
         match message {
-            ToDevice::Ended { why, .. } if !session.started && session.inbox.is_empty() => {
+            ToDevice::Ended { why, .. }
+                if !session.started && session.inbox.is_empty()
+                    || why == End::NotAMember && self.core.room.level() == Level::Nothing =>
+            {
                 self.agenda.stir(space.id);
                 return space.guarded(&mut self.core, |space, core| space.ended(core, why));
             }

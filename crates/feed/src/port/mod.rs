@@ -356,10 +356,12 @@ impl Port {
     /// Queues a message behind all streams' frames so far, or ahead of them if it belongs to none.
     pub(crate) fn push(&self, message: &ToDevice) {
         // A verdict must not overtake the map that explains it, since a command hangs up once it has its verdicts.
+        // A device with a full disk gives no more credit, and still has to learn that it is revoked.
         let is_urgent = matches!(
             message,
             ToDevice::Verdicts { .. }
                 | ToDevice::Located { .. }
+                | ToDevice::Ended { why: instep_wire::End::NotAMember, .. }
                 | ToDevice::Map(_)
                 | ToDevice::Payload(PayloadMessage::Want { .. })
         );

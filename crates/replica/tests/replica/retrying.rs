@@ -300,3 +300,22 @@ fn a_device_with_a_full_disk_hears_that_it_is_a_member_again() {
     depot.world.set_free_bytes(crew, None);
     depot.world.settle();
 }
+
+#[test]
+fn and_that_it_is_revoked() {
+    // The second is more than the inbox takes, so the node runs out of credit.
+    for (batches, changes) in [(1, 1), (20, 5000)] {
+        let mut depot = Depot::new(0);
+        let crew = depot.crew;
+        depot.world.set_free_bytes(crew, Some(0));
+        depot.world.run_for(secs(5));
+        for _ in 0..batches {
+            let batch = vec![(Target::Create(crate::ty("order")), Some(10)); changes];
+            depot.world.write_batch(depot.office, batch).unwrap();
+            depot.world.sync(depot.office);
+        }
+        depot.world.run_for(secs(5));
+        depot.set_role(None);
+        depot.world.wait_until("it is shut out", secs(60), |world| matches!(world.status(crew).link, Link::Denied(_)));
+    }
+}
