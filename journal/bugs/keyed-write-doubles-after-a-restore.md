@@ -38,10 +38,11 @@ Discards and refusals are as before, since those objects never come from the clu
 **Fix.** `tar` and `cp` cannot bring back a file's time of birth. Each space stores that of `store/format`, when it is joined and when all digests have matched. While the file has another, a key that is not known gives `not_held`.
 Known keys, and writes without a key, work as before.
 
-**Cost.** A folder that has been copied, or moved to another file system, takes no new key until it has synced once. `import --records` uses keys, so it waits for that too.
+**Cost.** A folder that has been copied, or moved to another file system, takes no new key until it has synced once. `import --records` uses keys only to repeat a batch whose answer is lost, so it goes without them meanwhile.
 
 **Left.** A repeat before the first sync still makes a second object if that file has kept its birth: after a snapshot is rolled back, after `rsync` or `cp` over the folder, on a file system that keeps no such times, and in a copy that has not synced since 0.7.0.
+So it does in a copy from before the join, which has no birth stored for that space. A copy from just after `device init` has no store, and is like a new device in every byte.
 After a rollback the folder is the very one that made the first write, so it gives the same object only if the id follows from the key alone. Its first change is then the same, with a false time, or a second one: the first two options. The only other choice is to refuse all keyed writes offline.
 Objects that 0.7.0 made have no tags. A copy also has again what was discarded since, and a retry of the refused list saves that.
 
-**Tests.** `keys::a_folder_that_is_restored_from_a_copy_takes_no_new_key…`. `a_folder_that_is_rolled_back…` is expected to fail.
+**Tests.** `keys::a_folder_that_is_restored_from_a_copy_takes_no_new_key…`. `resuming::records_are_imported_offline…` in `crates/cli`. `a_folder_that_is_rolled_back…` and `…doubles_no_keyed_write_of_0_7_0` are expected to fail.

@@ -22,6 +22,6 @@
 
 **Cost.** One more round trip for each 1,024 objects that have lost changes, and a further one for each doubling of the loss beyond 16. The question takes 32 bytes for a change. What the cluster has is no longer offered.
 
-**Left.** If only a pull shows the loss, the whole history is listed until its verdicts. That takes a restore which neither an era nor a digest has given away.
+**Elsewhere.** A pull can show a loss too, and then the whole history is listed. But after a restore the heads come first, and are doubted. So that takes a cluster that has gone back without a new era, as when [all nodes are rolled back](snapshot-copied-back-is-taken-for-a-restart.md) without `--recover`.
 
 **Test.** `reads::heads::nor_is_it_if_the_restored_object_has_been_edited`.

@@ -193,6 +193,24 @@ fn a_folder_that_is_rolled_back_doubles_no_keyed_write_before_it_has_synced() {
     assert!(repeat.id == first.id, "the repeat has made a second object");
 }
 
+/// An open bug: see journal/bugs/keyed-write-doubles-after-a-restore.md.
+#[test]
+#[should_panic(expected = "the repeat has made a second object")]
+fn a_folder_that_is_restored_and_synced_doubles_no_keyed_write_of_0_7_0() {
+    let site = Site::start();
+    let restore = back_up_a_new_tablet(&site);
+    let (device, space) = site.open("tablet", only(["note"]));
+    // 0.7.0 kept the key only in the folder, so the cluster got just what it gets of a write without one.
+    let first = space.create("note", numbered(7)).unwrap();
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    restore();
+    let (_device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    let repeat = space.create_keyed("note", "form", numbered(7)).unwrap();
+    assert!(repeat.id == first.id, "the repeat has made a second object");
+}
+
 #[test]
 fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced() {
     let (site, pixels) = (Site::start(), noise(300_000));
