@@ -11,5 +11,6 @@
 **What the first try missed.** It took in only admissions. A refusal from just before the grant then lay in the inbox, so the device never asked again.
 
 **The other way round.** A review saw that a full device which was revoked during a session never heard of it. That word lay behind frames in the inbox, or at the node for want of credit. It now needs no credit, and a full device takes it in at once. What it overtakes is dropped, as if the link had been cut.
+That was not enough, as its own test showed: a session checked its device's role only when it made a frame, and without credit it made none. A node now also checks such sessions once a second.
 
 **Tests.** `retrying::a_device_with_a_full_disk_hears…` and `and_that_it_is_revoked` in `crates/replica`.

@@ -3,7 +3,7 @@
 //! Before a visit the feed hears every notice, so its histories end where the index does. Between visits it works on its own
 //! memory alone, exactly as if it had done that just after the last notice that it has heard.
 
-use instep_wire::{Channel, ConnId, Now, ToDevice};
+use instep_wire::{Channel, ConnId, End, Now, ToDevice};
 
 use super::state::{Errand, Feed};
 use crate::{
@@ -76,8 +76,22 @@ impl Feed {
         if let Some(elapsed) = self.time_to_tidy() {
             self.measure_loads(source.me(), elapsed);
             self.tell_how_late();
+            self.turn_away_revoked_without_room(source);
         }
         self.tend_relays(source, is_flush);
+    }
+
+    /// A session finds its device revoked at its next turn. It gets none without room on its link, which a full disk keeps from it.
+    fn turn_away_revoked_without_room(&mut self, source: &mut impl Source) {
+        let (origin, mut revoked) = (&mut Origin { node: source, relays: &mut self.relays }, Vec::new());
+        for connection in self.connections.values().filter(|connection| !connection.gauge.has_room) {
+            for (channel, session) in connection.sessions.iter() {
+                if self.spaces.peek(session.space).is_some_and(|space| session.is_revoked(origin, space)) {
+                    revoked.push((connection.id, *channel));
+                }
+            }
+        }
+        revoked.into_iter().for_each(|(conn, channel)| self.end_session(conn, channel, End::NotAMember));
     }
 
     fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId, channel: Channel) {

@@ -100,6 +100,13 @@ impl Session {
         if origin.is_member(self.space, &self.device)? { Ok(()) } else { Err(End::NotAMember) }
     }
 
+    /// Whether the device has lost its role since the session started.
+    pub fn is_revoked(&self, origin: &mut Origin<'_>, space: &Space) -> bool {
+        self.is_started()
+            && space.types.get(MEMBERS).is_some_and(|members| self.admitted_at != members.changed)
+            && self.admit(origin) == Err(End::NotAMember)
+    }
+
     /// Gives `Started`, unless it has to wait for cursors or samples, or for histories to be rebuilt.
     fn start(
         &mut self,
