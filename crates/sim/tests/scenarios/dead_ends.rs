@@ -4,7 +4,7 @@ use instep_model::{ChangeId, Role, Selection};
 use instep_node::FeedConfig;
 use instep_replica::{Error, Link, Problem};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
-use instep_wire::ToDevice;
+use instep_wire::{ToDevice, Verdict};
 
 use crate::{cluster, fill, link, never_sampling};
 
@@ -45,6 +45,50 @@ fn a_tablet_offers_little_to_a_cluster_that_cannot_save_and_everything_once_it_c
             assert!(minutes[0] < 5 * MB && minutes[1] < MB / 2, "{story}");
             assert!(world.settle() < secs(20), "{story}");
         }
+    }
+}
+
+/// Waits until a tablet has learnt from the feed alone that its writes are saved.
+///
+/// After an outage, offers may go to another owner than the one that feeds. Verdicts that come second find nothing queued.
+fn save_ahead_of_the_verdicts(world: &mut World, tablet: Tablet) {
+    world.intercept(tablet, |message| {
+        if let ToDevice::Verdicts { verdicts, .. } = message {
+            verdicts.retain(|(_, verdict)| *verdict != Verdict::Saved);
+        }
+    });
+    world.wait_until("all is saved", secs(30), |world| world.status(tablet).unsaved == 0);
+    world.run_for(secs(30));
+    world.intercept(tablet, |_| {});
+}
+
+#[test]
+fn a_tablet_offers_everything_once_the_feed_shows_that_a_probe_is_saved() {
+    let (mut world, space, [_, down @ ..]) = cluster(Options::large(0));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    down.into_iter().for_each(|node| world.crash(node, Crash::Kill));
+    (0..100).for_each(|_| _ = world.create(tablet, "order"));
+    world.run_for(secs(60));
+    down.into_iter().for_each(|node| world.start(node));
+    save_ahead_of_the_verdicts(&mut world, tablet);
+}
+
+#[test]
+fn a_tablet_soon_leaves_a_hung_node_once_the_feed_has_shown_that_saving_works_again() {
+    for (victim, outage) in (0..3).flat_map(|victim| (1..6).map(move |seconds| (victim, secs(seconds)))) {
+        let (mut world, space, owners) = cluster(Options::large(0));
+        let tablet = world.join(space, &["order"]);
+        fill(&mut world, tablet, "order", 1, None);
+        owners.into_iter().for_each(|node| world.set_disk_stalled(node, true));
+        world.create(tablet, "order");
+        world.run_for(outage);
+        owners.into_iter().for_each(|node| world.set_disk_stalled(node, false));
+        save_ahead_of_the_verdicts(&mut world, tablet);
+
+        world.set_disk_stalled(owners[victim], true);
+        world.create(tablet, "order");
+        world.wait_until("the next is saved", ms(1300), |world| world.status(tablet).unsaved == 0);
     }
 }
 

@@ -82,6 +82,10 @@ impl Space {
             core.lately_saved.add(self.id, tree, id);
             self.offers.unstored.seqs.push(seq);
             self.offers.note_saved(seq);
+            // The feed may be ahead of the verdict, which then finds nothing queued. So this too shows that saving works.
+            self.offers.probing.note_decided();
+            self.offers.hedging.note_saved();
+            self.offers.hedging.note_answer(core.clock.now);
             self.outbox.note_proof(seq);
             self.await_cover(seq, core.clock.now);
             self.meter.moved = true;
