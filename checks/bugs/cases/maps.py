@@ -44,6 +44,13 @@ def _all_save(tablet: Device, spaces: list[str], limit: int) -> Seen:
     return waited(lambda: not stuck(), limit, 0.5) == NEVER, f"{stuck()} of {len(spaces)} spaces save nothing"
 
 
+def _take_the_newest_map(tablet: Device) -> None:
+    """A device that stays connected through a change of map may not have heard of it yet."""
+    if tablet.is_running():
+        tablet.restart()
+        tablet.sync()
+
+
 def add_node(rig: Rig, address: str = "") -> Node:
     node = _propose_a_node(rig, address)
     node.start()
@@ -262,6 +269,7 @@ def devices_never_take_the_map_of_a_restored_cluster(rig: Rig) -> Seen:
         tablet.stop()
     addresses = [add_node(rig).address for _ in range(3)]
     time.sleep(2)
+    _take_the_newest_map(tablet)
     rig.map.write_text(old_file)
     rig.restore(first)
     rig.open()
@@ -287,6 +295,7 @@ def devices_ignore_the_copied_file_of_a_restored_cluster(rig: Rig) -> Seen:
         rig.new_node().start()
         _until_the_change_ends(rig, node)
     time.sleep(2)
+    _take_the_newest_map(tablet)
     rig.map.write_text(old_file)
     # The operator vouches for the keys of the replaced nodes.
     for mark in rig.cluster.glob("node-*.removed"):
