@@ -1,11 +1,87 @@
 """A large payload is called saved with too few copies, or does not come back."""
 
 import os
+import shutil
+import time
+from collections.abc import Sequence
 
 from catalogue import Seen, case
 from disks import Disk
+from network import Link, Way
+from processes import Json, Node
 from rig import Rig
-from waits import need, until
+from waits import Repeating, need, until
+
+
+def _whole_payloads(*nodes: Node) -> int:
+    return len({it.name for node in nodes for it in node.data.glob("payloads/*/*/*") if it.suffix != ".part"})
+
+
+def _reset_until_ready(node: Node, links: Sequence[Link]) -> None:
+    def reset() -> None:
+        for link in links:
+            link.cut()
+
+    with Repeating(1, reset):
+        until(node.is_ready, f"{node.name} is ready", 120)
+
+
+class _Route:
+    """The connections between two nodes, whichever has dialled. Only what the source sends has a rate."""
+
+    def __init__(self, source: Node, sink: Node) -> None:
+        dialled_by_source = Link(buffer=128 << 10, only=Way.UP)
+        self.dialled_by_sink = Link(buffer=128 << 10, only=Way.DOWN)
+        dialled_by_source.carry(source, [sink])
+        self.dialled_by_sink.carry(sink, [source])
+        self.links = [dialled_by_source, self.dialled_by_sink]
+
+    def shape(self, kbit: float, rtt: float = 0) -> None:
+        for link in self.links:
+            link.shape(kbit, rtt)
+
+
+class _LateThird:
+    """Three owners. The third is on slow links, so it gets the records of photos long before their bytes."""
+
+    def __init__(self, rig: Rig) -> None:
+        self._rig = rig
+        self.first, self.second, self.third = rig.init()
+        self.to_first = _Route(self.second, self.first)
+        self.to_third = [_Route(self.first, self.third), _Route(self.second, self.third)]
+        rig.start()
+
+    def save(self, count: int, size: int, kbit: int, rtt: float = 0) -> list[tuple[Json, bytes]]:
+        """Slows the links to the third, and leaves these photos on the other two, and on no device."""
+        camera = self._rig.device("camera")
+        self._rig.firewall.cut(camera, [self.third])
+        for route in self.to_third:
+            route.shape(kbit, rtt)
+        made = [(camera.create("photo", photo), photo) for photo in map(os.urandom, [size] * count)]
+        camera.flush()
+        until(lambda: _whole_payloads(self.first) == _whole_payloads(self.second) == count, "two have the photos")
+        until(lambda: self.third.space(self._rig.space).get("objects") == count, "the third has their records")
+        camera.wipe()
+        return made
+
+    def lose_the_second(self, made: Sequence[tuple[Json, bytes]]) -> Seen:
+        """Once the first is ready, it has to have every photo, and no photo may go with the second's disk."""
+        until(self.first.is_ready, "the first owner is ready", 120)
+        had = _whole_payloads(self.first)
+        self._rig.ready()
+        need(_whole_payloads(self.third) < len(made), "the third still lacks photos")
+        self.second.wipe()
+        for route in (self.to_first, *self.to_third):
+            route.shape(0)
+        self.second.start()
+        self._rig.ready(120)
+        office = self._rig.device("office", waits=False)
+        office.syncs(60 if _whole_payloads(*self._rig.nodes) == len(made) else 1)
+        paths = ((f"{office.base}/objects/{it['id']}/changes/{it['change']}", photo) for it, photo in made)
+        read = sum(office.call("GET", path)[1] == photo for path, photo in paths)
+        left = _whole_payloads(*self._rig.nodes)
+        seen = f"it was ready with {had} of {len(made)}; after the next lost disk {left} are left, and {read} are read"
+        return min(had, left, read) < len(made), seen
 
 
 @case(30)
@@ -37,3 +113,50 @@ def photo_stays_lost_though_its_device_holds_it(rig: Rig) -> Seen:
     office.syncs(70)
     is_back = office.call("GET", path)[1] == photo
     return not is_back, f"the photo comes back: {is_back}"
+
+
+@case(30, is_by_name=True)
+def node_without_its_payload_files_is_ready(rig: Rig) -> Seen:
+    """A stopped owner loses its folder of payloads. In the control it loses all its data."""
+    owners = _LateThird(rig)
+    made, node = owners.save(40, 5 << 20, kbit=1600), owners.first
+    time.sleep(2)
+    node.stop()
+    shutil.rmtree(node.data if rig.is_control else node.data / "payloads")
+    node.start()
+    return owners.lose_the_second(made)
+
+
+@case(100, is_by_name=True)
+def flaky_third_owner_makes_a_refill_give_up_photos(rig: Rig) -> Seen:
+    """The third is asked for the waiting photos again after each reset of its links. The control resets none."""
+    owners = _LateThird(rig)
+    node = owners.first
+    node.back_up()
+    rig.ready()
+    made = owners.save(500, 300_000, kbit=800)
+    node.restore()
+    owners.to_first.shape(24_000)
+    # The third is to answer first.
+    rig.firewall.part(node, [owners.second], resets=True)
+    node.start("--recover")
+    until(lambda: node.metric("missing_payloads") >= len(made), "the restored owner has the records")
+    time.sleep(1)
+    rig.firewall.join(node, [owners.second])
+    until(lambda: node.metric("peer_connected") == 2, "it reaches the second")
+    _reset_until_ready(node, [] if rig.is_control else [it for route in owners.to_third for it in route.links])
+    return owners.lose_the_second(made)
+
+
+@case(100, is_by_name=True)
+def refill_gives_up_a_video_that_is_still_arriving(rig: Rig) -> Seen:
+    """The third denies having it after each reset of the link that brings it. The control resets nothing."""
+    owners = _LateThird(rig)
+    made, node = owners.save(1, 100 << 20, kbit=1600, rtt=0.24), owners.first
+    node.wipe()
+    owners.to_first.shape(20_000)
+    node.start()
+    until(lambda: node.metric("missing_payloads") == node.space(rig.space).get("objects") == 1, "it has the record")
+    time.sleep(3)
+    _reset_until_ready(node, [] if rig.is_control else [owners.to_first.dialled_by_sink])
+    return owners.lose_the_second(made)

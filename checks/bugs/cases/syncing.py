@@ -10,7 +10,7 @@ from collections import Counter
 from catalogue import Seen, case
 from disks import Disk
 from network import Link
-from processes import Device, noise
+from processes import Device, Json, noise
 from rig import Rig
 from waits import NEVER, Repeating, after, aside, need, now, shell, side_by_side, until, waited
 
@@ -212,3 +212,49 @@ def sync_command_leaves_a_part_of_a_batch(rig: Rig) -> Seen:
             if states["pending"] or states["present"] % 20:
                 return True, f"after a sync the device has {dict(states)}"
     return False, "every sync left whole batches"
+
+
+def _same_edit_twice(rig: Rig, is_offline: bool) -> Seen:
+    """Two threads make one edit of two steps, until they hit the same millisecond. The control's edit has one step."""
+    rig.start()
+    tablet, office = rig.device("tablet"), rig.device("office")
+    orders = tablet.batch([{"type": "order", "patch": {}}] * 1000)
+    tablet.sync()
+    if is_offline:
+        rig.offline(tablet)
+    second_step, barrier = None if rig.is_control else noise(8), threading.Barrier(2)
+
+    def edit(order: Json) -> Json:
+        barrier.wait()
+        write = {"object": order["id"], "parents": [order["change"]], "patch": {"done": True}, "bytes": second_step}
+        return tablet.batch([write])[0]
+
+    edited, close_pairs = [], 0
+    for order in orders:
+        edited += side_by_side(edit, [order, order], 2)
+        history = tablet.ok("GET", f"{tablet.base}/objects/{order['id']}/changes")["changes"]
+        times = [it["time_ms"] for it in history if it["parents"] == [order["change"]]]
+        # An edit that equals another is signed a millisecond later, so one such pair may be chance.
+        close_pairs += max(times) - min(times) <= 1
+        if close_pairs == 200:
+            break
+    need(close_pairs == 200, "200 pairs of edits are within a millisecond")
+    if is_offline:
+        tablet.stop()
+        rig.online(tablet)
+        tablet.start()
+    if not tablet.syncs(65) or waited(lambda: tablet.status()["in_step"], 10) == NEVER:
+        return True, f"the tablet does not get in step, and has {tablet.status()['unsaved']} unsaved"
+    office.sync()
+    missing = sum(it["change"] not in office.get(it["id"])["heads"] for it in edited)
+    return missing > 0, f"sync returned, and another device lacks {missing} of {len(edited)} edits"
+
+
+@case(80, is_by_name=True)
+def same_edit_twice_hangs_sync(rig: Rig) -> Seen:
+    return _same_edit_twice(rig, is_offline=False)
+
+
+@case(80, is_by_name=True)
+def same_edit_twice_while_offline_hangs_sync(rig: Rig) -> Seen:
+    return _same_edit_twice(rig, is_offline=True)
