@@ -9,4 +9,4 @@
 **Fix.** The index keeps a roll of the records with large payloads. Each start looks for every file on it, and checks its length, before the node is whole. So does a running node that finds one file damaged or gone.
 [The design](../payloads-and-saving.md) has the other options, and the cost.
 
-**Test.** `payloads::files::a_node_whose_payload_files_are_gone_or_short_is_not_ready_without_them`.
+**Test.** `payloads::files::a_node_whose_payload_files_are_gone_or_short_is_not_ready_without_them`, and `payloads/node_without_its_payload_files_is_ready` in `checks/bugs`.

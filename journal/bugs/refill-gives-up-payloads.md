@@ -9,6 +9,6 @@ A change of map trusted the same count, and could have dropped a copy that was s
 
 **Fix.** The count is gone. A failed fetch only leads to a question, and a payload is lost only if every holder has said "no" in two rounds, without having had it in between. The rule is `Search` in `crates/rules`. See [the design](../payloads-and-saving.md).
 
-**Tests.** `payloads::lost::no_run_of_denials_resets_and_silences…`; the model's `SomeDenialsAreEnough`, `OneRoundIsEnough`, `ArrivalIsNotTold` and `FindingOutlivesOwners`.
+**Tests.** `payloads::lost::no_run_of_denials_resets_and_silences…`; the model's `SomeDenialsAreEnough`, `OneRoundIsEnough`, `ArrivalIsNotTold` and `FindingOutlivesOwners`. In `checks/bugs`: `payloads/flaky_third_owner…` and `payloads/refill_gives_up_a_video…`.
 
 **Cost.** A start waits for as long as a holder has a payload and cannot send it. A payload that nobody has now costs two round trips, where it cost half a minute.

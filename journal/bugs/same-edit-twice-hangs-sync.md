@@ -8,4 +8,4 @@
 
 **Fix.** At first, once a step was found, those after it were looked for too. Now [no two writes share a change](batch-is-saved-without-an-edit-that-another-shares.md).
 
-**Test.** `leases::two_batches_with_the_same_edits…`.
+**Test.** `leases::two_batches_with_the_same_edits…`, and the two cases `syncing/same_edit_twice…` in `checks/bugs`.
