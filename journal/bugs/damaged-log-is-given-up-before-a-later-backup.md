@@ -6,7 +6,7 @@
 
 **Cause.** An owner passed over changes without parents and answered "saved", so the giver never knew. And the salvage kept such changes only in spaces that the node owned.
 
-**Fix.** The answer names those trees. The handover and the salvage both note in the ledger how many each space has (`Ledger::stranded`). While there are any, the node keeps the old log and the space's large payloads, shows `damaged_trees`, and does not say that it can be switched off. Any later closure of the space has them offered again.
+**Fix.** The answer names those trees. The handover and the salvage both note in the ledger how many each space has (`Ledger::stranded`). While there are any, the node keeps the old log and the space's large payloads, shows `damaged_trees`, and does not say that it can be switched off. The map commands say to keep its folder, which no test shows. Any later closure of the space has them offered again.
 
 | other option | why not |
 |---|---|

@@ -56,4 +56,4 @@ pub use saver::Saver;
 pub use status::{
     AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };
-pub use verify::{is_node_folder, stored_address, verify};
+pub use verify::{has_ledger, is_node_folder, stored_address, verify};

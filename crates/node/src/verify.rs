@@ -20,10 +20,19 @@ pub fn is_node_folder(disk: &dyn Disk) -> bool {
     ledger::COPIES.iter().any(|path| disk.open(path).is_ok())
 }
 
+/// Whether the folder says which node has run in it. If not, a node goes by its cluster file.
+pub fn has_ledger(disk: &dyn Disk) -> bool {
+    stored_ledger(disk).is_some()
+}
+
+fn stored_ledger(disk: &dyn Disk) -> Option<ledger::Ledger> {
+    is_node_folder(disk).then(|| LedgerFile::open(disk))?.ok()?.1
+}
+
 /// The address of the node that has run in this folder, by its own maps. They list it for as long as it is leaving.
 /// One that was restored after it had left needs its address until the cluster opens, since it may have spaces to hand over.
 pub fn stored_address(disk: &dyn Disk, is_restored: bool) -> Option<String> {
-    let ledger = is_node_folder(disk).then(|| LedgerFile::open(disk))?.ok()?.1?;
+    let ledger = stored_ledger(disk)?;
     let former = ledger.last_own_map().filter(|_| is_restored || ledger.losses.may_hold_last_copies());
     let node = ledger.layout.nodes().find(|node| node.id == ledger.id).or_else(|| former?.node_with_id(&ledger.id));
     node.map(|node| node.address.clone())

@@ -3,12 +3,13 @@
 use std::io;
 use std::net::TcpListener;
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use instep_disk::RealDisk;
+use instep_model::{ClusterMap, DeviceId};
 use instep_net::{Rerouted, read_cluster, read_key};
 use instep_node::Error;
 use instep_server::{OpenFiles, Options, Server, listen};
@@ -108,13 +109,10 @@ fn options(run: &Run) -> Result<Options> {
         key.id() != map.admin,
         bad_input(format!("{} is the admin key; a node needs its own node-N.key", run.key.display()))
     );
-    // A node that is being removed has already left the cluster file, and may still have to hand over.
-    let leaving = || {
-        instep_node::stored_address(&RealDisk::open(Some(&run.data).filter(|data| data.is_dir())?).ok()?, run.recover)
-    };
-    let listed = map.node_with_id(&key.id()).map(|node| node.address.clone()).or_else(leaving).ok_or_else(|| {
+    let (listed, map) = find_place(run, map, key.id()).ok_or_else(|| {
         bad_input(format!(
-            "{} is not the key of any node in {}; is the cluster file up to date?",
+            "{} is not the key of any node in {}; is the cluster file up to date? The last one that had a node which is \
+             leaving, or has left, is node-N.toml in the cluster's folder",
             run.key.display(),
             run.cluster.display()
         ))
@@ -152,6 +150,26 @@ fn options(run: &Run) -> Result<Options> {
         options.config.feed.serve_bytes_per_s = u64::from(mbit_s.get()) * 1_000_000 / 8;
     }
     Ok(options)
+}
+
+/// The node's address, and the map to start with. One that is leaving is out of the cluster file while it is still needed.
+fn find_place(run: &Run, map: ClusterMap, id: DeviceId) -> Option<(String, ClusterMap)> {
+    if let Some(node) = map.node_with_id(&id) {
+        return Some((node.address.clone(), map));
+    }
+    let disk = run.data.is_dir().then(|| RealDisk::open(&run.data)).transpose().ok()?;
+    if let Some(disk) = disk.filter(|disk| instep_node::has_ledger(disk)) {
+        return Some((instep_node::stored_address(&disk, run.recover)?, map));
+    }
+    let last = read_cluster(&last_cluster_file(&run.key)).ok().filter(|last| last.admin == map.admin)?;
+    let address = last.node_with_id(&id)?.address.clone();
+    // If another node has taken over the address, it is that one's key that was meant.
+    map.nodes.iter().all(|node| node.address != address).then_some((address, last))
+}
+
+/// Where the last cluster file that had the node with this key is kept.
+pub fn last_cluster_file(key: &Path) -> PathBuf {
+    key.with_extension("toml")
 }
 
 fn bind(address: &str) -> Result<TcpListener> {

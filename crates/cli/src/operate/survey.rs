@@ -129,6 +129,11 @@ impl Survey {
         statuses.max_by_key(|status| (status.confirmed, status.map.version)).map(|status| &status.map)
     }
 
+    /// Whether only such nodes answer.
+    pub fn is_guess(&self) -> bool {
+        self.answers().all(|answer| !answer.status.confirmed)
+    }
+
     /// Whether any node is moving to another map.
     pub fn is_changing(&self) -> bool {
         self.answers().any(|answer| answer.status.transition.is_some())

@@ -12,7 +12,7 @@ use instep_wire::{Record, ToDevice, ToNode};
 use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 
-use crate::{ACCESS, Running, Shell, three_nodes};
+use crate::{ACCESS, Running, Shell, signal, three_nodes};
 
 /// A thread ends the call that it is in before it stops.
 const UNTIL_STOPPED: &str = "while grep -h ^State /proc/$node/task/*/status | grep -qv stopped; do sleep 0.01; done";
@@ -366,6 +366,71 @@ fn a_command_that_accepts_a_loss_lets_an_earlier_proposal_go_first() {
     shell.run(&format!("cluster replace-node c 2 --address {second} --accept-loss --no-wait"));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     assert_eq!((map.version, Vec::from_iter(map.nodes.iter().map(|node| node.index))), (3, vec![0, 1, 3, 4]));
+}
+
+#[test]
+fn a_map_command_proposes_again_if_the_only_node_with_its_proposal_is_wiped() {
+    let shell = Shell::new();
+    let (start, _ports) = stopped_with_a_space(&shell);
+    let (proposer, (_port, address)) = (start(0), reserve_port());
+    let report = || shell.command("cluster status c").output().unwrap().stdout;
+    wait_for("it to answer", || (!report().is_empty()).then_some(()));
+    let replace = format!("cluster replace-node c 1 --address {address} --accept-loss");
+    let mut command = Running { child: shell.command(&replace).spawn().unwrap(), nodes: Vec::new() };
+    wait_for("the proposal", || (read_cluster(&shell.path("c/cluster.toml")).ok()?.version == 2).then_some(()));
+    drop(proposer);
+    in_shell(&shell, "rm -r d0");
+    let _empty = [0, 3].map(&start);
+    // The command has to look while the cluster file's map is all that any node knows.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let _last = start(2);
+    assert!(wait_for("the command to end", || command.child.try_wait().unwrap()).success());
+}
+
+#[test]
+fn a_node_that_loses_its_disk_while_it_is_leaving_starts_again_and_saves() {
+    let shell = Shell::new();
+    let (start, _ports) = stopped_with_a_space(&shell);
+    let ([mut leaver, stopped, _staying], (_port, address)) = ([0, 1, 2].map(&start), reserve_port());
+    shell.run("cluster status c --wait 30");
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let client = instep_net::Client::new(instep_net::read_key(&shell.path("c/admin.key")).unwrap(), map.clone());
+    shell.run(&format!("cluster replace-node c 0 --address {address} --no-wait"));
+    for loss in ["rm -r d0", "truncate -s 0 d0/ledger-?"] {
+        drop(leaver);
+        in_shell(&shell, loss);
+        leaver = start(0);
+        wait_for("it to refill", || {
+            assert_eq!(leaver.child.try_wait().unwrap(), None, "it does not start after {loss}");
+            ask(&client, &map.nodes[0], &AdminRequest::Status).filter(|it| it.ready && it.spaces == 1)
+        });
+    }
+    drop(stopped);
+    shell.run(&format!("space grant old {} --role reader {ACCESS}", generate_key().id()));
+}
+
+#[test]
+fn the_key_of_a_replaced_node_does_not_take_its_successors_address() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let _nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    shell.run("cluster replace-node c 0 --no-wait");
+    shell.fails(2, "node run --cluster c/cluster.toml --key c/node-0.key --data empty", "is not the key of any node");
+}
+
+#[test]
+fn a_local_cluster_keeps_a_restored_node_that_has_left_running_until_it_has_handed_over() {
+    let shell = Shell::new();
+    let (nodes, _ports) = restore_with_removed_nodes(&shell);
+    drop(nodes);
+    in_shell(&shell, "for node in 0 1 2 3 4 5; do mv d$node c/node-$node; done");
+    let up = shell.start("cluster up c", "ready");
+    shell.fails(1, "cluster open c", "which have left the map");
+    assert!(up.nodes.iter().all(|&node| signal("0", node)), "a node that is needed has been stopped");
+    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+    wait_for("those nodes to be stopped", || (!up.nodes[3..].iter().any(|&node| signal("0", node))).then_some(()));
 }
 
 #[test]

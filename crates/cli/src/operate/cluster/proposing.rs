@@ -135,9 +135,7 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
             target.nodes.iter().map(|node| node.index).filter(|&node| survey.answer(node).is_none()).collect();
         if arrived.count() * 2 > target.nodes.len() && moving.is_empty() {
             for leaver in leavers {
-                while has_left(client, leaver).await == Some(false) {
-                    tokio::time::sleep(LOOK_EVERY).await;
-                }
+                see_off(client, leaver).await;
             }
             bar.finish_and_clear();
             if !down.is_empty() {
@@ -159,10 +157,27 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
     }
 }
 
-/// Whether the node says that it has handed everything over, if it answers.
-pub async fn has_left(client: &Client, node: &NodeInfo) -> Option<bool> {
+/// Waits until the node says that it has left, or does not answer.
+async fn see_off(client: &Client, leaver: &NodeInfo) {
+    while let Some(status) = status_of(client, leaver).await {
+        if status.removed {
+            if status.damaged_trees > 0 {
+                note(format_args!(
+                    "warning: node {} has the only copy of changes whose parents are lost; keep its folder, and restore it \
+                     with any further backup",
+                    leaver.index
+                ));
+            }
+            return;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// The node's status, if it answers.
+pub async fn status_of(client: &Client, node: &NodeInfo) -> Option<Box<Status>> {
     match ask(client, node, &AdminRequest::Status).await {
-        Ok(AdminReply::Status(status)) => Some(status.removed),
+        Ok(AdminReply::Status(status)) => Some(status),
         _ => None,
     }
 }

@@ -16,6 +16,7 @@ use instep_node::AdminRequest;
 use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_spare, propose, take_turn, watch};
 use super::{admin_client, node_at};
 use crate::exit::{bad_input, failure};
+use crate::operate::node::last_cluster_file;
 use crate::operate::signals::StopSignals;
 use crate::operate::survey::{Depth, Survey, ask};
 use crate::output::note;
@@ -110,6 +111,9 @@ impl Command<'_> {
         let newest = first.require_newest()?;
         if self.reshape.is_done_in(newest) {
             self.go_on_with(&first, newest).await?;
+            if first.is_guess() {
+                note("Only empty nodes answer, and they go by the cluster file. Waiting for the others to start.");
+            }
         } else if first.proposals().iter().any(|map| !self.reshape.is_done_in(map)) {
             note("Another change of the map has been proposed, and goes first.");
         }
@@ -129,6 +133,10 @@ impl Command<'_> {
         // The nodes may be restarting. Their proposals are on their disks.
         let Some(newest) = survey.newest() else { return Ok(None) };
         if self.reshape.is_done_in(newest) {
+            // Empty nodes only repeat the cluster file, and the one that had the proposal may be among them.
+            if survey.is_guess() {
+                return Ok(None);
+            }
             self.announce(survey, newest)?;
             return Ok(Some(newest.clone()));
         }
@@ -236,9 +244,16 @@ impl Command<'_> {
         if self.announced.replace((target.clone(), Instant::now())).is_some_and(|(earlier, _)| earlier == *target) {
             return Ok(());
         }
+        // A node that is leaving may still be needed, and on an empty folder it can start only with a map that has it.
+        let file = read_cluster(&self.folder.cluster_file());
+        if let Some(leaver) = self.reshape.leaver()
+            && let Some(last) = survey.newest().into_iter().chain(&file).find(|map| map.node(leaver).is_some())
+        {
+            write_cluster(&last_cluster_file(&self.folder.node_key(leaver)), last)?;
+        }
         // The new node of a command that comes after this one needs the file as it is.
         let is_ahead = |file: ClusterMap| file.succeeds(target) && survey.proposals().contains(&&file);
-        if !read_cluster(&self.folder.cluster_file()).is_ok_and(is_ahead) {
+        if !file.is_ok_and(is_ahead) {
             write_cluster(&self.folder.cluster_file(), target)?;
         }
         self.client.learn(target);

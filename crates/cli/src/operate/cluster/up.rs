@@ -143,7 +143,7 @@ impl Nodes {
         for (node, process) in self.started.values_mut() {
             if process.is_some()
                 && map.node(node.index).is_none()
-                && super::proposing::has_left(&self.client, node).await == Some(true)
+                && super::proposing::status_of(&self.client, node).await.is_some_and(|it| it.may_be_switched_off())
             {
                 *process = None;
             }

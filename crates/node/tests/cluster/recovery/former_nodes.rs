@@ -279,6 +279,7 @@ fn damaged_backups_bring_all_of_a_history_back_if_each_is_switched_off_when_it_m
         cluster.until_former_nodes(0);
         cluster.open();
         cluster.until("it has been taken in", seconds(2), |it| !it.status(node).offers_backup);
+        assert!(node == 1 || !cluster.status(node).may_be_switched_off());
         cluster.stop(node);
         cluster.start(node);
         cluster.run(seconds(2));
