@@ -12,7 +12,7 @@ use crate::{
 
 /// The file without which the folder holds no store.
 pub const FORMAT_PATH: &str = "store/format";
-const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
+pub const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
 const VERSION: u64 = 5;
 /// A history of this many changes is long, and a tree with more than this many heads is crowded.
 const LONG_HISTORY: u64 = 128;
@@ -80,12 +80,12 @@ pub struct Folder {
 impl Folder {
     /// Also says whether the store is still to be made.
     pub fn lock(disk: Arc<dyn Disk>, wanted: Layout, config: &Config) -> Result<(Self, bool)> {
-        let lock = match disk.lock() {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(Error::Locked),
-            other => Arc::new(other?),
-        };
+        let lock = Arc::new(lock(&*disk)?);
         spare::drop_if_stale(&*disk)?;
-        let stored = read_format(&*disk)?;
+        let stored = match read_format(&*disk) {
+            Err(Error::Damaged(_)) if wanted == Layout::Device => return Err(needs_repair(FORMAT_PATH, "damaged")),
+            stored => stored?,
+        };
         let (layout, salt, upgrade, version) = stored.unwrap_or((wanted, config.seed, Upgrade::Done, VERSION));
         if layout != wanted {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
@@ -100,7 +100,10 @@ impl Folder {
             let commits = (wanted == Layout::Device).then_some("store/index-1/commits");
             for dir in ["store/log", "store/content"].into_iter().chain(commits) {
                 if !disk.list(dir)?.is_empty() {
-                    return Err(Error::Format(format!("it has data, but {FORMAT_PATH} is missing")));
+                    return Err(match wanted {
+                        Layout::Node => Error::Format(format!("it has data, but {FORMAT_PATH} is missing")),
+                        Layout::Device => needs_repair(FORMAT_PATH, "missing"),
+                    });
                 }
             }
         }
@@ -126,8 +129,12 @@ impl Folder {
 
     /// Marks the store as made.
     pub fn write_format(&self, upgrade: Upgrade) -> Result<()> {
-        let numbers = [MAGIC, VERSION, self.layout as u64, self.salt, u64::from(upgrade != Upgrade::Done)];
-        self.write_small_file(FORMAT_PATH, &numbers)
+        self.write_small_file(FORMAT_PATH, &self.format(upgrade))
+    }
+
+    /// The numbers of the format file.
+    pub fn format(&self, upgrade: Upgrade) -> [u64; 5] {
+        [MAGIC, VERSION, self.layout as u64, self.salt, u64::from(upgrade != Upgrade::Done)]
     }
 
     /// A node can do without its checkpoint, since it builds the index again, but not without the salt in its format.
@@ -178,6 +185,16 @@ impl Folder {
     pub fn is_node(&self) -> bool {
         self.layout == Layout::Node
     }
+}
+
+/// Takes the folder for this process.
+pub fn lock(disk: &dyn Disk) -> Result<Lock> {
+    disk.lock().map_err(|error| if error.kind() == ErrorKind::WouldBlock { Error::Locked } else { error.into() })
+}
+
+/// Why a device does not open that has lost a small file in both copies.
+pub fn needs_repair(path: &str, state: &str) -> Error {
+    Error::Format(format!("it needs `instep verify --repair`, since {path} is {state}"))
 }
 
 /// The layout and salt of the store, how far its upgrade is, and its format, if there is a store.

@@ -10,7 +10,7 @@ use std::sync::{
 use instep_disk::Disk;
 
 use crate::{
-    Result,
+    Error, Result,
     folder::{FORMAT_PATH, read_numbers, write_numbers},
 };
 
@@ -70,6 +70,11 @@ impl Mends {
     pub fn count(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
     }
+}
+
+/// Whether a read of a small file has found neither copy sound.
+pub fn is_lost<T>(read: &Result<Option<T>>) -> bool {
+    matches!(read, Ok(None) | Err(Error::Damaged(_)))
 }
 
 /// What a small file and its spare say.

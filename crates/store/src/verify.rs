@@ -8,7 +8,7 @@ use instep_model::{Change, SpaceId, TreeId, TypeName, verify_changes};
 use crate::{
     Config, Damage, Error, Layout, Result, Side, Store, StoreOf, device,
     folder::read_format,
-    index::TableId,
+    index::{TableId, restore_small_files},
     scrub::{Flaw, Witness},
 };
 
@@ -107,8 +107,11 @@ impl Witness for Auditor<'_> {
 pub fn verify(disk: Arc<dyn Disk>, each: Check<'_>) -> Result<Report> {
     // A device waits for a sector that it cannot read in either copy. This is what gives it up.
     let disk = ForgivingDisk::shared(disk);
-    let (layout, salt, ..) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
     let mut report = Report::default();
+    for path in restore_small_files(&disk)? {
+        report.add(format!("{path} is lost in both copies; the device's own records are enough to make it again"));
+    }
+    let (layout, salt, ..) = read_format(&*disk)?.ok_or_else(|| Error::Format("there is no store in it".into()))?;
     if layout == Layout::Device {
         let mut store = device::Store::open(disk, Config::device(salt))?;
         // Its damage is not taken, so that the device hears of it when it next starts.

@@ -222,6 +222,11 @@ impl Jobs {
         Self { generation, flushed, runs_changed: true, ..Self::default() }
     }
 
+    /// The last flush begun, and the end of the commits that it covers.
+    pub fn last_flush(&self) -> (u64, Offset) {
+        (self.generation, self.flushed)
+    }
+
     /// Takes the next generation for runs that no flush writes, whose keys have these type `numbers`. Also returns
     /// the end of the commits that the runs cover.
     pub fn count_ingested(&mut self, numbers: Range<u64>) -> (u64, Offset) {
@@ -253,6 +258,11 @@ impl Index {
     /// The generation that follows the checkpoint's, if no flush has taken it.
     pub(super) fn next_generation(&self) -> Option<u64> {
         self.can_ingest().then_some(self.jobs.generation + 1)
+    }
+
+    /// The generation of a flush that begins now. A growing run has the one before it.
+    pub(super) fn flush_generation(&self) -> u64 {
+        self.jobs.generation + 1 + u64::from(self.table(TableId::Stubs).growing_run().is_some())
     }
 
     /// How full the overlay is.
@@ -292,11 +302,10 @@ impl Index {
         self.jobs.flush_wanted = !flush && (flush_wanted || self.jobs.flush_wanted);
         if flush {
             self.write_crowded();
-            let jobs = &mut self.jobs;
+            let (generation, jobs) = (self.flush_generation(), &mut self.jobs);
             let starts = self.catalog.from(0).map(|(number, state)| (number, state.content.start));
             let live = Some(Arc::new(starts.chain([(AUTHORS_NUMBER, 0)]).collect()));
-            let first = jobs.generation + 1;
-            jobs.generation = first + u64::from(self.tables[TableId::Stubs as usize].growing_run().is_some());
+            let first = std::mem::replace(&mut jobs.generation, generation) + 1;
             jobs.unsynced_content_bytes = 0;
             jobs.holes_at_flush = self.tables[TableId::Stubs as usize].holes();
             jobs.merges_put_off_for.iter_mut().for_each(|flushes| *flushes += 1);

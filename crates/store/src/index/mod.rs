@@ -4,6 +4,7 @@
 //! works out the effect of the few commits after the last of those from the stubs that they replace.
 
 mod authors;
+mod bearings;
 mod catalog;
 mod crowded;
 mod hashing;
@@ -28,6 +29,7 @@ use std::{
     },
 };
 
+pub use bearings::restore_small_files;
 use catalog::{Catalog, in_order, moves_digest};
 pub use catalog::{Recount, Summary, Tally, TypeState};
 use crowded::Crowded;
@@ -95,6 +97,7 @@ pub enum Section {
     Author = 8,
     /// Written and removed in one commit, to make that longer.
     Padding = 9,
+    Bearings = 10,
 }
 
 impl Section {
@@ -162,6 +165,7 @@ pub struct Index {
     scratch: Vec<u8>,
     /// Whether anything has been committed since opening.
     written: bool,
+    has_noted_bearings: bool,
 }
 
 impl Index {
@@ -407,6 +411,10 @@ impl Index {
         if settle {
             self.store_catalog();
         }
+        let notes_bearings = self.has_writes() && !self.folder.is_node() && (flush || !self.has_noted_bearings);
+        if notes_bearings {
+            self.note_bearings(flush);
+        }
         self.check_room()?;
         let end = self.commits.end();
         if self.has_writes() {
@@ -429,6 +437,7 @@ impl Index {
         self.catalog.commit();
         self.crowded.commit();
         self.draft.clear();
+        self.has_noted_bearings |= notes_bearings;
         for number in edited {
             let Some(hash) = self.catalog.hash_mut(number) else { continue };
             if is_bulk { self.jobs.lots.extend(hash.hand_out()) } else { hash.add_loose() }

@@ -16,14 +16,15 @@ use super::{
 };
 use crate::{
     Error, Offset, Result, Stub,
-    folder::Folder,
+    folder::{Folder, needs_repair},
     log::{Log, Segments, Spare},
     plausible,
+    spare::is_lost,
     stub::{PREFIX_KEY_BYTES, tree_of},
     table::{Shape, Table},
 };
 
-const COMMIT_SEGMENT_BYTES: u64 = 4 << 20;
+pub const COMMIT_SEGMENT_BYTES: u64 = 4 << 20;
 
 pub fn index_dir(edition: u64) -> String {
     format!("store/index-{edition}")
@@ -56,12 +57,15 @@ impl Index {
     pub fn open(folder: &Folder) -> Result<(Self, bool)> {
         let (disk, editions) = (&folder.disk, editions(folder)?);
         let edition = editions.iter().copied().max().unwrap_or(0);
-        let (generation, flushed, first_of_changes) =
-            match folder.read_small_file(&checkpoint_path(edition))?.as_deref() {
-                Some(&[generation, flushed]) => (generation, flushed, plausible(generation)? + 1),
-                Some(&[generation, flushed, first]) => (generation, flushed, plausible(first)?),
-                _ => return Err(Error::Damaged("the index has no checkpoint")),
-            };
+        let checkpoint = folder.read_small_file(&checkpoint_path(edition));
+        if !folder.is_node() && edition > 0 && is_lost(&checkpoint) {
+            return Err(needs_repair(&checkpoint_path(edition), "missing or damaged"));
+        }
+        let (generation, flushed, first_of_changes) = match checkpoint?.as_deref() {
+            Some(&[generation, flushed]) => (generation, flushed, plausible(generation)? + 1),
+            Some(&[generation, flushed, first]) => (generation, flushed, plausible(first)?),
+            _ => return Err(Error::Damaged("the index has no checkpoint")),
+        };
         let (dir, generation, flushed) = (index_dir(edition), plausible(generation)?, plausible(flushed)?);
         // The last process may have died between writing the checkpoint and syncing its name.
         disk.sync_dir(&dir)?;
@@ -116,7 +120,7 @@ impl Index {
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era: 0, authors, scratch, written: false, first_of_changes, doubts_places: false, crowded,
-            at_hand: None, revision: 0, installs: Default::default(),
+            at_hand: None, revision: 0, installs: Default::default(), has_noted_bearings: false,
         };
         let lost = index.replay(generation + 1, flushed, last_settled)?;
         index.tables.iter().for_each(|table| table.end_replay(generation + 1));

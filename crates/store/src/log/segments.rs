@@ -334,6 +334,11 @@ impl Segments {
         Ok(())
     }
 
+    /// Where the first file begins, if there is one.
+    pub fn stored_start(&self) -> io::Result<Option<u64>> {
+        Ok(self.stored()?.first().map(|first| first * self.segment_bytes))
+    }
+
     /// Where the last file ends.
     pub fn stored_end(&self) -> io::Result<u64> {
         let Some(&last) = self.stored()?.last() else { return Ok(self.extents_end()) };

@@ -26,7 +26,7 @@ use crate::{
     spare::{Mends, spare_path},
 };
 
-const TRAILER_BYTES: usize = 32;
+pub const TRAILER_BYTES: usize = 32;
 /// How much of a run is compared with its spare at a time.
 const COMPARED_BYTES: u64 = 256 << 10;
 

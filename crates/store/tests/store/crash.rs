@@ -76,6 +76,40 @@ fn a_crash_at_each_write_in_turn_keeps_a_prefix_of_the_commits() {
 }
 
 #[test]
+fn a_repair_finds_the_small_files_again_after_a_crash_at_each_write_in_turn() {
+    let mut cut_flushes = 0;
+    for writes in 0.. {
+        let (disk, mut workload) = (SimDisk::new(writes), Workload::new(writes % 2, 10));
+        let mut commits = Commits(vec![Model::default()]);
+        disk.crash_after(writes);
+        commits.run_until_crash(&disk, &mut workload, 40);
+        if !disk.has_crashed() {
+            assert!(has_merged(&disk) && workload.installed > 0 && (1..writes / 2).contains(&cut_flushes));
+            break;
+        }
+        // The second time, a flush that the first crash cut short has been made again, with more commits.
+        for _ in 0..2 {
+            if writes % 3 == 0 {
+                disk.kill()
+            } else {
+                disk.power_loss()
+            }
+            let harmed = disk.snapshot();
+            let mut store = commits.recover(&disk, "with its small files");
+            let (expected, problems) = (Model::read(&store), repair_without_small_files(&harmed));
+            if expected != Model::default() {
+                let (problems, found) = (problems.unwrap(), Model::read(&device(&harmed, OVERLAY_BYTES)));
+                assert!(found.meta == expected.meta, "crash after {writes} writes");
+                // A flush that was cut short may lack runs of what can be fetched again.
+                assert!(found == expected || problems.len() > 2, "crash after {writes} writes");
+                cut_flushes += u64::from(problems.len() > 2);
+            }
+            (0..3).try_for_each(|_| commits.step(&mut store, &mut workload)).unwrap();
+        }
+    }
+}
+
+#[test]
 fn work_after_a_kill_at_each_write_in_turn_survives_a_power_cut() {
     for writes in 0..200 {
         let (disk, mut workload) = (SimDisk::new(writes), Workload::new(3, 10));

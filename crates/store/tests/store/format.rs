@@ -55,6 +55,21 @@ fn stores_of_every_format_open() {
     }
 }
 
+#[test]
+fn one_commit_lets_a_device_of_any_format_get_over_the_loss_of_its_small_files() {
+    for (format, flushes) in (1..=5).flat_map(|format| [(format, false), (format, true)]) {
+        let disk = SimDisk::new(0);
+        load(&fixture_dir(format, "device"), "store", &disk);
+        let mut store = device(&disk, 1 << 20);
+        flushes.then(|| store.flush_next());
+        store.put_meta(b"unsaved", b"write").and_then(|()| store.commit_durably()).unwrap();
+        let model = Model::read(&store);
+        drop(store);
+        assert_eq!(repair_without_small_files(&disk).unwrap().len(), 2);
+        assert_eq!(Model::read(&device(&disk, 1 << 20)), model);
+    }
+}
+
 /// These fixtures have one tree of 600 changes in a row, and one of 40 heads.
 #[test]
 fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_short_anywhere() {

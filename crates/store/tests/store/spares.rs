@@ -214,15 +214,60 @@ fn repair_without(name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "its sound records are stranded")]
 fn a_repair_gets_over_the_loss_of_both_copies_of_the_format() {
     repair_without("format");
 }
 
 #[test]
-#[should_panic(expected = "its sound records are stranded")]
 fn a_repair_gets_over_the_loss_of_both_copies_of_the_checkpoint() {
     repair_without("checkpoint");
+}
+
+#[test]
+fn small_files_that_are_harmed_in_both_copies_wait_for_a_repair_which_writes_them_as_they_were() {
+    let (sound, all, _) = filled();
+    for path in ["store/format", "store/index-1/checkpoint"] {
+        for is_unreadable in [false, true] {
+            let disk = sound.snapshot();
+            for path in [path, &spare_of(path)] {
+                disk.shared().replace(path, b"noise").unwrap();
+                is_unreadable.then(|| disk.fail_reads(path, 0..5));
+            }
+            let error = Store::open(disk.shared(), instep_store::Config::device(0)).unwrap_err();
+            assert!(is_unreadable || error.to_string().contains("verify --repair"), "{error}");
+            assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problem_count, 1);
+            assert_eq!(disk.shared().read(&spare_of(path)).unwrap(), sound.shared().read(path).unwrap());
+            assert!(problems(&disk) == 0 && healed(&disk) == (all.clone(), Vec::new()), "{path}");
+        }
+    }
+}
+
+#[test]
+fn a_repair_of_the_small_files_gets_over_a_fault_in_any_other_file() {
+    let (sound, all, earlier) = filled();
+    for (path, len) in sound.files() {
+        for (name, fault) in faults(len, &earlier) {
+            let disk = sound.snapshot();
+            fault(&disk, &path);
+            repair_without_small_files(&disk).unwrap();
+            assert!(healed(&disk) == (all.clone(), Vec::new()), "{path} {name}");
+        }
+    }
+}
+
+#[test]
+fn a_repair_of_the_small_files_is_not_misled_by_a_write_that_holds_another_store() {
+    let (other, disk) = (SimDisk::new(0), SimDisk::new(0));
+    put(&mut Store::open(other.shared(), instep_store::Config::device(77)).unwrap(), 1);
+    let foreign = other.shared().read("store/index-1/commits/00000000").unwrap().unwrap();
+    let mut store = device(&disk, 1 << 20);
+    for key in ["before its own note", "after it"] {
+        store.put_meta(key.as_bytes(), &foreign).and_then(|()| store.commit_durably()).unwrap();
+    }
+    let all = keys(&store);
+    drop(store);
+    repair_without_small_files(&disk).unwrap();
+    assert!(healed(&disk) == (all, Vec::new()));
 }
 
 /// A run with an unreadable copy is written anew at once, so a merge is the first to meet the loss.

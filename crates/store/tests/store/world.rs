@@ -136,6 +136,13 @@ pub fn has_merged(disk: &SimDisk) -> bool {
     disk.files().iter().any(|(path, _)| path.contains("/stubs-1-") && !path.ends_with("-1-1"))
 }
 
+/// Removes both copies of a device's `format` and `checkpoint`, and gives the problems that a repair then reports.
+pub fn repair_without_small_files(disk: &SimDisk) -> Result<Vec<String>> {
+    let small = disk.files().into_iter().filter(|(path, _)| path.ends_with("format") || path.ends_with("checkpoint"));
+    small.for_each(|(path, _)| disk.shared().remove(&path).unwrap());
+    instep_store::verify(disk.shared(), &mut |_, _, _| None).map(|report| report.problems)
+}
+
 /// Flips a byte of `needle` in the files under `dir`, and says in how many.
 pub fn flip(disk: &SimDisk, dir: &str, needle: &[u8]) -> usize {
     let flip = |path: &String| {
