@@ -1,17 +1,23 @@
 # A device that loses both copies of `format` or `checkpoint` cannot be opened
 
-**Open.** Found by a review of the guarantees against the disk format.
+**Found by** a review of the guarantees against the disk format.
 
-**How it shows.** With both copies of either file gone, neither opening nor `verify --repair` gets anywhere. So unsaved writes are stranded although their own records are sound.
-Each copy repeats its content eight times, so it takes the loss of two whole files or sectors.
+**Symptom.** With both copies of either file gone, neither opening nor `verify --repair` got anywhere. So unsaved writes were stranded although their own records were sound.
 
-**Cause.** `format` has the salt of every checksum, and `checkpoint` says which runs count and where the replay of commits begins.
+**Cause.** `format` has the salt of every checksum, and `checkpoint` says which runs count and where the replay of commits begins. No other file had either.
 
-**What stands in the way.** These were thought through, and neither was built.
+**Fix.** The metadata has a [note](../../docs/disk-format.md#bearings) of both, so they lie in the same files as the writes that need them. A repair finds it without the salt, and writes the file again as it was.
+The usual opening does the rest, so failed and discarded writes stay so.
 
-| file | a repair could | but |
-|---|---|---|
-| `format` | read the records without their checksums, and go by the changes' signatures | that is a second reader of runs and commits. It could not tell a queued write from one that has failed or was discarded, since those marks are not signed |
-| `checkpoint` | take the newest whole runs, and replay from the oldest commit that is left | a flush writes its runs before the checkpoint, and frees commits after it. So the files alone do not show which commits the runs have, and an amendment or a count would be applied twice |
+| not chosen | why |
+|---|---|
+| Read the records without their checksums, and go by the changes' signatures | That is a second reader of runs and commits. The marks of failed and discarded writes are not signed |
+| Take the newest runs, and replay from the oldest commit that is left | Amendments and slabs would be applied twice |
+| Work the salt out from a checksum | XXH3 can be run backwards for the one-byte record of a clean close, in 2³² tries. A device that was killed may have none. Not built |
+| A third copy of each file | What takes two small files can take three |
 
-**Tests.** `spares::a_repair_gets_over_the_loss_of_both_copies_…` in `crates/store`, which are expected to fail.
+**Cost.** About 85 bytes in the first commit after each opening, and in each flush. If a crash had cut a flush short too, the repair may have the heads fetched again.
+
+**Left.** A folder of 0.7.0 has no note until its first commit under 0.8.0, which any write, or anything received, makes. `format::so_does_a_device_of_an_earlier_release…` in `crates/store` is expected to fail.
+
+**Tests.** In `crates/store`: `spares::a_repair_gets_over…`, `a_repair_of_the_small_files…` and `small_files_that_are_harmed…`; `crash::a_repair_finds_the_small_files_again…`; `format::one_commit_lets…`.

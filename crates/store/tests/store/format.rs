@@ -70,6 +70,15 @@ fn one_commit_lets_a_device_of_any_format_get_over_the_loss_of_its_small_files()
     }
 }
 
+/// A known issue: see journal/bugs/device-without-both-small-files-cannot-be-opened.md.
+#[test]
+#[should_panic(expected = "its sound records are stranded")]
+fn so_does_a_device_of_an_earlier_release_without_one() {
+    let disk = SimDisk::new(0);
+    load(&fixture_dir(4, "device"), "store", &disk);
+    repair_without_small_files(&disk).expect("its sound records are stranded");
+}
+
 /// These fixtures have one tree of 600 changes in a row, and one of 40 heads.
 #[test]
 fn long_histories_of_earlier_formats_are_indexed_by_an_upgrade_that_may_be_cut_short_anywhere() {
