@@ -76,7 +76,7 @@ class _LateThird:
         self.second.start()
         self._rig.ready(120)
         office = self._rig.device("office", waits=False)
-        office.syncs(60 if _whole_payloads(*self._rig.nodes) == len(made) else 1)
+        office.syncs(20)
         paths = ((f"{office.base}/objects/{it['id']}/changes/{it['change']}", photo) for it, photo in made)
         read = sum(office.call("GET", path)[1] == photo for path, photo in paths)
         left = _whole_payloads(*self._rig.nodes)
