@@ -65,6 +65,12 @@ impl Layout {
         matches!(self.phase, Phase::Sealed { .. })
     }
 
+    /// Whether a node may still have a space that an earlier change of map took from it. None has before the first change,
+    /// or after one that all nodes have seen through.
+    pub fn may_have_former_owners(&self) -> bool {
+        self.origin().version != 1 && self.phase != (Phase::Steady { complete: true })
+    }
+
     /// Whether `other` is this very stage. After a restore, a map that the backups lacked may have the same version.
     pub fn is_same_stage(&self, other: &Self) -> bool {
         self.stage() == other.stage() && self.origin() == other.origin() && self.target() == other.target()

@@ -9,7 +9,7 @@ use instep_wire::Now;
 use crate::{
     Config, Counters, Error, damage,
     imprint::Imprint,
-    layout::{Layout, Phase, Placements},
+    layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
     log::{Log, replay::is_index_of_this_log},
     restore::{Birthmark, LossId},
@@ -135,9 +135,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
 }
 
 /// An index that was built again leaves out the spaces that had moved away, so a ledger with no note of those has to get
-/// them from the log. None is needed before the first change of map, or after one that all nodes have seen through.
+/// them from the log.
 fn find_leftovers(store: &Store, ledger: &mut Ledger) {
-    if ledger.layout.origin().version == 1 || ledger.layout.phase == (Phase::Steady { complete: true }) {
+    if !ledger.layout.may_have_former_owners() {
         return;
     }
     let mut places = Placements::default();

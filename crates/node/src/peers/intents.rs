@@ -256,8 +256,12 @@ impl Peers {
         if answers().next().is_none() || !self.is_clear(shared, &place) {
             return Prospect::Unknown;
         }
+        // An owner that was away while it lost the space keeps its records, and ships them if it has the space back by its return.
+        let is_unread = |node: &NodeIndex| !place.is_holder(*node) && self.renewed(shared, *node) == 0;
+        let former = shared.ledger.layout.may_have_former_owners().then(|| shared.ledger.peers().filter(is_unread));
         // Of two, the one that has not answered is the one to wait for.
-        let intending = place.holders().filter(|node| *node != me && may_log(*node));
+        let intending =
+            place.holders().chain(former.into_iter().flatten()).filter(|node| *node != me && may_log(*node));
         let Some(node) = intending.min_by_key(|node| answer_of(*node).is_some()) else { return Prospect::None };
         if self.voters(me, &place).any(|it| it.can_answer(shared.now, &place) && answer_of(it.peer).is_none()) {
             Prospect::Unknown

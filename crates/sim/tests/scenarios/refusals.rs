@@ -173,6 +173,55 @@ fn it_is_refused_once_that_owner_is_replaced_or_has_come_back_without_it() {
     }
 }
 
+impl Stranded {
+    /// Kills the absent owner, and adds nodes until one has taken its place. Returns that one.
+    fn move_the_space_off_the_absent_owner(&mut self) -> Host {
+        let Self { world, space, tablet, write, absent, .. } = self;
+        world.crash(*absent, Crash::Kill);
+        assert!(world.is_durable_on(*write, *absent));
+        world.set_paused(*absent, false);
+        world.heal();
+        loop {
+            let added = world.propose_map(true, None).unwrap();
+            world.isolate(*tablet);
+            world.run_for(secs(90));
+            assert!(world.node(added).status().transition.is_none());
+            if !world.owners(*space).contains(absent) {
+                return added;
+            }
+        }
+    }
+}
+
+/// That owner sees neither change, so it keeps its records.
+#[test]
+fn it_waits_although_the_space_has_moved_off_that_owner_since_it_may_move_back() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    let added = story.move_the_space_off_the_absent_owner();
+    story.world.heal();
+    story.world.run_for(secs(10));
+    story.offer_to(added);
+    story.world.propose_map(false, Some(added));
+    story.world.run_for(secs(90));
+    story.world.start(story.absent);
+    story.see_it_saved();
+}
+
+#[test]
+fn it_is_refused_for_good_once_that_owner_has_learnt_that_the_space_has_moved() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    let added = story.move_the_space_off_the_absent_owner();
+    story.world.start(story.absent);
+    story.world.settle();
+    assert!(story.is_refused(story.write));
+    story.world.crash(story.absent, Crash::WorstPowerLoss);
+    story.world.propose_map(false, Some(added));
+    story.world.run_for(secs(90));
+    story.world.start(story.absent);
+    story.world.settle();
+    assert!(story.is_refused(story.write) && !story.world.is_saved(story.write));
+}
+
 #[test]
 #[should_panic(expected = "the refused write is saved")]
 fn it_stays_refused_if_that_owner_then_gets_its_old_folder_back() {
