@@ -287,8 +287,8 @@ pub(crate) struct LedgerFile {
     generation: u64,
     /// Whether an earlier release had written what was read at opening.
     pub was_old: bool,
-    /// How many of the copies could be read then.
-    pub sound_copies: usize,
+    /// Whether a copy that had been written was gone or empty then. One that fails its checksum may only be torn.
+    pub has_lost_a_copy: bool,
 }
 
 #[derive(Debug)]
@@ -313,13 +313,13 @@ impl LedgerFile {
             files.swap(0, 1);
             stored.swap(0, 1);
         }
-        let sound_copies = found.iter().flatten().count();
         let newest = found.into_iter().flatten().max_by_key(|(generation, _)| *generation);
         let generation = generations[0].max(generations[1]);
+        let has_lost_a_copy = generation >= COPIES.len() as u64 && stored.iter().any(Vec::is_empty);
         let unproven = newest.is_some().then(|| std::mem::take(&mut stored[1]));
         let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) != Some(&FORMAT));
         let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
-        Ok((Self { copies, generation, was_old, sound_copies }, newest.map(|(_, ledger)| ledger)))
+        Ok((Self { copies, generation, was_old, has_lost_a_copy }, newest.map(|(_, ledger)| ledger)))
     }
 
     /// Counts the writes of either copy.

@@ -49,7 +49,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         report.add("neither copy of the ledger can be read; the node will recover from its peers".into());
         return Ok(report);
     };
-    if file.sound_copies < ledger::COPIES.len() {
+    if file.has_lost_a_copy {
         report.add("one copy of the ledger cannot be read; the node will write it again".into());
     }
     if store.log_end() < ledger.synced {
