@@ -6,6 +6,8 @@
 
 **Cause.** The process that serves a device writes its address again if it cannot read the file. It gave up the old file's lock first, and could not make a new one.
 
-**Fix.** It keeps the file while the folder is not where it was.
+**First fix.** It kept the file while no folder was at the old path. A model testing the commands then made a new device at that path. In 8 of 50 tries the old process wrote its address there, and commands hung.
 
-**Test.** `handing_over::an_import_whose_records_are_unconfirmed…` in `crates/cli`.
+**Fix.** The process opens its folder once, and reaches the file through that, never by path.
+
+**Test.** `handing_over::an_import_whose_records_are_unconfirmed…` and `a_host_whose_folder_is_gone…` in `crates/cli`.

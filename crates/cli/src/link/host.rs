@@ -47,7 +47,7 @@ impl Host {
         let (socket, salt) = (reachable(listener.local_addr()?), new_salt());
         let start = if offline { Server::start_offline } else { Server::start };
         let server = start(device.clone(), listener, &[&folder.token, &folder.pass(&salt)])?;
-        Ok(Self { device, server, announced: folder.announce(socket, &salt), last_synced: None, role })
+        Ok(Self { device, server, announced: folder.announce(socket, &salt)?, last_synced: None, role })
     }
 
     /// Has the device receive nothing in `space` past the end of a sync.

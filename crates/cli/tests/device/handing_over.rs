@@ -234,3 +234,17 @@ fn an_import_whose_records_are_unconfirmed_does_not_say_that_none_is_in() {
     assert!(File::open(cluster.path("moved/api/address")).unwrap().try_lock_shared().is_err(), "it cannot be found");
     device.pipe("import --records - --type log -d moved", "{}").fails(8, "it is not known whether the next 1 were");
 }
+
+#[test]
+fn a_host_whose_folder_is_gone_gives_its_address_to_no_other_at_that_path() {
+    let cluster = Cluster::offline();
+    let devices = ["moved", "removed"].map(|name| cluster.device(name, "--all"));
+    let _runs = devices.each_ref().map(|device| device.serve());
+    fs::rename(cluster.path("moved"), cluster.path("elsewhere")).unwrap();
+    // The host may be making a file in it.
+    wait_for("the removal", || fs::remove_dir_all(cluster.path("removed")).ok());
+    let others = ["moved/api", "removed/api"].map(|name| cluster.path(name));
+    others.iter().for_each(|other| fs::create_dir_all(other).unwrap());
+    thread::sleep(std::time::Duration::from_millis(1200));
+    assert_eq!(others.map(|other| other.join("address").exists()), [false; 2]);
+}

@@ -4,19 +4,21 @@
 //! process knows the address anyway, and a thread writes the file as soon as it can, and again if it turns unreadable.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{File, TryLockError},
     io,
     net::SocketAddr,
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
     thread,
     time::Duration,
 };
 
-use super::open_to_write;
+use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
+
 use crate::output::note;
 
+const NAME: &str = "address";
 /// The first byte of the text.
 pub const TAKES_WRITES: &str = "+";
 const TAKES_READS: &str = "-";
@@ -30,7 +32,8 @@ pub struct Announcement(Arc<Mutex<Entry>>);
 pub struct Own(Mutex<Weak<Mutex<Entry>>>);
 
 struct Entry {
-    path: PathBuf,
+    /// Where the file is. Its path may come to be another device's, once the folder is moved or removed.
+    folder: File,
     /// `None` once it has ended.
     text: Option<String>,
     /// Locked, and with that text.
@@ -42,34 +45,41 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Entry {
+    fn open(&self, flags: OFlags) -> io::Result<File> {
+        Ok(openat(&self.folder, NAME, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+    }
+
     /// The file is overwritten in place, at a fixed width, which takes no room on most disks. A bad sector needs a new one.
     fn write(&mut self) -> io::Result<()> {
         self.file = None;
         let Some(text) = &self.text else { return Ok(()) };
         let write = || {
-            let file = open_to_write(&self.path)?;
+            let file = self.open(OFlags::WRONLY | OFlags::CREATE)?;
             file.write_all_at(text.as_bytes(), 0)?;
             file.lock().map(|()| file)
         };
-        self.file = Some(write().or_else(|error| fs::remove_file(&self.path).or(Err(error)).and_then(|()| write()))?);
+        let remove = || unlinkat(&self.folder, NAME, AtFlags::empty());
+        self.file = Some(write().or_else(|error| remove().or(Err(error)).and_then(|()| write()))?);
         Ok(())
     }
 
     fn mend(&mut self) {
-        let is_readable = |_: &File| File::open(&self.path).and_then(|file| file.read_exact_at(&mut [0], 0)).is_ok();
-        // If the folder has been moved, the file that is held has gone with it, and no other can be made.
-        if !self.file.as_ref().is_some_and(is_readable) && self.path.parent().is_some_and(Path::exists) {
+        let is_readable = |_: &File| self.open(OFlags::RDONLY).and_then(|file| file.read_exact_at(&mut [0], 0)).is_ok();
+        if !self.file.as_ref().is_some_and(is_readable) {
             self.write().ok();
         }
     }
 }
 
 impl Announcement {
-    pub fn new(path: PathBuf, socket: SocketAddr, salt: &str, own: &Own) -> Self {
+    pub fn new(folder: &Path, socket: SocketAddr, salt: &str, own: &Own) -> io::Result<Self> {
         let text = format!("{:127}\n", format!("{TAKES_WRITES} {socket} {salt}"));
-        let mut entry = Entry { path, text: Some(text), file: None };
+        let mut entry = Entry { folder: File::open(folder)?, text: Some(text), file: None };
         if let Err(error) = entry.write() {
-            note(format_args!("warning: other commands wait until {} can be written: {error}", entry.path.display()));
+            note(format_args!(
+                "warning: other commands wait until {} can be written: {error}",
+                folder.join(NAME).display()
+            ));
         }
         let entry = Arc::new(Mutex::new(entry));
         let watched = Arc::downgrade(&entry);
@@ -80,7 +90,7 @@ impl Announcement {
             }
         };
         thread::Builder::new().name("instep-address".into()).spawn(watch).ok();
-        Self(entry)
+        Ok(Self(entry))
     }
 
     /// Has clients keep their new writes for the next host.
@@ -102,12 +112,12 @@ impl Drop for Announcement {
 }
 
 /// What the host has announced, if there is one that can be found.
-pub fn read(path: &Path, own: &Own) -> io::Result<Option<String>> {
+pub fn read(folder: &Path, own: &Own) -> io::Result<Option<String>> {
     let entry = locked(&own.0).upgrade();
     if let Some(text) = entry.and_then(|entry| locked(&entry).text.clone()) {
         return Ok(Some(text));
     }
-    let file = match File::open(path) {
+    let file = match File::open(folder.join(NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
