@@ -33,13 +33,15 @@ pub const VERSION_HEADER: &str = "instep-version";
 /// The header of a request that needs nothing from the cluster. See [`Server::start_offline`].
 pub const OFFLINE_HEADER: &str = "instep-offline";
 /// The header of an import's writes, and of a read that waits for those. They go on after their command has been stopped,
-/// and whoever finishes the import must see what they make.
+/// and whoever finishes the import must see what they make. The read is [`Code::TimedOut`] after 5 s of that.
 pub const IMPORT_HEADER: &str = "instep-import";
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// How long requests in progress get to finish when the server stops.
 const STOP_GRACE: Duration = Duration::from_secs(2);
+/// How long a read waits for the writes of imports, which a hung disk holds up for good.
+const IMPORT_WAIT: Duration = Duration::from_secs(5);
 /// The threads for reads and writes, beside those that waits and event streams can take.
 const WORKING_THREADS: usize = 256;
 
@@ -139,7 +141,10 @@ async fn go_online(State((device, is_offline)): State<(Device, Arc<AtomicBool>)>
 async fn order_imports(State(writing): State<Arc<RwLock<()>>>, request: Request, next: Next) -> Result<Response> {
     match (request.headers().contains_key(IMPORT_HEADER), request.method().is_safe()) {
         (false, _) => {}
-        (true, true) => drop(writing.write().await),
+        (true, true) => {
+            let ended = tokio::time::timeout(IMPORT_WAIT, writing.write()).await;
+            drop(ended.map_err(|_| Code::TimedOut.because("an import's write has not ended"))?);
+        }
         (true, false) => {
             // This call is dropped if the client leaves, but a task of its own lasts as long as the write.
             let write = tokio::spawn(async move {

@@ -4,7 +4,7 @@ use std::{
     panic::resume_unwind,
     path::{Path, PathBuf},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -19,12 +19,14 @@ use ureq::http::Method;
 
 use super::Action;
 use crate::{
-    exit::failure,
-    link::{Client, Link, Request},
+    exit::{code_of, failure},
+    link::{Client, Link, Request, wait_saying},
     output::{note, plain},
     signals::Meaning,
 };
 
+/// How long a command waits for the last write of an import.
+const IMPORT_PATIENCE: Duration = Duration::from_secs(30);
 /// A name that is a short run of hex digits, such as `db`, is not taken for the start of an id.
 pub const SHORTEST_SPACE_PREFIX: usize = 4;
 /// A device cannot tell which names exist. With this many digits, one matches an id by chance once in four billion.
@@ -156,9 +158,18 @@ impl Space {
         self.client.call(self.get(""))
     }
 
-    /// [`Space::status`], once the device has ended the writes that imports have sent it.
-    pub fn status_after_imports(&self) -> Result<Status> {
-        self.client.call(self.get("").header(instep_api::IMPORT_HEADER, 1))
+    /// [`Space::status`], once the device has ended the writes that imports have sent it. `None` if that takes so long
+    /// that its disk probably hangs.
+    pub fn status_after_imports(&self) -> Result<Option<Status>> {
+        let began = Instant::now();
+        wait_saying("waiting for the device to store a write of an import", || {
+            match self.client.call(self.get("").header(instep_api::IMPORT_HEADER, 1)) {
+                Err(error) if code_of(&error) == Some(Code::TimedOut) => {
+                    Ok((began.elapsed() >= IMPORT_PATIENCE).then_some(None))
+                }
+                status => Ok(Some(Some(status?))),
+            }
+        })
     }
 
     /// The object whose id is, or starts with, `text`.

@@ -262,7 +262,8 @@ fn wait_for<T>(attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     wait_saying("waiting for another instep command to open or close the device", attempt)
 }
 
-fn wait_saying<T>(reason: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+/// [`wait_for`], which gives this `reason` if it takes long.
+pub fn wait_saying<T>(reason: &str, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
     let mut quiet_until = Some(Instant::now() + QUIET_WAIT);
     loop {
         signals::check()?;

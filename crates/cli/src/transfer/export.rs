@@ -49,7 +49,10 @@ impl Action for Export {
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
         // An import of records that is stopped sends its user here, to see whether its last batch is in.
-        let status = if self.records.is_some() { space.status_after_imports() } else { space.status() }?;
+        if self.records.is_some() && space.status_after_imports()?.is_none() {
+            note("warning: a write of an import has not ended, so its records may yet be added to these");
+        }
+        let status = space.status()?;
         let is_wanted = |ty: &str| self.ty.as_ref().map_or(status.types.contains(ty), |only| only.as_str() == ty);
         let wanted = if status.index_complete {
             Holdings::of(space, &status, is_wanted)

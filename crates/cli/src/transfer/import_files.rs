@@ -70,7 +70,8 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
     let (mut files, left_out) = find(folder, space.client.link.dir(), ty).context("nothing was imported")?;
     let types: BTreeSet<_> = files.iter().map(|file| file.ty.clone()).collect();
     let _turn = space.client.link.take_turn(Turn::Import)?;
-    ensure_selected(&space.status_after_imports()?, &types)?;
+    let unended = || failure(Code::TimedOut, "nothing was imported: a write of another import has not ended in 30 s");
+    ensure_selected(&space.status_after_imports()?.ok_or_else(unended)?, &types)?;
     if types.len() > TYPES_PER_SPACE {
         let message = format!("{} extensions are more types than a space can have; give --type", types.len());
         return Err(failure(Code::Invalid, message));

@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::{
-    fixture::{Cluster, JSON, Process},
+    fixture::{Api, Cluster, Device, JSON, Process},
     transfer::{Files, write_files},
 };
 
@@ -36,6 +36,33 @@ fn imports_at_once_make_each_file_once() {
     assert_eq!(device.run("ls").text().lines().count(), 500);
 }
 
+/// Begins a write of an import, which is held up by its `body` as it would be by a slow disk.
+fn begin_import(device: &Device, run: &Api, body: &str) -> TcpStream {
+    let mut write = TcpStream::connect(run.url.trim_start_matches("http://")).unwrap();
+    let line = format!("POST /v1/spaces/{}/batch HTTP/1.1\r\nauthorization: Bearer {}", device.space, run.token);
+    let headers = format!("host: device\r\n{}: 1\r\ncontent-length: {}", instep_api::IMPORT_HEADER, body.len());
+    write!(write, "{line}\r\n{headers}\r\nexpect: 100-continue\r\n\r\n").unwrap();
+    write.read_exact(&mut [0]).unwrap();
+    write
+}
+
+#[test]
+fn a_write_of_an_import_that_never_ends_holds_up_no_command_for_good() {
+    let cluster = Cluster::start();
+    let device = cluster.device("office", "--all");
+    write_files(&cluster.path("in"), &Files::from([("a.md".into(), b"a".into())]));
+    device.pipe("put - --type log", "{}").text();
+    device.sync();
+    let run = device.serve();
+    let _hung = begin_import(&device, &run, "{}");
+    thread::scope(|scope| {
+        scope.spawn(|| device.run("import in").fails(6, "another import has not ended"));
+        let export = device.command("export --records - --type log").output().unwrap();
+        assert_eq!((export.status.code(), &export.stdout[..]), (Some(0), &b"{}\n"[..]));
+        assert!(String::from_utf8_lossy(&export.stderr).contains("may yet be added"));
+    });
+}
+
 #[test]
 fn an_import_waits_for_a_write_that_a_stopped_one_has_left_with_the_device() {
     let cluster = Cluster::start();
@@ -43,14 +70,9 @@ fn an_import_waits_for_a_write_that_a_stopped_one_has_left_with_the_device() {
     write_files(&cluster.path("in"), &Files::from([("a.md".into(), b"a".into())]));
     device.sync();
     let run = device.serve();
-    // The write is held up here by its body, as it would be by a slow disk.
     let file = json!({"type": "md", "patch": {"$file": true, "path": "a.md"}, "bytes": "YQ=="});
     let body = json!({"writes": [file, {"type": "log", "patch": {}}]}).to_string();
-    let mut stopped = TcpStream::connect(run.url.trim_start_matches("http://")).unwrap();
-    let line = format!("POST /v1/spaces/{}/batch HTTP/1.1\r\nauthorization: Bearer {}", device.space, run.token);
-    let headers = format!("host: device\r\n{}: 1\r\ncontent-length: {}", instep_api::IMPORT_HEADER, body.len());
-    write!(stopped, "{line}\r\n{headers}\r\nexpect: 100-continue\r\n\r\n").unwrap();
-    stopped.read_exact(&mut [0]).unwrap();
+    let mut stopped = begin_import(&device, &run, &body);
     let mut again = Process::start(&mut device.command("import in"));
     let mut export = Process::start(&mut device.command("export --records - --type log"));
     thread::sleep(Duration::from_secs(3));
