@@ -65,6 +65,33 @@ def select_on_a_hung_disk_freezes_the_device(rig: Rig) -> Seen:
     return took == NEVER or answers < 2, f"an earlier write was saved {after(took)}; {answers} of 2 reads were answered"
 
 
+def _photo_on_a_hung_disk(rig: Rig, first: object) -> Seen:
+    """The write of `first` has hung for over 30 s. The control then writes an order, and no photo."""
+    rig.start()
+    tablet = rig.device("tablet")
+    rig.offline(tablet)
+    tablet.create("order", {"title": "axle"})
+    with tablet.faulty_fsyncs(HUNG):
+        aside(tablet.create, "order", {} if rig.is_control else first)
+        time.sleep(40)
+        content = {} if rig.is_control else os.urandom(20_000)
+        write = aside(tablet.call, "POST", f"{tablet.base}/objects?type=photo", content)
+        has_failed = waited(write.done, 15) != NEVER and "does not answer" in str(write.result())
+    return not has_failed, f"the next write {'failed' if has_failed else 'did not fail'}"
+
+
+@case(50)
+def photo_waits_for_a_disk_that_is_known_to_hang(rig: Rig) -> Seen:
+    """The first write to hang is a small one."""
+    return _photo_on_a_hung_disk(rig, {})
+
+
+@case(65)
+def hung_disk_goes_unnoticed_among_photos(rig: Rig) -> Seen:
+    """The first write to hang is a photo too."""
+    return _photo_on_a_hung_disk(rig, os.urandom(20_000))
+
+
 @case(20)
 def large_edit_freezes_reads_during_its_fsync(rig: Rig) -> Seen:
     """Each fsync takes 3 s, and the reads are in another space. In the control the bytes make a new object."""

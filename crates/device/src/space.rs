@@ -209,6 +209,9 @@ impl Space {
                     return Err(Error::TypeNotSelected(ty));
                 }
             }
+            if write.may_be_large() {
+                self.driver.read(instep_replica::Replica::check_disk_answers)?;
+            }
             let staged = write.stage(&self.driver.stager)?;
             if staged.contents.iter().any(instep_replica::Content::is_draft) {
                 self.driver.ensure_writable()?;

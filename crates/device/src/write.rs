@@ -114,6 +114,14 @@ impl<'a> Write<'a> {
         Ok(Staged { target: self.target, contents })
     }
 
+    /// Whether any of its content may need a file of its own.
+    pub(crate) fn may_be_large(&self) -> bool {
+        self.contents.iter().any(|content| match &content.source {
+            Source::Memory(bytes) => bytes.len() > limits::INLINE_PAYLOAD_BYTES,
+            Source::Reader(_) => true,
+        })
+    }
+
     /// Where it goes, if any of its content comes from a reader.
     pub(crate) fn streams_to(&self) -> Option<&Target> {
         self.contents.iter().any(|content| matches!(content.source, Source::Reader(_))).then_some(&self.target)

@@ -204,13 +204,19 @@ impl Core {
     /// Fails while fsyncs do or hang, so that writes which cannot be confirmed do not pile up.
     pub fn check_disk(&self) -> Result<()> {
         match &self.durability.failure {
-            None if self.durability.watch.is_some_and(|(_, watched)| watched >= HUNG_AFTER) => {
-                Err(Error::Storage(std::io::Error::new(std::io::ErrorKind::TimedOut, "the disk does not answer")))
-            }
-            None => Ok(()),
+            None => self.check_disk_answers(),
             Some(Failure { full: true, .. }) => Err(Error::StorageFull),
             Some(Failure { reason, .. }) => Err(Error::Storage(std::io::Error::other(reason.clone()))),
         }
+    }
+
+    /// Fails while fsyncs hang.
+    pub fn check_disk_answers(&self) -> Result<()> {
+        let Durability { failure, watch, .. } = &self.durability;
+        if failure.is_none() && watch.is_some_and(|(_, watched)| watched >= HUNG_AFTER) {
+            return Err(Error::Storage(std::io::Error::new(std::io::ErrorKind::TimedOut, "the disk does not answer")));
+        }
+        Ok(())
     }
 
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.

@@ -128,6 +128,11 @@ impl Replica {
         self.core.store.is_overflowing() && self.core.check_disk().is_ok()
     }
 
+    /// Fails while fsyncs hang. Ask before a [`Stager`] is given large content, whose own fsync would hang too.
+    pub fn check_disk_answers(&self) -> Result<()> {
+        self.core.check_disk_answers()
+    }
+
     /// Has the next `poll` tell of an fsync that has ended, without the slice of work that a `tick` would do first.
     pub fn collect_fsync(&mut self) {
         self.stirred = true;
