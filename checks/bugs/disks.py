@@ -61,6 +61,14 @@ class Ext4(Disk):
         self._make_image("mkfs.ext4", "-q", "-m0", f"-b{PAGE}", "-i8192")
         shell("mount", "-o", "loop", self.image, self.path)
 
+    def cut_power(self) -> None:
+        """Loses all that is only in the system's cache. Kill its processes first."""
+        written = self.image.with_suffix(".cut")
+        shell("cp", self.image, written)
+        self.unmount()
+        written.replace(self.image)
+        shell("mount", "-o", "loop", self.image, self.path)
+
 
 class Btrfs(Disk):
     def _make(self) -> None:

@@ -1,14 +1,16 @@
-"""A flipped bit in a device's commit log costs more than the write that it hits."""
+"""A flipped bit in a device's commit log, or a power cut, costs more than what it hits."""
 
 import json
 import os
+import shutil
 import time
 
 from catalogue import Seen, case
+from disks import Ext4
 from network import Link
 from processes import Device
 from rig import Rig
-from waits import need
+from waits import need, shell
 
 
 def _flip_last(device: Device, text: bytes) -> None:
@@ -90,3 +92,26 @@ def damage_to_an_old_commit_drops_new_writes_as_saved(rig: Rig) -> Seen:
     office.sync(30)
     saved, refused = sum(it["change"] in office.get(it["id"])["heads"] for it in written), tablet.status()["refused"]
     return saved + refused < 2, f"of the photo and the sign-off, {saved} are saved and {refused} refused"
+
+
+@case(15)
+def power_cut_empties_a_folder_that_was_just_restored(rig: Rig) -> Seen:
+    """Nodes share the code that this guards. In the control, `sync` follows the restore."""
+    rig.start()
+    disk, backup = rig.disk(Ext4, 128), rig.folder / "tablet.tar"
+    tablet = rig.device("tablet", disk=disk)
+    rig.offline(tablet)
+    tablet.create("photo", os.urandom(100_000))
+    tablet.stop()
+    shell("tar", "-C", disk.path, "-cf", backup, tablet.name)
+    shutil.rmtree(tablet.data)
+    shell("tar", "-C", disk.path, "-xf", backup)
+    if rig.is_control:
+        shell("sync", "-f", disk.path)
+    tablet.start()
+    tablet.create("order", {"done": True})
+    tablet.kill()
+    disk.cut_power()
+    verified, unsaved = rig.attempt("verify", tablet.data), rig.attempt("unsaved", "-d", tablet.data)
+    left = len(unsaved.out.splitlines())
+    return (verified.code, left) != (0, 2), f"{left} of 2 confirmed writes are left, and `verify` gives {verified.code}"

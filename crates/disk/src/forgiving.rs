@@ -68,6 +68,10 @@ impl Disk for ForgivingDisk {
         self.0.is_backdated(path)
     }
 
+    fn sync_if_copied(&self, witness: &str) -> io::Result<()> {
+        self.0.sync_if_copied(witness)
+    }
+
     fn room(&self) -> Room {
         self.0.room()
     }

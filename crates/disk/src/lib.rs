@@ -78,6 +78,12 @@ pub trait Disk: Debug + Send + Sync {
         Ok(false)
     }
 
+    /// Makes the whole locked directory durable, if another program may have put it there since the last call. The file
+    /// `witness`, which should seldom change, shows that.
+    fn sync_if_copied(&self, _witness: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Opens a file, creating it empty if it is missing.
     fn open_or_create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         match self.open(path) {

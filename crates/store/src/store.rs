@@ -6,7 +6,7 @@ use instep_disk::{Disk, Job};
 
 use crate::{
     Config, Error, Result, Side,
-    folder::{Folder, Upgrade},
+    folder::{FORMAT_PATH, Folder, Upgrade},
     index::{Index, Reach},
     indexing::Backlog,
     scrub::{Scrub, Suspects},
@@ -38,6 +38,10 @@ impl<S: Side> StoreOf<S> {
             Index::create(&folder, 0).and_then(|index| folder.write_format(Upgrade::Done).map(|()| (index, false)))
         })?;
         store.is_new = is_new;
+        // A full or failing disk must still open. The next opening tries again.
+        if let Err(error) = folder.disk.sync_if_copied(FORMAT_PATH) {
+            tracing::warn!(%error, "cannot make sure that the folder is on the disk");
+        }
         // Until this has succeeded, long histories are only slow.
         if let Err(error) = store.finish_upgrade() {
             tracing::warn!(%error, "cannot index the long histories yet");

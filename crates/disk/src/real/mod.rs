@@ -1,5 +1,6 @@
 //! A directory of the operating system's file system.
 
+mod copied;
 pub(crate) mod descriptors;
 mod identity;
 mod moved;
@@ -230,10 +231,11 @@ impl Disk for RealDisk {
     }
 
     fn is_backdated(&self, path: &str) -> io::Result<bool> {
-        // exFAT rounds both times to hundredths of a second.
-        const ROUNDING: std::time::Duration = std::time::Duration::from_millis(20);
-        let times = fs::metadata(self.root.join(path))?;
-        Ok(times.created().ok().zip(times.modified().ok()).is_some_and(|(born, written)| written + ROUNDING < born))
+        Ok(copied::is_backdated(&fs::metadata(self.root.join(path))?))
+    }
+
+    fn sync_if_copied(&self, witness: &str) -> io::Result<()> {
+        copied::sync_if_copied(&self.root, &self.place(witness)?)
     }
 
     fn room(&self) -> Room {

@@ -1,0 +1,20 @@
+# A power cut empties a folder that has just been restored
+
+**Found by** a model that checked a record of clients' requests.
+
+**Symptom.** A folder was put back with `tar`, and writes were confirmed in it. After a power cut 10 s later, its keys, `format` and payloads were empty. A device or node did not open again, or all three owners had lost every photo.
+
+**Cause.** Opening took the bytes of every file that it found for durable. That holds for files that instep has written, but `tar` and `cp` leave theirs in the system's cache for about 30 s.
+
+**Fix.** Opening a store makes the whole folder durable, unless it has done so before in this very folder. The lock file's time of modification notes that: it is set to an hour before the inode of `store/format` last changed, which no copy keeps.
+`rsync` may leave that file alone, and shows in a file of the index that is backdated and was born after the note.
+
+| not chosen | why |
+|---|---|
+| `syncfs` at every opening | Each command would wait for all other programs' writes. It is used only for a folder of over 1,000 files |
+| An fsync of each file at every opening | Even a clean file costs a flush of the disk's cache, and a folder can have millions |
+| The signs of a copy that nodes and devices already have | They need birth times, and a device's lasts until it has synced |
+
+**Cost.** The first opening of a new, copied or upgraded folder takes an fsync for each file, or one `syncfs`. If those fail it goes on with a warning, since a full disk has to open. Keys and cluster files outside the folder are not covered.
+
+**Tests.** `device_disk/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `a_folder_is_synced_once…` in `crates/disk`.
