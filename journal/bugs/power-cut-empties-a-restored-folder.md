@@ -15,6 +15,6 @@
 | An fsync of each file at every opening | Even a clean file costs a flush of the disk's cache, and a folder can have millions |
 | The signs of a copy that nodes and devices already have | They need birth times, and a device's lasts until it has synced |
 
-**Cost.** The first opening of a new, copied or upgraded folder takes an fsync for each file, or one `syncfs`. If those fail it goes on with a warning, since a full disk has to open. Keys and cluster files outside the folder are not covered.
+**Cost.** The first opening of a new, copied or upgraded folder takes an fsync for each file, or one `syncfs`. So does every opening on exFAT through FUSE, where the note does not hold. If those fail it goes on with a warning, since a full disk has to open. Keys and cluster files outside the folder are not covered.
 
 **Tests.** `device_disk/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `a_folder_is_synced_once…` in `crates/disk`.

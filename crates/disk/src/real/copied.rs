@@ -69,7 +69,10 @@ fn sync_tree(root: &Path) -> io::Result<()> {
         if paths.len() > FEW_FILES {
             // A folder at the top may be a link to another disk.
             #[cfg(any(target_os = "linux", target_os = "android"))]
-            return entries(root).try_for_each(|path| sync(&path, |file| Ok(rustix::fs::syncfs(file)?)));
+            return entries(root)
+                .filter(|path| path.is_symlink())
+                .chain([root.into()])
+                .try_for_each(|path| sync(&path, |file| Ok(rustix::fs::syncfs(file)?)));
         }
     }
     paths.iter().try_for_each(|path| sync(path, File::sync_all))
