@@ -1,9 +1,11 @@
 //! Taking back, from a log that was set apart, every readable change that the node has not got from its peers.
 //!
-//! If no other owner has lost data, that is at most a few unsaved changes, and nothing waits for it. Otherwise it may be
+//! If no other owner has lost data, that is at most a few unsaved changes, and no save waits for it. Otherwise it may be
 //! the only copy of saved ones. So such an owner cannot read this node before the first pass is over, and this node is
 //! not whole before it has made one with all that its peers had. Each further pass tries what did not fit, since a peer
 //! or a device may have brought its parents, and until the node is whole also what could not be read.
+
+mod salvageable;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -16,6 +18,7 @@ use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TreeId};
 use instep_store::{Entry, Logged, Offset, Result, SetApart, Ties};
 use instep_wire::{Now, Record};
+pub(crate) use salvageable::Salvageable;
 
 use crate::{
     Output,
@@ -66,6 +69,12 @@ struct Span {
     range: Range<Offset>,
 }
 
+impl Span {
+    fn was_saved(&self) -> bool {
+        self.range.end <= self.log.limits.saved
+    }
+}
+
 #[derive(Default)]
 struct Leftovers {
     spans: VecDeque<Span>,
@@ -113,6 +122,7 @@ impl Salvage {
             shared.counters.damaged_log_bytes += log.end;
         }
         shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
+        shared.salvageable = Salvageable::of(&logs);
         let left = Leftovers { spans, ..Leftovers::default() };
         Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
     }
@@ -155,6 +165,9 @@ impl Salvage {
             Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
         self.logged_to = shared.log.end();
         shared.note_stranded(&self.left.stranded);
+        if self.left.spans.iter().all(Span::was_saved) {
+            shared.salvageable = Salvageable::default();
+        }
         if shared.salvaged == Salvaged::NotYet {
             if unreadable_bytes > 0 && peers.may_have_lost_data() {
                 if shared.now < since + PATIENCE {
@@ -263,7 +276,6 @@ impl Changes {
     /// Logs those that the node lacks, if they fit. Returns whether any has to be tried again.
     fn take(&self, shared: &mut Shared, peers: &mut Peers, span: &Span, stranded: &mut Stranded) -> Result<bool> {
         let (place, me) = (shared.place(self.space), shared.me());
-        let was_saved = span.range.end <= span.log.limits.saved;
         if !shared.salvages(self.space) {
             // The node may yet come to own the space, or the handover need them.
             let may_own = place.is_holder(me) && !shared.ledger.is_dropped(self.space, 1);
@@ -285,7 +297,7 @@ impl Changes {
             return Ok(false);
         }
         // A node that is whole has all that was saved. The rest is still in its devices' outboxes.
-        if !was_saved {
+        if !span.was_saved() {
             return Ok(!peers.is_whole(me, &place));
         }
         let has_read_all = shared.ledger.layout.extra_lane().is_none()

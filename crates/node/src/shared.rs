@@ -16,7 +16,7 @@ use crate::{
     log::Log,
     message::{Message, View},
     restore::Birthmark,
-    salvage::Salvaged,
+    salvage::{Salvageable, Salvaged},
     second_look::SecondLook,
 };
 
@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     /// Set once the log is known to be damaged: when to set it apart at the latest.
     pub set_apart_by: Option<Now>,
     pub salvaged: Salvaged,
+    pub salvageable: Salvageable,
     /// Any of the log's payloads may be missing, whatever the ledger says.
     pub doubts_payloads: bool,
     /// How many changes this turn may take from devices, and from the peers together.

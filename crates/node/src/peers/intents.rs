@@ -94,6 +94,13 @@ pub(crate) trait Undecided {
     fn intents(&self, is_chosen: impl FnMut(SpaceId) -> bool) -> Vec<Intent>;
 }
 
+/// The batches of `peer`'s spaces that this node may yet log, from a device or from a log that it has set apart.
+fn own_intents(shared: &mut Shared, peer: NodeIndex, own: &impl Undecided) -> Option<Vec<Intent>> {
+    let mut all = own.intents(|space| shared.place(space).is_holder(peer));
+    all.extend(shared.salvageable.intents(|space| shared.peek_place(space).is_holder(peer))?);
+    Some(all)
+}
+
 impl Peers {
     /// Has the next `Ping` to each co-owner name these batches.
     pub fn announce<I: Iterator<Item = Intent>>(
@@ -157,7 +164,7 @@ impl Peers {
         let Some(shipper) = self.shippers.get_mut(&lane) else { return 0 };
         if shipper.renewal.is_none_or(|(_, at)| shared.now >= at + HEARTBEAT / 2) {
             shipper.renewal = Some((ping, shared.now));
-            intents.add(shared.me(), Some(own.intents(|space| shared.place(space).is_holder(lane.0))));
+            intents.add(shared.me(), own_intents(shared, lane.0, own));
         }
         if !intents.is_empty() {
             shared.send(shipper.conn, &Message::Intents(intents));
@@ -228,9 +235,9 @@ impl Peers {
                 answer.add(*node, heard.overflowed.is_none().then(named));
             }
             asked.sort_unstable();
-            let mut own = own.intents(|space| shared.place(space).is_holder(peer));
-            own.retain(|intent| asked.binary_search(intent).is_ok());
-            answer.add(shared.me(), Some(own));
+            let mut own = own_intents(shared, peer, own);
+            own.iter_mut().for_each(|own| own.retain(|intent| asked.binary_search(intent).is_ok()));
+            answer.add(shared.me(), own);
         }
         answer
     }
@@ -255,6 +262,9 @@ impl Peers {
         };
         if answers().next().is_none() || !self.is_clear(shared, &place) {
             return Prospect::Unknown;
+        }
+        if shared.salvageable.has(space, intent) {
+            return Prospect::Some(me);
         }
         // An owner that was away while it lost the space keeps its records, and ships them if it has the space back by its return.
         let is_unread = |node: &NodeIndex| !place.is_holder(*node) && self.renewed(shared, *node) == 0;

@@ -21,7 +21,11 @@ struct Stranded {
 impl Stranded {
     /// Only the owners at the places of `witnesses` hear the absent one's round.
     fn new(bytes: Option<usize>, witnesses: &[usize]) -> Self {
-        let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
+        Self::among(cluster(Options::large(5)), bytes, witnesses)
+    }
+
+    fn among(cluster: (World, SpaceId, [Host; 3]), bytes: Option<usize>, witnesses: &[usize]) -> Self {
+        let (mut world, space, [absent, others @ ..]) = cluster;
         let tablet = world.join(space, &["order"]);
         world.reach_only(tablet, absent);
         world.sync(tablet);
@@ -220,6 +224,38 @@ fn it_is_refused_for_good_once_that_owner_has_learnt_that_the_space_has_moved() 
     story.world.start(story.absent);
     story.world.settle();
     assert!(story.is_refused(story.write) && !story.world.is_saved(story.write));
+}
+
+#[test]
+fn it_waits_at_each_owner_while_it_lies_in_a_log_that_is_set_apart() {
+    for (asked, others_restart) in (0..3).flat_map(|asked| [(asked, false), (asked, true)]) {
+        let options =
+            Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(5) };
+        let (mut world, space, owners) = cluster(options);
+        let office = world.join(space, &["order"]);
+        let earlier = world.create(office, "order").change;
+        world.sync(office);
+        let mut story = Stranded::among((world, space, owners), None, &[0, 1]);
+        let (world, absent) = (&mut story.world, story.absent);
+        world.set_paused(absent, false);
+        world.run_for(secs(2));
+        world.crash(absent, Crash::Kill);
+        assert!(world.is_durable_on(story.write, absent));
+        world.spoil_record(absent, earlier);
+        assert!(!world.verify_disk(absent).is_empty());
+        world.heal();
+        world.isolate(story.tablet);
+        world.hold_jobs(absent, Some("read an old log"));
+        world.start(absent);
+        world.wait_until("it sets its log apart", secs(10), |world| world.has_set_apart(absent));
+        world.run_for(secs(5));
+        for node in story.others.into_iter().filter(|_| others_restart) {
+            world.crash_for(node, Crash::Kill, secs(1));
+        }
+        story.offer_to(owners[asked]);
+        story.world.hold_jobs(absent, None);
+        story.see_it_saved();
+    }
 }
 
 #[test]
