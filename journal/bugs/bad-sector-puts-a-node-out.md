@@ -11,7 +11,7 @@ An extent began at any offset of the log, so each of its pages lay in two blocks
 
 **What failed.** Writing the page whole passed on the simulated disk and did nothing on a real one, which wrapped the error of a write and so hid its number. Only the faulty block device showed that.
 
-**Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. Past that the node refills, and is then aligned.
+**Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. Past that the node refills, and is then aligned. `parity::a_copy_that_0_7_0_began_inside_a_page…` in `crates/store` is expected to fail.
 
 **Cost.** Up to 4 KiB of log for each copy.
 

@@ -64,6 +64,37 @@ fn more_is_left_as_damage_and_keeps_its_parity_for_when_some_reads_again() {
     assert!(disk.read(LOG).unwrap().unwrap() == sound);
 }
 
+/// Zeroes scattered `pages` in one stripe of a copy. As in 0.7.0, no padding parts it from the `earlier` records.
+fn assert_unpadded_copy_is_mended(earlier: u64, pages: u64) {
+    let (disk, copy) = (SimDisk::new(0), covered().1);
+    let mut store = open(&disk);
+    append(&mut store, earlier, "y");
+    let start = store.log_end();
+    drop(store);
+    let extent = format!("store/log/extent-{start:016}-{:016}", start + copy.len() as u64);
+    disk.replace(&extent, &copy).unwrap();
+    let store = open(&disk);
+    assert_eq!((sweep(&store).covered, sound_records(&store)), (store.log_end(), earlier as usize + 800));
+
+    let file = disk.open(&extent).unwrap();
+    (0..pages).for_each(|page| file.write_at((10 + 20 * page) * BLOCK, &[0; BLOCK as usize]).unwrap());
+    assert_eq!(sweep(&store).damaged, [], "parity does not mend {pages} pages");
+    assert!(disk.read(&extent).unwrap().unwrap() == copy);
+}
+
+#[test]
+fn a_copy_bears_eight_bad_pages_in_a_stripe_if_it_begins_at_a_page_and_four_if_not() {
+    assert_unpadded_copy_is_mended(0, 8);
+    assert_unpadded_copy_is_mended(1, 4);
+}
+
+/// An open bug: see journal/bugs/bad-sector-puts-a-node-out.md.
+#[test]
+#[should_panic(expected = "parity does not mend 5 pages")]
+fn a_copy_that_0_7_0_began_inside_a_page_bears_eight_too() {
+    (5..=8).for_each(|pages| assert_unpadded_copy_is_mended(1, pages));
+}
+
 #[test]
 fn a_sweep_renews_damaged_parity() {
     let (disk, _) = covered();
