@@ -6,9 +6,13 @@
 
 **Fix.** A node that is upgraded with its data kept counts the upgrade as an opening. A restored one does not, so its backup is late in an upgraded cluster.
 
-**Found in the fix,** by a model testing it. A folder that was only moved at the upgrade counted as late too, and closed a space that another owner had yet to hear of. After a restore, peers remember a boot that no earlier backup has. So a folder that has the boot which a peer remembers now counts the upgrade as seen.
-Letting the owner first read the third one would also do, but it would have to keep the backup's records out meanwhile, for all their spaces.
+**Open,** found by a model testing the fix. A folder that was only moved at the upgrade counts as late too, and closes a space that another owner has yet to hear of, until `cluster open`.
+
+| considered | why not |
+|---|---|
+| a folder is not late if it has the boot that a peer remembers | that was tried, and [let a revoked device in](two-late-backups-vouch-for-each-other.md) |
+| the owner first reads the third one | it would have to keep the backup's records out meanwhile, for all their spaces |
 
 **Cost.** Such a backup hands over all that its node no longer owns, and a removed node's is listed until `cluster open`. One that adds nothing closes nothing, unless an owner has been away since before one of its spaces was made.
 
-**Tests.** `upgrades::a_space_that_a_restore_under_0_7_0_has_lost…` and `a_folder_that_is_moved_at_the_upgrade…` in `crates/node/tests`.
+**Tests.** `upgrades::a_space_that_a_restore_under_0_7_0_has_lost…` and `a_folder_that_is_moved_at_the_upgrade…`, which is expected to fail, in `crates/node/tests`.

@@ -409,6 +409,61 @@ fn a_node_that_loses_its_disk_while_it_is_leaving_starts_again_and_saves() {
     shell.run(&format!("space grant old {} --role reader {ACCESS}", generate_key().id()));
 }
 
+/// Starts nodes 0 to 2 on a replacement of node 2 that cannot end, since its successor does not run.
+fn replacing_node_2(shell: &Shell, start: impl Fn(usize) -> Running) -> ([Running; 3], impl Sized) {
+    let (nodes, (port, address)) = ([0, 1, 2].map(start), reserve_port());
+    shell.run("cluster status c --wait 30");
+    in_shell(shell, "cp -a c before");
+    shell.run(&format!("cluster replace-node c 2 --address {address} --no-wait"));
+    until_status_has(shell, 3, ", copied ");
+    (nodes, port)
+}
+
+fn until_status_has(shell: &Shell, count: usize, text: &str) {
+    let status = || String::from_utf8(shell.command("cluster status c").output().unwrap().stdout).unwrap();
+    wait_for(text, || (status().matches(text).count() == count).then_some(()));
+}
+
+#[test]
+fn a_map_command_ends_although_the_node_that_leaves_is_cut_off_from_the_others() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let ([_staying @ .., leaver], _port) = replacing_node_2(&shell, &start);
+    drop(leaver);
+    let _new = start(3);
+    shell.run("cluster replace-node c 2");
+    let ((_unused, nowhere), map) = (reserve_port(), read_cluster(&shell.path("c/cluster.toml")).unwrap());
+    let routes = Vec::from_iter(map.nodes.iter().map(|node| format!("--route {}={nowhere}", node.address))).join(" ");
+    let spawn = |line: &str| Running { child: shell.command(line).spawn().unwrap(), nodes: Vec::new() };
+    let _leaver = spawn(&format!("node run --cluster c/cluster.toml --key c/node-2.key --data d2 {routes}"));
+    let before = read_cluster(&shell.path("before/cluster.toml")).unwrap();
+    let client = instep_net::Client::new(instep_net::read_key(&shell.path("c/admin.key")).unwrap(), map);
+    wait_for("it to answer", || ask(&client, &before.nodes[2], &AdminRequest::Status)?.transition);
+    let mut command = spawn("cluster replace-node before 2");
+    assert!(wait_for("the command to end", || command.child.try_wait().unwrap()).success());
+}
+
+#[test]
+fn a_loss_is_accepted_for_the_node_that_is_named_alone_and_even_if_its_removal_had_ended_before_a_restore() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let (mut nodes, _port) = replacing_node_2(&shell, &start);
+    assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
+    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    let _survivors = [0, 1].map(&start);
+    until_status_has(&shell, 2, "only copy");
+    in_shell(&shell, "echo 'removed, not replaced' | tee c/node-7.removed >c/node-2.removed");
+    shell.run("cluster remove-node c 7 --accept-loss --no-wait");
+    // A node that has been given up is passed over only once its links have had time to come up.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(shell.run("cluster status c").matches("only copy").count(), 2, "another node has been given up");
+
+    shell.fails(1, "cluster replace-node c 2 --no-wait", "node 2 has been removed");
+    shell.run("cluster replace-node c 2 --accept-loss --no-wait");
+    until_status_has(&shell, 0, "only copy");
+    assert_eq!(fs::read_to_string(shell.path("c/node-2.removed")).unwrap(), "removed, not replaced\n");
+}
+
 #[test]
 fn the_key_of_a_replaced_node_does_not_take_its_successors_address() {
     let shell = Shell::new();
@@ -557,8 +612,11 @@ fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
     let _nodes = [0, 1, 2].map(|node| restore(&shell, node));
     shell.run("cluster status c --wait 30");
     shell.fails(1, "cluster open c", "node 1 had been replaced");
+    // The first successor's key is on its machine alone, which may be in other hands.
+    in_shell(&shell, "rm c/node-3.key");
     shell.run(&format!("{replace} --no-wait"));
-    let _new = start(3);
+    assert_eq!(read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes[2].index, 4, "a number is used again");
+    let _new = start(4);
     shell.run(&replace);
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
 }

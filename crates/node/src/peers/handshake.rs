@@ -133,7 +133,6 @@ impl Peers {
         let lane = self.agreed_lane(shared, id, follow).filter(|_| follow.wants_inventory);
         // A copy does not wait for the stream, and must bring no space that has yet to be closed.
         if lane.is_some() && shared.ledger.losses.own.is_some_and(|own| own.is_certain) {
-            shared.trace_upgraded_folder(follow.witnessed);
             shared.send(conn, &self.losses_to_tell(shared));
         }
         lane.map(|lane| shared.send(conn, &Message::Inventory(inventory(shared, lane)))).is_some()
@@ -188,7 +187,6 @@ impl Peers {
     /// peer that goes on remembering it does not start another.
     fn check_witness(&mut self, shared: &mut Shared, witnessed: Option<Position>) {
         shared.ledger.unmet_boots = 0;
-        shared.trace_upgraded_folder(witnessed);
         let Some(lost) = witnessed.filter(|durable| shared.resolve(durable) != Some(durable.offset)) else { return };
         // After an earlier loss, a boot that the node does not know may be from before that, and long made up for.
         let is_certain = shared.ledger.lost_boots.is_empty() || shared.resolve(&lost).is_some();

@@ -271,7 +271,7 @@ impl Losses {
     }
 
     /// Up to 0.7.0 nothing recorded an opening, so any backup of that time may be from before one. So the upgrade counts as an
-    /// opening, under one name for all nodes. This notes that the disk has missed none before that.
+    /// opening, under one name for all nodes. Only a disk without a loss may note it, whatever a peer says of that disk.
     pub fn note_upgrade(&mut self) {
         self.open(std::iter::once(LossId(0).beside(b"upgrade")));
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use instep_model::{ChangeId, ClusterMap, DeviceId, NodeIndex, SpaceId};
-use instep_wire::{Now, Position};
+use instep_wire::Now;
 
 use super::{LossId, Losses, OwnLoss};
 use crate::{
@@ -39,15 +39,6 @@ impl Shared {
             it if *it == layout.target().signature => self.peek_place(space).new,
             _ => map.owners(&space),
         })
-    }
-
-    /// After a restore, peers remember a boot that no backup from before it has. So a folder of 0.7.0 that has the boot which
-    /// a peer has `witnessed` has missed no opening, even if it has been moved or copied back.
-    pub fn trace_upgraded_folder(&mut self, witnessed: Option<Position>) {
-        let is_known = |position: Position| position.boot != self.boot() && self.resolve(&position).is_some();
-        if self.ledger_file.was_old && witnessed.is_some_and(is_known) {
-            self.ledger.losses.note_upgrade();
-        }
     }
 
     /// The name that this node's loss has, or would have.

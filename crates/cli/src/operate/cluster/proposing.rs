@@ -18,6 +18,8 @@ use crate::output::note;
 pub const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// How long a node that has just started may wait for a peer, before that is held against retiring the peer.
 pub const STARTING: Duration = Duration::from_secs(3);
+/// How long a node gets to hear that it has left, once the others have finished without it.
+const PARTING: Duration = Duration::from_secs(10);
 
 /// Waits until no other command of this folder is between its look at the cluster and its proposal. They would pick the
 /// same number for their new nodes, and overwrite each other's cluster file. The turn lasts as long as the file is open.
@@ -128,7 +130,9 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
             Ok(()) => went_well_at = Instant::now(),
         }
         let statuses = || survey.answers().map(|answer| &answer.status);
-        let moving: Vec<_> = statuses().filter_map(|status| status.transition.as_ref()).collect();
+        // One that is leaving may be cut off, and report an earlier stage for good.
+        let staying = statuses().filter(|status| leavers.iter().all(|leaver| leaver.index != status.index));
+        let moving: Vec<_> = staying.filter_map(|status| status.transition.as_ref()).collect();
         let arrived = statuses()
             .filter(|status| status.confirmed && status.map.version >= target.version && status.transition.is_none());
         let down: Vec<_> =
@@ -157,8 +161,9 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
     }
 }
 
-/// Waits until the node says that it has left, or does not answer.
+/// Gives the node time to hear that it has left. It goes by two nodes at the last stage, and the caller has seen those.
 async fn see_off(client: &Client, leaver: &NodeInfo) {
+    let deadline = Instant::now() + PARTING;
     while let Some(status) = status_of(client, leaver).await {
         if status.removed {
             if status.damaged_trees > 0 {
@@ -169,6 +174,12 @@ async fn see_off(client: &Client, leaver: &NodeInfo) {
                 ));
             }
             return;
+        }
+        if Instant::now() >= deadline {
+            return note(format_args!(
+                "warning: node {} has not heard that it has left, and the others have finished without it; keep its folder",
+                leaver.index
+            ));
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }

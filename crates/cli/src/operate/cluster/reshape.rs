@@ -151,15 +151,10 @@ impl Command<'_> {
             // A rival would take that one's place, or lose its own. But the nodes may be unable to choose at all until
             // the loss is accepted.
             None if !proposals.is_empty() => {
-                if let Some(leaver) = self.reshape.leaver().filter(|_| self.accept_loss) {
-                    for (node, _) in survey.nodes.values().filter(|(_, answer)| answer.is_ok()) {
-                        // The next step asks again.
-                        _ = ask(self.client, node, &AdminRequest::GiveUp(leaver)).await;
-                    }
-                }
+                self.give_up_if_asked(survey).await;
                 return Ok(None);
             }
-            None => self.successor(newest)?,
+            None => self.successor(survey, newest)?,
         };
         let request = self.request(&target);
         match propose(self.folder, self.client, survey, &request, self.reshape.retires(), newcomer).await {
@@ -169,6 +164,15 @@ impl Command<'_> {
             Err(error) => return Err(error),
         }
         Ok(None)
+    }
+
+    /// Accepts the loss of the node that was named, and of no other. It is enough that one node hears.
+    async fn give_up_if_asked(&self, survey: &Survey) {
+        if let Some(leaver) = self.reshape.leaver().filter(|_| self.accept_loss) {
+            for (node, _) in survey.nodes.values().filter(|(_, answer)| answer.is_ok()) {
+                _ = ask(self.client, node, &AdminRequest::GiveUp(leaver)).await;
+            }
+        }
     }
 
     fn request(&self, map: &ClusterMap) -> AdminRequest {
@@ -186,21 +190,29 @@ impl Command<'_> {
             failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
         );
         // With an address, the map shows whether a node has taken its place.
-        ensure!(
-            !matches!(self.reshape, Reshape::Replace(_, None))
-                || Retirement::of(self.folder, index) != Some(Retirement::Removed),
-            "nothing was changed: node {index} has been removed, and none has taken its place; `add-node` adds one"
-        );
-        note(format_args!("Node {index} is already out of the map."));
+        let lacks_successor = matches!(self.reshape, Reshape::Replace(_, None))
+            && Retirement::of(self.folder, index) == Some(Retirement::Removed);
+        if lacks_successor {
+            let state = format!("node {index} has been removed, and none has taken its place; `add-node` adds one");
+            // Backups from during the removal bring back a cluster that waits for it.
+            let is_awaited =
+                survey.in_force().is_some_and(|map| map.node(index).is_some()) || ensure_spare(survey, index).is_err();
+            ensure!(self.accept_loss && is_awaited && survey.answer(index).is_none(), "nothing was changed: {state}");
+            note(format_args!("warning: {state}"));
+        } else {
+            note(format_args!("Node {index} is already out of the map."));
+        }
         if survey.is_changing() {
-            // The change may be waiting for it, and the loss be accepted only now.
-            propose(self.folder, self.client, survey, &self.request(newest), self.reshape.retires(), None).await?;
+            let retires = self.reshape.retires().filter(|_| !lacks_successor);
+            propose(self.folder, self.client, survey, &AdminRequest::Propose(newest.clone()), retires, None).await?;
+            // The change may be waiting for it, and the loss be accepted only now. It may also be another node's change.
+            self.give_up_if_asked(survey).await;
         }
         Ok(())
     }
 
     /// The map to follow `newest`, and the key of its new node if that has yet to be stored.
-    fn successor(&self, newest: &ClusterMap) -> Result<(ClusterMap, Option<(NodeIndex, SecretKey)>)> {
+    fn successor(&self, survey: &Survey, newest: &ClusterMap) -> Result<(ClusterMap, Option<(NodeIndex, SecretKey)>)> {
         let leaver = self.reshape.leaver();
         let place = match &self.reshape {
             Reshape::Add(place) => Some(place.clone()),
@@ -213,19 +225,24 @@ impl Command<'_> {
         let mut nodes: Vec<_> = newest.nodes.iter().filter(|node| Some(node.index) != leaver).cloned().collect();
         let mut newcomer = None;
         if let Some(place) = place {
-            let key = generate_key();
-            let node = node_at(&place, unused_index(self.folder, newest)?, key.id())?;
+            let (key, file) = (generate_key(), read_cluster(&self.folder.cluster_file())?);
+            let index = unused_index(self.folder, newest)?.max(unused_index(self.folder, &file)?);
+            let node = node_at(&place, index, key.id())?;
             if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
                 return Err(bad_input(format!("{} is the address of node {}", there.address, there.index)));
             }
-            // The file's map may have lost to a rival, or been forgotten in a restore. Its new node may be running already.
-            let file = read_cluster(&self.folder.cluster_file())?;
-            let is_pending = file.succeeds(newest) || self.announced.as_ref().is_some_and(|(map, _)| *map == file);
+            // The file's map may have lost to a rival, or been forgotten, and its new node may be running already. But after
+            // a restore it may have been in force, and that node's key have been lost with its machine.
+            let may_be_restored = !survey.closure().is_empty() || survey.answers().any(|it| it.status.has_loss);
+            let is_pending = |last: &NodeInfo| {
+                self.announced.as_ref().is_some_and(|(map, _)| *map == file)
+                    || file.succeeds(newest) && (!may_be_restored || survey.answer(last.index).is_some())
+            };
             let is_alike = |last: &&NodeInfo| {
                 (&last.address, &last.zone) == (&node.address, &node.zone)
                     && newest.nodes.iter().all(|other| other.index < last.index)
             };
-            let earlier = file.nodes.last().filter(|last| is_pending && is_alike(last)).cloned();
+            let earlier = file.nodes.last().filter(|last| is_pending(last) && is_alike(last)).cloned();
             newcomer = earlier.is_none().then_some((node.index, key));
             nodes.push(earlier.unwrap_or(node));
         }

@@ -639,14 +639,20 @@ fn the_nodes_of_a_lost_map_leave_a_restored_cluster_that_has_begun_an_era() {
     spaces.into_iter().for_each(|space| assert_eq!(cluster.read(1, space), Ok(3)));
 }
 
-#[test]
-fn the_nodes_of_one_zone_share_no_space_and_are_restored_together_with_nothing_closed() {
+/// Four nodes, of which the first two share a zone, and so no space.
+pub(super) fn with_two_in_one_zone() -> Cluster {
     let mut cluster = Cluster::cold(4, 0);
     let zoned = |node: usize| NodeInfo { zone: ["east", "east", "west", ""][node].into(), ..info(node) };
     cluster.map = ClusterMap::new(&admin(), (0..4).map(zoned).collect()).unwrap();
     (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
     (0..4).for_each(|node| cluster.start(node));
     cluster.until_ready();
+    cluster
+}
+
+#[test]
+fn the_nodes_of_one_zone_share_no_space_and_are_restored_together_with_nothing_closed() {
+    let mut cluster = with_two_in_one_zone();
     let backups = cluster.back_up();
     for (restored, closes) in [([0, 1], false), ([1, 2], true)] {
         cluster.restore(&restored, &backups);
