@@ -74,6 +74,14 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
             report.add(format!("bytes {offset} to {end} of the log fail their checksum"));
             is_damaged = true;
         }
+        // A removed node's folder serves as a backup. Nothing says which payloads it had yet to fetch when it left.
+        if ledger.is_removed()
+            && let Some((key, _)) = large_payload(&entry)
+            && let Err(error) = files.verify(&key)
+            && error.kind() != ErrorKind::NotFound
+        {
+            report.add(format!("a payload of object {} cannot be read, and this node has left: {error}", key.tree));
+        }
         let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(&mut places, key.space, end));
         let Some((key, Err(error))) = live.map(|(key, _)| (key.clone(), files.verify(&key))) else { continue };
         // The third copy of a payload follows its change, so a recent one may not be here yet.

@@ -82,3 +82,31 @@ fn a_space_that_a_new_index_has_left_out_and_that_comes_back_is_indexed_once() {
     cluster.run(seconds(2));
     assert_eq!(instep_node::verify(cluster.machines[1].disk.snapshot().shared()).unwrap().problems, [""; 0]);
 }
+
+fn verify_a_removed_node_after(harm: impl FnOnce(&SimDisk, &str)) {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.create_space("depot");
+    let node = cluster.owners(space)[0];
+    let photo = cluster.write(node, space, 1, 100_000).remove(0);
+    cluster.run(seconds(2));
+    let staying = Vec::from_iter((0..4).filter(|other| *other != node));
+    cluster.propose(staying[0], &staying);
+    cluster.until_changed();
+    let file = cluster.payload_file(node, &photo).unwrap();
+    let backup = cluster.back_up().remove(node);
+    let problems = || instep_node::verify(backup.snapshot().shared()).unwrap().problem_count;
+    assert!(cluster.status(node).removed && problems() == 0);
+    harm(&backup, &file);
+    assert_eq!(problems(), 1, "the folder is called sound");
+}
+
+#[test]
+fn verify_finds_a_damaged_payload_in_the_folder_of_a_removed_node() {
+    verify_a_removed_node_after(|disk, file| disk.shared().open(file).unwrap().write_at(50_000, b"damage").unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the folder is called sound")]
+fn verify_finds_a_missing_payload_in_the_folder_of_a_removed_node() {
+    verify_a_removed_node_after(|disk, file| disk.shared().remove(file).unwrap());
+}
