@@ -38,3 +38,25 @@ Times are in milliseconds. The crowd's are the median, the p99 and the slowest.
 - No run broke a promise. The crowd's p99 is 0.15 to 0.7 s later in each pair, and a median save 3 to 5 ms longer.
 - In the worst run the host held back the machine's processors for 26 s, against 7 s in its pair.
 - The selected types took 1.9 to 2.0 s at the median in all six.
+
+## After each `Ping` came to name its batches
+
+| seed | 0.7.0: crowd | median, p99 and longest save | 123bbcb: crowd | median, p99 and longest save |
+|---|---|---|---|---|
+| 1 | 5454, 6177, 7043 | 13, 353, 1097 | 5451, 6376, 6596 | 17, 237, 613 |
+| 2 | 5069, 5713, 6368 | 14, 165, 530 | 5107, 5659, 6449 | 18, 131, 386 |
+| 3 | 5053, 5592, 6253 | 13, 94, 4666 | 5062, 5609, 5935 | 17, 173, 425 |
+
+The nodes took 210, 213 and 212 core-seconds with 0.7.0, and 213, 219 and 213 with the other. No run broke a promise.
+
+## With a node that falls silent
+
+The same, with `workloads/targets/headline-silent.toml`.
+
+| seed | 0.7.0: crowd | median, p99 and longest save | 0b7b777: crowd | median, p99 and longest save |
+|---|---|---|---|---|
+| 1 | 5217, 6654, 9401 | 14, 144, 944 | 5438, 6984, 7689 | 17, 280, 1271 |
+| 2 | 5009, 6161, 9205 | 13, 99, 4630 | 5023, 6083, 6674 | 15, 127, 989 |
+| 3 | 5050, 6421, 9281 | 13, 98, 4499 | 5075, 6432, 7056 | 16, 181, 977 |
+
+The returns of over 9 s are gone, and the longest save is within the promised 1.3 s, once by only 29 ms. In that run the host held back the processors for 21 s, against 5 s in its pair.

@@ -49,3 +49,9 @@ that the saved ones can be written to, that a wiped owner refills, and that a ne
 
 That case once failed on a loaded machine, where the new device took 40 s. Work that grows with the square of the types was suspected, since each of a device's turns goes over all of them. But a turn takes in all that has come, so a slower one is also a rarer one.
 A new device used 0.6 core-seconds for 2,000 types, 1.5 for 4,000, 2.0 for 6,000 and 4.3 for 9,000. With the nodes and the device on one busy core, 6,000 took 4.1 to 5.3 s in ten runs. The 40 s did not show again, and their cause is not known.
+
+## A first sync among 9,000 types is slow
+
+`large_data/space_past_the_limit_on_types…` gives a new device 60 s. It has twice failed on a machine that had two to four times more work than cores.
+In one profile, on a busy machine, that sync took 13 s, and 6.5 core-seconds of the device's thread. The top entries were lookups by type, since each turn of a space goes through all its types.
+So the time seems to grow faster than their number. Neither the code nor the case was changed.
