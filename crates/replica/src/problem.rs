@@ -225,7 +225,10 @@ impl Space {
             let held =
                 (self.syncs.hold_the_feed() && self.meter.lag.withheld.is_some()).then_some(Problem::HeldForSync);
             let full = self.offers.lacks_room_for().map(Problem::ClusterFull);
-            return full.or(held).or(awaited).or_else(|| self.meter.lag.slowness.clone());
+            // Asking for it again brings a few bytes each time, which pass for progress.
+            let lacked = self.lacked.overdue(core.clock.now).filter(|key| self.pending(core, &key.ty) > 0);
+            let slowness = self.meter.lag.slowness.clone().or(lacked.map(|_| Problem::NotArriving));
+            return full.or(held).or(awaited).or(slowness);
         }
         if core.links.is_up() {
             let is_not_served = self.route.has_tried_all() && self.route.has_asked_in_vain;

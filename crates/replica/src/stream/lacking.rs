@@ -21,13 +21,20 @@ struct Watched {
     /// Since when this node has lacked it, and how many were left before.
     since: Now,
     left: u32,
+    has_come: bool,
 }
 
 impl Lacking {
     /// Notes that the node lacks a payload, and says whether it is time to leave it.
     pub fn is_too_long(&mut self, key: &PayloadKey, now: Now) -> bool {
         self.0.take_if(|watched| now >= watched.missed_at + FORGOTTEN_AFTER);
-        let watched = self.0.get_or_insert_with(|| Watched { key: key.clone(), missed_at: now, since: now, left: 0 });
+        let watched = self.0.get_or_insert_with(|| Watched {
+            key: key.clone(),
+            missed_at: now,
+            since: now,
+            left: 0,
+            has_come: false,
+        });
         if watched.key != *key {
             return false;
         }
@@ -37,5 +44,15 @@ impl Lacking {
             (watched.since, watched.left) = (now, watched.left + 1);
         }
         is_too_long
+    }
+
+    pub fn note_arrival(&mut self, key: &PayloadKey) {
+        self.0.iter_mut().for_each(|watched| watched.has_come |= watched.key == *key);
+    }
+
+    /// The payload for which a node has been left, if it is still missed.
+    pub fn overdue(&self, now: Now) -> Option<&PayloadKey> {
+        let watched = self.0.as_ref().filter(|it| it.left > 0 && !it.has_come && now < it.missed_at + FORGOTTEN_AFTER);
+        watched.map(|watched| &watched.key)
     }
 }

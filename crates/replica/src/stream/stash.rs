@@ -277,6 +277,7 @@ impl Space {
 
     /// Stores what waited for a payload.
     pub fn payload_arrived(&mut self, core: &mut Core, key: &PayloadKey) -> Result<()> {
+        self.lacked.note_arrival(key);
         let stub = self.look_up(core, &key.ty, TreeRef::Id(key.tree))?;
         let Some(mut stub) = stub.filter(|_| self.wants(&key.ty, key.tree)) else {
             self.reclaim.note(&key.ty, !self.joined.selection.contains(&key.ty));

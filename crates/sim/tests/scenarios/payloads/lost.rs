@@ -5,6 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use instep_disk::Disk;
 use instep_model::{NodeIndex, Role};
 use instep_node::{Wait, WaitCause};
+use instep_replica::Problem;
 use instep_sim::{Crash, Host, Options, World, secs};
 use instep_wire::ToDevice;
 
@@ -165,4 +166,26 @@ fn an_old_disk_that_recalls_a_loss_does_not_give_up_a_payload_that_has_come_back
     assert_eq!(world.run_until(secs(30), goes_on), None, "the payload is given up");
     world.start(c);
     world.wait_until("it is back again", secs(60), |world| copies(world, change, &[a, c]) == 2);
+}
+
+#[test]
+fn a_device_that_waits_for_a_lost_payload_says_that_it_is_not_arriving() {
+    let (mut world, space, owners) = cluster(Options::large(6));
+    let camera = world.join(space, &["photo"]);
+    saved_photo(&mut world, camera, 20_000);
+    world.settle();
+    world.crash(camera, Crash::Kill);
+    restore_without_payloads(&mut world, owners);
+    let office = world.join(space, &["photo"]);
+    world.start_sync(office).unwrap();
+    world.run_for(secs(15));
+    for _ in 0..400 {
+        world.run_for(secs(1));
+        // It may be between two nodes.
+        world.wait_until("it says so", secs(1), |world| world.status(office).problem == Some(Problem::NotArriving));
+    }
+    world.start(camera);
+    world.wait_until("it has come", secs(60), |world| world.status(office).counts.pending == 0);
+    assert_eq!(world.status(office).problem, None);
+    world.settle();
 }
