@@ -1,9 +1,13 @@
 //! A connection's sessions and requests.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
-use instep_wire::{Channel, ConnId, Fetch, Now, PayloadMessage, ToDevice, ToNode};
+use instep_wire::{Channel, ConnId, End, Fetch, Now, PayloadMessage, ToDevice, ToNode, limits::CHANNELS};
 
 use super::{depth::Depth, sessions::Sessions};
 use crate::{
@@ -28,6 +32,8 @@ pub(crate) struct Connection {
     /// The latest map that it is known to have.
     map_version: u64,
     pub sessions: Sessions,
+    /// Why started streams have ended, until the device closes them. One that waits for places hears it only in that answer.
+    pub ends: BTreeMap<Channel, End>,
     /// In order of rank.
     pub requests: VecDeque<Request>,
     /// The steps of comparisons that jobs are answering. While there are any, it makes no frames.
@@ -58,6 +64,7 @@ impl Connection {
             depth: Depth::default(),
             map_version: 1,
             sessions: Sessions::default(),
+            ends: BTreeMap::new(),
             requests: VecDeque::new(),
             answers: Vec::new(),
             is_in_line: false,
@@ -142,6 +149,13 @@ impl Connection {
 
     pub fn take_request(&mut self, desk: &mut Desk, at: usize) -> Option<Request> {
         self.requests.remove(at).inspect(|request| desk.request_bytes -= request.bytes())
+    }
+
+    /// Remembers why a stream is ending, if it has started.
+    pub fn note_end(&mut self, channel: Channel, why: &End) {
+        if self.ends.len() < CHANNELS && self.sessions.get(&channel).is_some_and(Session::is_started) {
+            self.ends.insert(channel, why.clone());
+        }
     }
 
     /// Forgets a session and its requests.

@@ -149,8 +149,8 @@ impl Feed {
             }
             ToNode::Locate { channel, ty, trees } => {
                 let session = connection.sessions.get(&channel).filter(|session| session.is_started());
-                let places =
-                    session.ok_or(End::Unavailable).and_then(|it| origin.places((it.space, &ty), device, &trees));
+                let end = || connection.ends.get(&channel).cloned().unwrap_or(End::Unavailable);
+                let places = session.ok_or_else(end).and_then(|it| origin.places((it.space, &ty), device, &trees));
                 connection.push(&ToDevice::Located { channel, places });
                 return Ok(());
             }
@@ -160,6 +160,7 @@ impl Feed {
                 return Ok(());
             }
             ToNode::Unsubscribe { channel } => {
+                connection.ends.remove(&channel);
                 connection.remove_session(&mut self.rings, &mut self.desk, channel);
                 return Ok(());
             }

@@ -243,6 +243,7 @@ impl Feed {
             connection.push(&ToDevice::Map(self.map.clone()));
         }
         let is_refused = why == End::NotAMember;
+        connection.note_end(channel, &why);
         connection.push(&ToDevice::Ended { channel, why });
         connection.remove_session(&mut self.rings, &mut self.desk, channel);
         if is_refused && !connection.is_stranger && !connection.sessions.values().any(|it| it.is_started()) {

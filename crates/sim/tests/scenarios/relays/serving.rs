@@ -146,3 +146,37 @@ fn a_device_on_a_relay_asks_an_owner_whether_new_heads_cover_its_edit() {
     assert_eq!(hot.world.heads(reader, object).len(), 1, "an edit is a head beside its own child");
     assert_eq!(answers.take(), [false, true]);
 }
+
+/// Only that owner keeps the device. Any other would send it to the relay again.
+#[test]
+fn a_device_goes_to_its_relays_owner_if_a_comparison_has_ended_its_stream_before_it_asks() {
+    let mut hot = HotSpace::new();
+    let ((reader, _), writer) = (hot.relayed()[0], hot.writer);
+    let world = &mut hot.world;
+    [reader, writer].into_iter().for_each(|tablet| world.select(tablet, &["order", "zone"]));
+    let object = world.create(writer, "zone").object;
+    [writer, reader].into_iter().for_each(|tablet| _ = world.sync(tablet));
+    // The frames of one round arrive well apart, and within a round trip.
+    world.set_link(reader, crate::link(0.1, 400));
+    let ends = Rc::new(RefCell::new(Vec::new()));
+    let noted = ends.clone();
+    world.intercept(reader, move |message| match message {
+        ToDevice::Verdicts { verdicts, .. } => verdicts.clear(),
+        ToDevice::Feed { ty, state: Some(state), .. } if ty.as_str() == "order" && noted.borrow().is_empty() => {
+            state.digest = instep_model::SetHash::default().digest();
+        }
+        ToDevice::Ended { why, .. } | ToDevice::Located { places: Err(why), .. } => {
+            noted.borrow_mut().push(why.clone())
+        }
+        _ => {}
+    });
+    let own = world.edit(reader, object);
+    world.select(reader, &[]);
+    world.wait_until("the edit is saved", secs(1), |world| world.heads(writer, object).has(&own));
+    world.edit(writer, object);
+    (0..50).for_each(|_| _ = world.create(writer, "zone"));
+    world.create(writer, "order");
+    world.wait_until("it has compared and asked", secs(5), |_| ends.borrow().len() >= 2);
+    let ends = ends.take();
+    assert!(matches!(ends[0], instep_wire::End::Redirect(_)) && ends[1] == ends[0], "{ends:?}");
+}
