@@ -279,6 +279,33 @@ fn it_stays_refused_if_that_owner_then_gets_its_old_folder_back() {
 }
 
 #[test]
+#[should_panic(expected = "the refused write is saved")]
+fn it_stays_refused_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
+    let options = Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(5) };
+    let (mut world, space, owners) = cluster(options);
+    let office = world.join(space, &["order"]);
+    let earlier = world.create(office, "order").change;
+    world.sync(office);
+    let mut story = Stranded::among((world, space, owners), None, &[0, 1]);
+    story.world.set_paused(story.absent, false);
+    story.world.run_for(secs(2));
+    let (added, absent) = (story.move_the_space_off_the_absent_owner(), story.absent);
+    story.world.start(absent);
+    story.world.settle();
+    assert!(story.is_refused(story.write));
+    let world = &mut story.world;
+    world.crash(absent, Crash::Kill);
+    world.spoil_record(absent, earlier);
+    assert!(!world.verify_disk(absent).is_empty());
+    world.propose_map(false, Some(added));
+    world.run_for(secs(90));
+    world.start(absent);
+    let others = world.owners(space).into_iter().filter(|node| *node != absent);
+    let has_it = |world: &mut World| others.clone().any(|node| world.is_durable_on(story.write, node));
+    assert_eq!(world.run_until(secs(20), has_it), None, "the refused write is saved");
+}
+
+#[test]
 #[should_panic(expected = "it waits for a node that never heard of it")]
 fn an_upload_is_refused_beside_a_dead_node_although_its_owner_has_restarted() {
     let (mut world, space, [origin, partner, dead]) = cluster(Options::large(5));
