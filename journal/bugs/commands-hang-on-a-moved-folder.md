@@ -9,5 +9,6 @@
 **First fix.** It kept the file while no folder was at the old path. A model testing the commands then made a new device at that path. In 8 of 50 tries the old process wrote its address there, and commands hung.
 
 **Fix.** The process opens its folder once, and reaches the file through that, never by path.
+At first that was `api/` itself. A model testing the fix removed it, and no command worked until a restart. It is now the device's folder, for as long as that has the same `.lock`.
 
-**Test.** `handing_over::an_import_whose_records_are_unconfirmed…` and `a_host_whose_folder_is_gone…` in `crates/cli`.
+**Test.** `handing_over::an_import_whose_records_are_unconfirmed…`, `a_host_whose_folder_is_gone…` and `a_host_is_found_again…` in `crates/cli`.

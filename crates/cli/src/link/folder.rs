@@ -166,13 +166,13 @@ impl Folder {
 
     /// Tells clients the host's address.
     pub fn announce(&self, socket: SocketAddr, salt: &str) -> Result<Announcement> {
-        Announcement::new(&self.locks, socket, salt, &self.own)
-            .with_context(|| format!("cannot open {}", self.locks.display()))
+        Announcement::new(&self.path, socket, salt, &self.own)
+            .with_context(|| format!("cannot open {}", self.path.display()))
     }
 
     /// The address of the host, if there is one.
     pub fn address(&self) -> Result<Option<Address>> {
-        let Some(text) = announcement::read(&self.locks, &self.own)? else { return Ok(None) };
+        let Some(text) = announcement::read(&self.path, &self.own)? else { return Ok(None) };
         let [takes, socket, salt] = Vec::from_iter(text.split_whitespace())[..] else {
             bail!("this is instep {VERSION}, but the device is served by an older one: {RESTART}");
         };

@@ -248,3 +248,12 @@ fn a_host_whose_folder_is_gone_gives_its_address_to_no_other_at_that_path() {
     thread::sleep(std::time::Duration::from_millis(1200));
     assert_eq!(others.map(|other| other.join("address").exists()), [false; 2]);
 }
+
+#[test]
+fn a_host_is_found_again_after_the_folder_of_its_locks_is_taken_away() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let _run = device.serve();
+    fs::rename(cluster.path("tablet/api"), cluster.path("locks")).unwrap();
+    wait_for("a command to find the host", || (device.run("unsaved").code == Some(0)).then_some(()));
+}

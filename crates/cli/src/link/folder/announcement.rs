@@ -14,11 +14,12 @@ use std::{
     time::Duration,
 };
 
-use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, statat, unlinkat};
 
 use crate::output::note;
 
-const NAME: &str = "address";
+/// From the device's folder, since `api/` can be removed and made again.
+const NAME: &str = "api/address";
 /// The first byte of the text.
 pub const TAKES_WRITES: &str = "+";
 const TAKES_READS: &str = "-";
@@ -32,8 +33,10 @@ pub struct Announcement(Arc<Mutex<Entry>>);
 pub struct Own(Mutex<Weak<Mutex<Entry>>>);
 
 struct Entry {
-    /// Where the file is. Its path may come to be another device's, once the folder is moved or removed.
+    /// The device's folder. Its path may come to be another device's, once the folder is moved or removed.
     folder: File,
+    /// The lock of the device that is served. Another device can be made in the same folder, once that is emptied.
+    device_lock: Option<u64>,
     /// `None` once it has ended.
     text: Option<String>,
     /// Locked, and with that text.
@@ -42,6 +45,10 @@ struct Entry {
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn lock_inode(folder: &File) -> Option<u64> {
+    statat(folder, instep_disk::LOCK_FILE, AtFlags::empty()).ok().map(|lock| lock.st_ino)
 }
 
 impl Entry {
@@ -65,7 +72,7 @@ impl Entry {
 
     fn mend(&mut self) {
         let is_readable = |_: &File| self.open(OFlags::RDONLY).and_then(|file| file.read_exact_at(&mut [0], 0)).is_ok();
-        if !self.file.as_ref().is_some_and(is_readable) {
+        if !self.file.as_ref().is_some_and(is_readable) && lock_inode(&self.folder) == self.device_lock {
             self.write().ok();
         }
     }
@@ -74,7 +81,8 @@ impl Entry {
 impl Announcement {
     pub fn new(folder: &Path, socket: SocketAddr, salt: &str, own: &Own) -> io::Result<Self> {
         let text = format!("{:127}\n", format!("{TAKES_WRITES} {socket} {salt}"));
-        let mut entry = Entry { folder: File::open(folder)?, text: Some(text), file: None };
+        let opened = File::open(folder)?;
+        let mut entry = Entry { device_lock: lock_inode(&opened), folder: opened, text: Some(text), file: None };
         if let Err(error) = entry.write() {
             note(format_args!(
                 "warning: other commands wait until {} can be written: {error}",
