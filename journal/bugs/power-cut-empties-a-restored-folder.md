@@ -9,12 +9,18 @@
 **Fix.** Opening a store makes the whole folder durable, unless it has done so before in this very folder. The lock file's time of modification notes that: it is set to an hour before the inode of `store/format` last changed, which no copy keeps.
 `rsync` may leave that file alone, and shows in a file of the index that is backdated and was born after the note.
 
+**Second fix.** A model testing that fix restored with `rsync -rc`, and with `rsync -a` where only payloads differed. Neither showed. The note now also tells of a clean close, after which any change under `store/` or `payloads/` is another program's.
+A node that is given `--recover` goes by no note.
+
 | not chosen | why |
 |---|---|
 | `syncfs` at every opening | Each command would wait for all other programs' writes. It is used only for a folder of over 1,000 files |
 | An fsync of each file at every opening | Even a clean file costs a flush of the disk's cache, and a folder can have millions |
+| Take any change after a kill for a copy too | Tablets kill apps all the time, so most openings would sync everything |
 | The signs of a copy that nodes and devices already have | They need birth times, and a device's lasts until it has synced |
 
 **Cost.** The first opening of a new, copied or upgraded folder takes an fsync for each file, or one `syncfs`. So does every opening on exFAT through FUSE, where the note does not hold. If those fail it goes on with a warning, since a full disk has to open. Keys and cluster files outside the folder are not covered.
 
-**Tests.** `device_disk/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `a_folder_is_synced_once…` in `crates/disk`.
+**Left.** After a kill, files that `rsync` puts back without their times, in place, or among the payloads alone look like the process's own last writes. `sync` after such a restore makes it safe. `and_after_such_a_change…` is expected to fail.
+
+**Tests.** `device_disk/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `real::copied::tests` in `crates/disk`.

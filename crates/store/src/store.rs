@@ -6,7 +6,7 @@ use instep_disk::{Disk, Job};
 
 use crate::{
     Config, Error, Result, Side,
-    folder::{FORMAT_PATH, Folder, Upgrade},
+    folder::{Folder, Upgrade},
     index::{Index, Reach},
     indexing::Backlog,
     scrub::{Scrub, Suspects},
@@ -30,6 +30,10 @@ impl<S: Side> StoreOf<S> {
     /// A node's index that is unreadable, or ahead of its log, starts empty, metadata included.
     pub fn open(disk: Arc<dyn Disk>, config: Config) -> Result<Self> {
         let (folder, is_new) = Folder::lock(disk, S::LAYOUT, &config)?;
+        // Opening writes too, and that must not be taken for another program's change.
+        if !is_new {
+            folder.sync_if_copied();
+        }
         let mut store = S::open(&folder, || {
             if !is_new {
                 return Index::open(&folder);
@@ -38,9 +42,9 @@ impl<S: Side> StoreOf<S> {
             Index::create(&folder, 0).and_then(|index| folder.write_format(Upgrade::Done).map(|()| (index, false)))
         })?;
         store.is_new = is_new;
-        // A full or failing disk must still open. The next opening tries again.
-        if let Err(error) = folder.disk.sync_if_copied(FORMAT_PATH) {
-            tracing::warn!(%error, "cannot make sure that the folder is on the disk");
+        // A device's key can be a copy although it has no store yet.
+        if is_new {
+            folder.sync_if_copied();
         }
         // Until this has succeeded, long histories are only slow.
         if let Err(error) = store.finish_upgrade() {

@@ -11,6 +11,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::{Duration, SystemTime},
 };
 
@@ -19,25 +20,59 @@ use crate::{durable, lock};
 /// Up to this many files are fsynced one by one, which does not wait for other programs' writes.
 const FEW_FILES: usize = 1000;
 
-pub(super) fn sync_if_copied(root: &Path, witness: &Path) -> io::Result<()> {
-    let lock = File::options().write(true).open(root.join(lock::FILE))?;
-    if is_noted(&lock.metadata()?, witness)? {
-        return Ok(());
+/// How far the note lies before the witness's time, since `cp` can give both files the same one. It also tells whether the
+/// last process has closed the directory, so that any later change is another program's.
+const OPENED: Duration = Duration::from_secs(3600);
+const CLOSED: Duration = Duration::from_secs(7200);
+/// The folders that only the lock's holder writes to.
+const OWN_FOLDERS: [&str; 2] = ["store", "payloads"];
+
+/// Lasts as long as the lock, and then notes the closing, if the directory has been made durable.
+#[derive(Debug, Default)]
+pub(super) struct Note(OnceLock<(File, SystemTime)>);
+
+impl Note {
+    pub fn sync_if_copied(&self, root: &Path, witness: &Path) -> io::Result<()> {
+        let (lock, witnessed) = (open_lock(root)?, changed(&fs::metadata(witness)?));
+        if !is_noted(root, witness)? {
+            sync_tree(root)?;
+            durable::sync_name(root)?;
+        }
+        // Without the note, the next opening only does this again.
+        lock.set_modified(witnessed - OPENED).ok();
+        self.0.get_or_init(|| (lock, witnessed));
+        Ok(())
     }
-    sync_tree(root)?;
-    durable::sync_name(root)?;
-    // Without the note, the next opening only does this again.
-    lock.set_modified(note_of(witness)?).or(Ok(()))
 }
 
-/// Not the witness's own time, since `cp` can give both files the same one.
-fn note_of(witness: &Path) -> io::Result<SystemTime> {
-    Ok(changed(&fs::metadata(witness)?) - Duration::from_secs(3600))
+impl Drop for Note {
+    fn drop(&mut self) {
+        self.0.get().inspect(|(lock, witnessed)| drop(lock.set_modified(*witnessed - CLOSED)));
+    }
 }
 
-fn is_noted(lock: &Metadata, witness: &Path) -> io::Result<bool> {
-    let is_same_witness = lock.modified()? == note_of(witness)?;
-    Ok(is_same_witness && !has_copies_since(durable::parent_of(witness), changed(lock)))
+pub(super) fn forget_note(root: &Path) -> io::Result<()> {
+    open_lock(root)?.set_modified(SystemTime::now())
+}
+
+fn open_lock(root: &Path) -> io::Result<File> {
+    File::options().write(true).open(root.join(lock::FILE))
+}
+
+fn is_noted(root: &Path, witness: &Path) -> io::Result<bool> {
+    let lock = fs::metadata(root.join(lock::FILE))?;
+    let is_same = match changed(&fs::metadata(witness)?).duration_since(lock.modified()?) {
+        Ok(OPENED) => true,
+        Ok(CLOSED) => !OWN_FOLDERS.iter().any(|name| has_changed_since(&root.join(name), 2, changed(&lock))),
+        _ => false,
+    };
+    Ok(is_same && !has_copies_since(durable::parent_of(witness), changed(&lock)))
+}
+
+/// Payloads lie further down and are many, so their folders' times speak for them.
+fn has_changed_since(path: &Path, depth: u32, time: SystemTime) -> bool {
+    fs::metadata(path).is_ok_and(|file| changed(&file) > time)
+        || depth > 0 && entries(path).any(|path| has_changed_since(&path, depth - 1, time))
 }
 
 /// Whether a file was last written before it was made.
@@ -54,7 +89,7 @@ fn changed(file: &Metadata) -> SystemTime {
 /// `rsync` passes over a witness that is the same in the backup. It shows in the files one folder further down.
 fn has_copies_since(folder: &Path, time: SystemTime) -> bool {
     let mut files = entries(folder).flat_map(|folder| entries(&folder)).flat_map(fs::metadata);
-    files.any(|file| is_backdated(&file) && file.created().is_ok_and(|born| born > time))
+    files.any(|file| is_backdated(&file) && file.created().is_ok_and(|born| born >= time))
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
@@ -86,30 +121,5 @@ fn sync(path: &Path, how: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
     }
 }
 
-#[test]
-fn a_folder_is_synced_once_and_again_after_each_kind_of_copy() {
-    let copies = [
-        "rm -r own; cp -pR backup own",
-        "rm -r own; cp -R backup own",
-        "rm -r own/*; cp -pR backup/* own",
-        "cp -pR backup/. own",
-        // As `rsync` does it.
-        "rm own/store/index/run; cp -p backup/store/index/run own/store/index",
-    ];
-    let top = tempfile::tempdir().unwrap();
-    let run = |script| {
-        std::thread::sleep(Duration::from_millis(50));
-        assert!(std::process::Command::new("sh").args(["-ec", script]).current_dir(&top).status().unwrap().success());
-    };
-    let (root, witness) = (top.path().join("own"), top.path().join("own/store/format"));
-    let is_synced = || is_noted(&fs::metadata(root.join(lock::FILE)).unwrap(), &witness).unwrap();
-    run("mkdir -p own/store/index; cd own; touch .lock store/format store/index/run; mkfifo pipe; ln -s none link");
-    let has_births = fs::metadata(&witness).unwrap().created().is_ok();
-    for copy in copies.into_iter().take(if has_births { 5 } else { 4 }) {
-        sync_if_copied(&root, &witness).unwrap();
-        run("echo more >> own/store/index/run; rm -rf backup; cp -pR own backup");
-        assert!(is_synced());
-        run(copy);
-        assert!(!is_synced(), "{copy}");
-    }
-}
+#[cfg(test)]
+mod tests;

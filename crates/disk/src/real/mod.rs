@@ -40,6 +40,7 @@ struct Claim {
     held: Mutex<Weak<Identity>>,
     /// The directory itself, wherever it is moved.
     folder: Mutex<Weak<fs::File>>,
+    note: Mutex<Weak<copied::Note>>,
 }
 
 impl Claim {
@@ -68,13 +69,20 @@ impl RealDisk {
         let given = root.as_ref();
         let root =
             durable::make_folder(given).and_then(|()| fs::canonicalize(given)).map_err(|error| naming(given, error))?;
-        let claim = Arc::new(Claim { path: root.join(lock::FILE), held: Mutex::default(), folder: Mutex::default() });
+        let (held, folder, note) = Default::default();
+        let claim = Arc::new(Claim { path: root.join(lock::FILE), held, folder, note });
         Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES), claim })
     }
 
     /// Keeps up to this many files open, in place of 128. Others are opened again when they are used.
     pub fn keeping_open(self, files: usize) -> RealDisk {
         RealDisk { descriptors: Descriptors::new(true, files.max(1)), ..self }
+    }
+
+    /// Has the next [`Disk::sync_if_copied`] take the directory for a copy, whether or not it shows that.
+    pub fn take_for_copy(&self) {
+        // A lock file that is missing, or that takes no time from this user, has no note.
+        copied::forget_note(&self.root).ok();
     }
 
     /// The directory.
@@ -235,7 +243,8 @@ impl Disk for RealDisk {
     }
 
     fn sync_if_copied(&self, witness: &str) -> io::Result<()> {
-        copied::sync_if_copied(&self.root, &self.place(witness)?)
+        let note = locked(&self.claim.note).upgrade().unwrap_or_default();
+        note.sync_if_copied(&self.root, &self.place(witness)?)
     }
 
     fn room(&self) -> Room {
@@ -257,7 +266,9 @@ impl Disk for RealDisk {
         *locked(&self.claim.held) = Arc::downgrade(&identity);
         let folder = Arc::new(fs::File::open(&self.root).map_err(|error| naming(&self.root, error))?);
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
-        Ok(Lock { _guard: Box::new((identity, folder, lock)) })
+        let note = Arc::default();
+        *locked(&self.claim.note) = Arc::downgrade(&note);
+        Ok(Lock { _guard: Box::new((note, identity, folder, lock)) })
     }
 }
 
