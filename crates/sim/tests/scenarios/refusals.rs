@@ -306,6 +306,24 @@ fn it_stays_refused_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
 }
 
 #[test]
+#[should_panic(expected = "the refused write is saved")]
+fn it_stays_refused_if_that_owner_loses_the_space_and_then_both_its_ledgers() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    story.move_the_space_off_the_absent_owner();
+    story.world.start(story.absent);
+    story.world.settle();
+    assert!(story.is_refused(story.write));
+    let Stranded { mut world, space, write, absent, .. } = story;
+    world.crash(absent, Crash::Kill);
+    for path in ["ledger-0", "ledger-1"] {
+        instep_disk::Disk::remove(world.disk(absent), path).unwrap();
+    }
+    world.start(absent);
+    let has_it = |world: &mut World| world.owners(space).into_iter().any(|node| world.is_durable_on(write, node));
+    assert_eq!(world.run_until(secs(60), has_it), None, "the refused write is saved");
+}
+
+#[test]
 #[should_panic(expected = "it waits for a node that never heard of it")]
 fn an_upload_is_refused_beside_a_dead_node_although_its_owner_has_restarted() {
     let (mut world, space, [origin, partner, dead]) = cluster(Options::large(5));
