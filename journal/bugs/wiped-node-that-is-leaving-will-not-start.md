@@ -9,6 +9,6 @@ The node cannot ask its peers instead, since it listens before it hears from any
 
 **First attempt.** The refusal only named that file, so the command that had started the node before still failed.
 
-**Left.** `cluster up` does not start such a node, since an empty folder does not show whether it has finished leaving. `node run` does.
+**Found in the fix,** by a model testing it. `cluster up` did not start such a node. An empty folder does not show whether it has finished leaving, so it is started once another node waits for it (`a_local_cluster_starts_a_leaving_node…`).
 
 **Test.** `restoring::a_node_that_loses_its_disk_while_it_is_leaving…` and `the_key_of_a_replaced_node…` in `crates/cli/tests`.

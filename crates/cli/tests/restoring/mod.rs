@@ -465,6 +465,18 @@ fn a_loss_is_accepted_for_the_node_that_is_named_alone_and_even_if_its_removal_h
 }
 
 #[test]
+fn a_local_cluster_starts_a_leaving_node_whose_folder_is_gone_if_the_others_wait_for_it() {
+    let shell = Shell::new();
+    let (start, _ports) = stopped_with_a_space(&shell);
+    let (mut nodes, _port) = replacing_node_2(&shell, &start);
+    assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
+    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    in_shell(&shell, "mv d0 c/node-0; mv d1 c/node-1");
+    let _up = shell.start("cluster up c", "node 0");
+    assert_eq!(shell.json("cluster status c --wait 30")["spaces"], 1);
+}
+
+#[test]
 fn the_key_of_a_replaced_node_does_not_take_its_successors_address() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

@@ -13,6 +13,7 @@ use instep_net::{Client, ClusterFolder, LocalPorts, read_cluster, read_key};
 
 use super::{Folder, admin_client, init, reshape::unused_index};
 use crate::exit::bad_input;
+use crate::operate::node::last_cluster_file;
 use crate::operate::process::{NodeProcess, data_folder};
 use crate::operate::signals::StopSignals;
 use crate::operate::survey::{Depth, Survey};
@@ -76,6 +77,21 @@ fn leavers(folder: &ClusterFolder, map: &ClusterMap) -> Result<Vec<NodeInfo>> {
     Ok((0..unused_index(folder, map)?).filter(|index| map.node(*index).is_none()).filter_map(leaver).collect())
 }
 
+/// Those that have lost their folders too. Only the others' waiting shows that they had not finished.
+fn emptied_leavers(folder: &ClusterFolder, map: &ClusterMap, survey: &Survey) -> Vec<NodeInfo> {
+    let awaited = survey.answers().flat_map(|answer| &answer.status.waits).map(|wait| wait.peer);
+    let is_empty = |index: &NodeIndex| {
+        let data = data_folder(folder, *index);
+        !data.is_dir() || RealDisk::open(data).is_ok_and(|disk| !instep_node::has_ledger(&disk))
+    };
+    awaited
+        .filter(|index| map.node(*index).is_none() && survey.answer(*index).is_none())
+        .filter(is_empty)
+        .filter_map(|index| read_cluster(&last_cluster_file(&folder.node_key(index))).ok()?.node(index).cloned())
+        .filter(|leaver| map.nodes.iter().all(|node| node.address != leaver.address))
+        .collect()
+}
+
 struct Nodes {
     folder: ClusterFolder,
     client: Client,
@@ -97,6 +113,7 @@ impl Nodes {
             if map.nodes.iter().all(|node| survey.is_ready(node.index)) {
                 break;
             }
+            self.start_missing(&emptied_leavers(&self.folder, &map, &survey))?;
             tokio::time::sleep(LOOK_EVERY).await;
         }
         writeln!(io::stdout(), "ready: {}", self.folder.cluster_file().display())?;
