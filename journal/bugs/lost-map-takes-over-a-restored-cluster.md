@@ -14,4 +14,4 @@ A node of a lost map that returns *before* `open` still takes the cluster to its
 
 **Cost.** `open` takes a change of map that moves nothing, a minute if a node is down. Versions then have sixteen digits.
 
-**Test.** `the_nodes_of_a_lost_map_leave…`, `nodes_of_a_lost_map_that_return…` and, expected to fail, `nodes_of_a_lost_map_that_are_cut_off…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`; the planted bug "a new era does not pass the lost maps".
+**Test.** `the_nodes_of_a_lost_map_leave…`, `nodes_of_a_lost_map_that_return…` and, expected to fail, `nodes_of_a_lost_map_that_are_cut_off…` in `crates/node/tests/cluster/recovery/closures.rs`; `folders_that_are_copied_back…` in `crates/cli/tests/restoring`; the planted bug "a new era does not pass the lost maps". `restores/nodes_of_a_lost_map_undo_saved_changes` and `restores/one_node_of_a_lost_map_stops_spaces` in `checks/bugs`.

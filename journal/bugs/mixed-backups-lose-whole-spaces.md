@@ -12,4 +12,4 @@ A node that the newest map leaves out [does so too](removed-nodes-backup-is-not-
 
 **Cost.** Such a node reads its log once more, a mebibyte for each save, and begins again after a restart. A node that was recovering as a change of map ended keeps its former spaces until the next.
 
-**Test.** `backups_from_before_and_after…` and `a_restored_node_keeps_a_space…` in `crates/node/tests/cluster/recovery/closures.rs`; the planted bug "a former owner hands nothing over".
+**Test.** `backups_from_before_and_after…` and `a_restored_node_keeps_a_space…` in `crates/node/tests/cluster/recovery/closures.rs`; the planted bug "a former owner hands nothing over". `restores/mixed_backups_lose_whole_spaces` in `checks/bugs`.
