@@ -77,10 +77,13 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         // A removed node's folder serves as a backup. Nothing says which payloads it had yet to fetch when it left.
         if ledger.is_removed()
             && let Some((key, _)) = large_payload(&entry)
-            && let Err(error) = files.verify(&key)
+            && let Err(error) = files.inspect(&key)
             && error.kind() != ErrorKind::NotFound
         {
-            report.add(format!("a payload of object {} cannot be read, and this node has left: {error}", key.tree));
+            report.add(format!(
+                "a payload of object {} cannot be read, and a removed node fetches none, even after a repair: {error}",
+                key.tree
+            ));
         }
         let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(&mut places, key.space, end));
         let Some((key, Err(error))) = live.map(|(key, _)| (key.clone(), files.verify(&key))) else { continue };

@@ -32,6 +32,8 @@ pub struct Files {
     state: Arc<Mutex<State>>,
     /// On a device, what tells this opening from others.
     opening: Option<u64>,
+    /// Whether a damaged payload stays where it is.
+    keeps_damaged: bool,
 }
 
 #[derive(Debug, Default)]
@@ -158,7 +160,14 @@ impl Files {
     /// Opens the payloads under `payloads/`, and clears away unfinished drafts. Hold the disk's lock first.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.remove_dir(DRAFTS)?;
-        Ok(Self { disk, leases: Arc::default(), reserve: Arc::default(), state: Arc::default(), opening: None })
+        Ok(Self {
+            disk,
+            leases: Arc::default(),
+            reserve: Arc::default(),
+            state: Arc::default(),
+            opening: None,
+            keeps_damaged: false,
+        })
     }
 
     /// [`Files::open`] for a device. Its app's threads can outlast an opening, so drafts are named for the `opening`, which
@@ -277,6 +286,11 @@ impl Files {
         io::copy(&mut self.reader(key)?, &mut io::sink()).map(drop)
     }
 
+    /// [`Files::verify`] for a payload that nothing would fetch again, and that is therefore never set aside.
+    pub fn inspect(&self, key: &PayloadKey) -> io::Result<()> {
+        Self { keeps_damaged: true, ..self.clone() }.verify(key)
+    }
+
     /// Checks one chunk, so that a paced scrub can spread a payload over time. Chunk 0 includes the list of hashes.
     pub fn verify_chunk(&self, key: &PayloadKey, chunk: u32) -> io::Result<()> {
         if chunk == 0 {
@@ -335,7 +349,7 @@ impl Files {
         if !result.as_ref().is_err_and(is_damage) {
             return result;
         }
-        let set_aside = self.disk.rename(&path(key), &partial_path(key)).is_ok();
+        let set_aside = !self.keeps_damaged && self.disk.rename(&path(key), &partial_path(key)).is_ok();
         let mut state = self.state();
         if set_aside && state.damaged.len() < DAMAGED_LIMIT {
             state.damaged.insert(key.clone());

@@ -94,10 +94,11 @@ fn verify_a_removed_node_after(harm: impl FnOnce(&SimDisk, &str)) {
     cluster.until_changed();
     let file = cluster.payload_file(node, &photo).unwrap();
     let backup = cluster.back_up().remove(node);
-    let problems = || instep_node::verify(backup.snapshot().shared()).unwrap().problem_count;
+    let problems = || instep_node::verify(backup.shared()).unwrap().problem_count;
     assert!(cluster.status(node).removed && problems() == 0);
     harm(&backup, &file);
     assert_eq!(problems(), 1, "the folder is called sound");
+    assert_eq!(problems(), 1, "the repair has taken the payload away");
 }
 
 #[test]
