@@ -10,7 +10,7 @@
 `rsync` may leave that file alone, and shows in a file of the index that is backdated and was born after the note.
 
 **Second fix.** A model testing that fix restored with `rsync -rc`, and with `rsync -a` where only payloads differed. Neither showed. The note now also tells of a clean close, after which any change under `store/` or `payloads/` is another program's.
-A node that is given `--recover` goes by no note.
+A node that is given `--recover` goes by no note. Another model found that `syncfs` left out a `payloads/` that is a mount point.
 
 | not chosen | why |
 |---|---|

@@ -102,15 +102,19 @@ fn sync_tree(root: &Path) -> io::Result<()> {
         paths.extend(entries(path));
         listed += 1;
         if paths.len() > FEW_FILES {
-            // A folder at the top may be a link to another disk.
             #[cfg(any(target_os = "linux", target_os = "android"))]
-            return entries(root)
-                .filter(|path| path.is_symlink())
-                .chain([root.into()])
-                .try_for_each(|path| sync(&path, |file| Ok(rustix::fs::syncfs(file)?)));
+            return file_systems(root).try_for_each(|path| sync(&path, |file| Ok(rustix::fs::syncfs(file)?)));
         }
     }
     paths.iter().try_for_each(|path| sync(path, File::sync_all))
+}
+
+/// A path on each of them. A folder at the top may be another disk, or a link to one.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn file_systems(root: &Path) -> impl Iterator<Item = PathBuf> {
+    let paths = entries(root).chain([root.into()]).filter_map(|path| Some((fs::metadata(&path).ok()?, path)));
+    let folders = paths.filter(|(file, _)| file.is_dir()).map(|(file, path)| (file.dev(), path));
+    std::collections::BTreeMap::from_iter(folders).into_values()
 }
 
 /// Passes over what cannot be the store's: a pipe, or a folder such as `lost+found` that belongs to another user.

@@ -56,3 +56,10 @@ fn so_it_is_after_any_change_to_a_closed_folder_or_if_it_is_said_to_be_restored(
 fn and_after_such_a_change_to_the_folder_of_a_killed_process() {
     assert!(is_noticed(false, NEW_PAYLOAD, |_| ()), "the copy is taken for durable");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_mount_point_counts_as_a_file_system_of_its_own() {
+    let found = Vec::from_iter(file_systems(Path::new("/")));
+    assert!(["/", "/proc"].iter().all(|path| found.contains(&path.into())), "{found:?}");
+}
