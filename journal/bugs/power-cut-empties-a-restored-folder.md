@@ -23,4 +23,4 @@ A node that is given `--recover` goes by no note. Another model found that `sync
 
 **Left.** After a kill, files that `rsync` puts back without their times, in place, or among the payloads alone look like the process's own last writes. `sync` after such a restore makes it safe. `and_after_such_a_change…` is expected to fail.
 
-**Tests.** `device_disk/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `real::copied::tests` in `crates/disk`.
+**Tests.** `device_damage/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `real::copied::tests` in `crates/disk`.
