@@ -22,5 +22,6 @@ A node that is given `--recover` goes by no note. Another model found that `sync
 **Cost.** The first opening of a new, copied or upgraded folder takes an fsync for each file, or one `syncfs`. So does every opening on exFAT through FUSE, where the note does not hold. If those fail it goes on with a warning, since a full disk has to open. Keys and cluster files outside the folder are not covered.
 
 **Left.** After a kill, files that `rsync` puts back without their times, in place, or among the payloads alone look like the process's own last writes. `sync` after such a restore makes it safe. `and_after_such_a_change…` is expected to fail.
+So do payloads that `cp` puts back. After a clean close, two restores still go unnoticed, and have no test: a payload that is overwritten in place, and `rsync -a` from a snapshot of a running device, which brings back its note.
 
 **Tests.** `device_damage/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `real::copied::tests` in `crates/disk`.
