@@ -464,15 +464,34 @@ fn a_loss_is_accepted_for_the_node_that_is_named_alone_and_even_if_its_removal_h
     assert_eq!(fs::read_to_string(shell.path("c/node-2.removed")).unwrap(), "removed, not replaced\n");
 }
 
+/// Leaves the folders of the other two where `cluster up` looks for them.
+fn crashed_while_replacing_node_2(shell: &Shell, start: impl Fn(usize) -> Running) -> impl Sized {
+    let (mut nodes, port) = replacing_node_2(shell, start);
+    assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
+    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    in_shell(shell, "mv d0 c/node-0; mv d1 c/node-1");
+    port
+}
+
 #[test]
 fn a_local_cluster_starts_a_leaving_node_whose_folder_is_gone_if_the_others_wait_for_it() {
     let shell = Shell::new();
     let (start, _ports) = stopped_with_a_space(&shell);
-    let (mut nodes, _port) = replacing_node_2(&shell, &start);
-    assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
-    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
-    in_shell(&shell, "mv d0 c/node-0; mv d1 c/node-1");
+    let _port = crashed_while_replacing_node_2(&shell, &start);
     let _up = shell.start("cluster up c", "node 0");
+    assert_eq!(shell.json("cluster status c --wait 30")["spaces"], 1);
+}
+
+#[test]
+fn a_local_cluster_goes_on_if_such_a_node_cannot_start() {
+    let shell = Shell::new();
+    let (start, _ports) = stopped_with_a_space(&shell);
+    let _port = crashed_while_replacing_node_2(&shell, &start);
+    in_shell(&shell, "touch c/node-2");
+    let _up = shell.start("cluster up c", "node 0");
+    // By then it has started node 2, and seen it end.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let _by_hand = start(2);
     assert_eq!(shell.json("cluster status c --wait 30")["spaces"], 1);
 }
 
