@@ -60,3 +60,17 @@ The same, with `workloads/targets/headline-silent.toml`.
 | 3 | 5050, 6421, 9281 | 13, 98, 4499 | 5075, 6432, 7056 | 16, 181, 977 |
 
 The returns of over 9 s are gone, and the longest save is within the promised 1.3 s, once by only 29 ms. In that run the host held back the processors for 21 s, against 5 s in its pair.
+
+## At the end
+
+The node dies again, as in the first tables.
+
+| seed | 0.7.0: crowd | median, p99 and longest save | a8c9e80: crowd | median, p99 and longest save |
+|---|---|---|---|---|
+| 1 | 5511, 6364, 6703 | 14, 461, 1174 | 5298, 6247, 6529 | 17, 211, 455 |
+| 2 | 5043, 5473, 6510 | 13, 102, 512 | 5080, 5679, 5963 | 17, 91, 394 |
+| 3 | 5102, 5758, 6599 | 13, 142, 4658 | 5074, 5501, 6104 | 17, 109, 352 |
+
+- No run broke a promise. The crowd is as quick as it was, within the spread of the runs. A median save takes 3 to 4 ms longer.
+- The nodes took 208, 202 and 201 core-seconds with 0.7.0, and 210, 221 and 214 with the other: 1% to 9% more.
+- The host held back the processors for 6 to 16 s in 0.7.0's runs, and for 3 to 5 s in the others, which favours those.
