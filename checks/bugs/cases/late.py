@@ -222,3 +222,27 @@ def live_changes_wait_behind_a_widening_crowd(rig: Rig) -> Seen:
     need(done.returncode in (0, 1), "the workload runs")
     lag = json.loads(report.read_text())["by_group"]["office"]["content_lag_ms"]
     return lag["p99"] > 5000, f"live changes reached the office so many milliseconds late: {lag}"
+
+
+@case(45)
+def revoked_tablet_uploads_its_whole_backlog(rig: Rig) -> Seen:
+    """It has offered 30 MB of photos on 8 Mbit/s. The control is revoked before it offers them."""
+    rig.start()
+    tablet = rig.device("tablet", link=Link(8000, 0.02, buffer=65_536))
+    for node in rig.nodes:
+        node.stop()
+    for _ in range(15):
+        tablet.create("photo", os.urandom(2_000_000))
+    tablet.stop()
+    for node in rig.nodes:
+        node.start()
+    rig.ready()
+    if rig.is_control:
+        rig.revoke(rig.space, tablet)
+    tablet.start()
+    until(lambda: rig.is_control or tablet.status()["bytes_sent"] > 500_000, "the upload begins")
+    rig.revoke(rig.space, tablet)
+    before = tablet.status()["bytes_sent"]
+    need(waited(lambda: not tablet.status()["unsaved"], 90) != NEVER, "the photos are decided")
+    sent = tablet.status()["bytes_sent"] - before
+    return sent > 5_000_000, f"it sent {sent} bytes after its revocation"
