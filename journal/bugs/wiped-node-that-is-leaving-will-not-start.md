@@ -10,6 +10,6 @@ The node cannot ask its peers instead, since it listens before it hears from any
 **First attempt.** The refusal only named that file, so the command that had started the node before still failed.
 
 **Found in the fix,** by a model testing it. `cluster up` did not start such a node. An empty folder does not show whether it has finished leaving, so it is started once another node waits for it (`a_local_cluster_starts_a_leaving_node…`).
-Another model then found that a passing wait started it too, and that the whole cluster ended if its old port was taken. Its end is now only reported (`a_local_cluster_goes_on…`).
+Another model then found that a passing wait started it too, and that the whole cluster ended if its old port was taken. A third found the same for a replaced node that had kept its folder. The end of any node outside the map is now only reported (`a_local_cluster_goes_on…`).
 
 **Test.** `restoring::a_node_that_loses_its_disk_while_it_is_leaving…` and `the_key_of_a_replaced_node…` in `crates/cli/tests`.

@@ -496,6 +496,21 @@ fn a_local_cluster_goes_on_if_such_a_node_cannot_start() {
 }
 
 #[test]
+fn a_local_cluster_goes_on_if_the_port_of_a_former_node_with_a_folder_is_taken() {
+    let shell = Shell::new();
+    let (start, _ports) = stopped_with_a_space(&shell);
+    let _port = crashed_while_replacing_node_2(&shell, &start);
+    in_shell(&shell, "cp -a d2 c/node-2");
+    let _by_hand = start(2);
+    let status = || shell.command("cluster status before").output().unwrap().stdout;
+    wait_for("node 2 to answer", || (!status().is_empty()).then_some(()));
+    let _up = shell.start("cluster up c", "node 2");
+    // By then it has seen its own node 2 end.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(shell.json("cluster status c --wait 30")["spaces"], 1);
+}
+
+#[test]
 fn the_key_of_a_replaced_node_does_not_take_its_successors_address() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

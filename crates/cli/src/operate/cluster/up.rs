@@ -105,11 +105,10 @@ impl Nodes {
         let map = self.client.map();
         self.start_missing(&map.nodes)?;
         self.start_missing(&leavers(&self.folder, &map)?)?;
-        // A node that is started later may turn out not to be needed.
-        let needed = Vec::from_iter(self.started.keys().copied());
         loop {
             let survey = Survey::take(&self.client, Depth::Nodes).await;
-            if let Some(index) = self.reap()?.iter().find(|index| needed.contains(index)) {
+            // A node outside the map may turn out not to be needed.
+            if let Some(index) = self.reap()?.into_iter().find(|index| map.node(*index).is_some()) {
                 bail!("node {index} could not start");
             }
             if map.nodes.iter().all(|node| survey.is_ready(node.index)) {
