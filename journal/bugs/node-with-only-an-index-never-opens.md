@@ -11,3 +11,5 @@
 **A wrong guess.** It looked like a crash in the making of a folder. A crash at each write of that, on a node and on a device, showed nothing, and is now a scenario.
 
 **Test.** `recovery::new_folders` in the simulator's scenarios.
+
+**The same message, from a mistake of the simulator.** Seed 3779 put an old log alone into the folder of a node that was wiped and not yet started, and then waited for that node. The refusal is right. The simulator now requires it, and wipes the node again.

@@ -54,6 +54,13 @@ impl Run {
         self.world.machines[node.0].has_bad_sectors |= kind == KINDS[2];
         self.world.restore(node, &disk, false);
         self.world.start(node);
+        // The node had been wiped, and not started since. It must refuse a log without a format, and is wiped again.
+        let has_format = disk.files().iter().any(|(path, _)| path.ends_with("format"));
+        if !has_format && !files(&disk, KINDS[2]).is_empty() {
+            assert!(!self.world.is_up(node), "{} has taken a lone log for a new store", self.world.name(node));
+            self.world.wipe(node);
+            self.world.start(node);
+        }
         self.check_index_agrees_with_itself(node);
         // Blocks that the start has mended from parity are left for the system to write back, which this disk never does.
         for (path, _) in files(self.world.disk(node), KINDS[2]).into_iter().filter(|_| kind == KINDS[2]) {

@@ -30,10 +30,24 @@ fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
 /// worth as much as any other seeds. A fault that a seed finds needs a scenario.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [30_209, 45_614, 61_397, 74_078, 77_749, 95_999] {
+    for seed in [3779, 30_209, 45_614, 61_397, 74_078, 77_749, 95_999] {
         run_seed(seed, false);
     }
     run_log_seed(36_978, false);
+}
+
+/// An open bug that has no scenario yet: `journal/bugs/thin-link-is-sent-to-a-relay-that-has-left.md`.
+#[test]
+#[should_panic(expected = "all digests agree and all writes are decided")]
+fn a_thin_link_converges_in_time_although_it_is_sent_to_a_relay_that_is_let_go() {
+    run_seed(38_974, false);
+}
+
+/// An open bug that has no scenario yet: `journal/bugs/backlog-is-offered-to-a-hung-node-at-each-dial.md`.
+#[test]
+#[should_panic(expected = "bytes while it waited")]
+fn a_tablet_that_reaches_only_a_hung_node_waits_quietly() {
+    run_seed(56_431, false);
 }
 
 #[test]
