@@ -112,3 +112,9 @@ fn a_device_is_not_sent_to_and_fro_between_its_owner_and_a_relay() {
     assert_eq!(trips, 1);
     world.settle();
 }
+
+/// This has no scenario yet: `journal/bugs/device-spins-and-offers-nothing-after-a-recall.md`.
+#[test]
+fn a_device_goes_on_after_a_recall_names_a_distant_descendant_of_an_unconfirmed_batch() {
+    instep_sim::run_seed(93_048, false);
+}

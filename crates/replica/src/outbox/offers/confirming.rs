@@ -46,7 +46,9 @@ impl Space {
                 let last = outbox.batches.last_of(parent);
                 // After a restore the cluster can have a part of a batch, so a saved child proves nothing of the rest.
                 let is_confirmed = last == outbox.batches.last_of(seq) || runs.iter().any(|run| run.contains(&parent));
-                if outbox.batches.get(last).is_some() && !is_confirmed {
+                // A parent that has just been left to wait would be taken up again, without end.
+                let is_waiting = self.offers.resting.last() == Some(&last);
+                if (outbox.batches.get(last).is_some() || is_waiting) && !is_confirmed {
                     self.await_parents(core, outbox.batches.last_of(seq));
                     continue;
                 }
