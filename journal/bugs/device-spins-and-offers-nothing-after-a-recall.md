@@ -9,4 +9,6 @@ So the batch's child was left to wait. But its own child was still to be marked,
 
 **Fix.** A change whose parent has just been left to wait now waits too, and is offered again. That marks nothing as saved that was not before.
 
+**On real programs.** A model testing the fix wrote chains of lone changes after batches, and lost their verdicts. Before the fix a device hung in 4 of 4 runs, at full CPU and with up to 620 MB. After it, 75 rounds had no stall and no loss.
+
 **Test.** `thin_links::a_device_goes_on_after_a_recall…` runs the seed. A change to the protocol may alter its course, so a scripted story is still wanted.
