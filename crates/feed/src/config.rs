@@ -21,6 +21,8 @@ pub struct Config {
     pub run_cache_bytes: usize,
     /// The memory for recent history. A device whose cursor is older than fits has to compare.
     pub history_bytes: usize,
+    /// The most trees whose changes are read from the log when a history is rebuilt, which devices wait for.
+    pub reread_trees: usize,
     /// A type with fewer trees than this is compared, and not sampled, if a device has no cursor for it.
     pub sampled_trees: u64,
     /// A round with this many changes moves its goal to one that a crowd shares.
@@ -37,6 +39,14 @@ pub struct Config {
     pub crowd_starts: u32,
 }
 
+impl Config {
+    /// Sets the memory for history, and scales how much of it may be read again from the log.
+    pub fn resize_history(&mut self, bytes: usize) {
+        self.reread_trees = (self.reread_trees as f64 * bytes as f64 / self.history_bytes as f64).round() as usize;
+        self.history_bytes = bytes;
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -48,6 +58,7 @@ impl Default for Config {
             page_cache_bytes: 256 << 20,
             run_cache_bytes: 256 << 20,
             history_bytes: 512 << 20,
+            reread_trees: 100_000,
             sampled_trees: 64,
             long_round_changes: 16_384,
             codebook_changes: 2048,

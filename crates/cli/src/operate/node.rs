@@ -66,6 +66,9 @@ pub struct Run {
     /// What this node sends for one space before it has further nodes relay that space [default: 2000]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     serve_mbit_s: Option<NonZeroU32>,
+    /// The memory for recent changes, from which returning devices are served [default: 524288]
+    #[arg(long, value_name = "N", help_heading = "Tuning")]
+    history_kib: Option<NonZeroU32>,
     /// Stop when standard input ends, so that the node never outlives the process that started it
     #[arg(long, help_heading = "Tuning")]
     stop_with_stdin: bool,
@@ -151,6 +154,9 @@ fn options(run: &Run) -> Result<Options> {
     }
     if let Some(mbit_s) = run.serve_mbit_s {
         options.config.feed.serve_bytes_per_s = u64::from(mbit_s.get()) * 1_000_000 / 8;
+    }
+    if let Some(kib) = run.history_kib {
+        options.config.feed.resize_history((kib.get() as usize).saturating_mul(1024));
     }
     Ok(options)
 }

@@ -14,9 +14,6 @@ use super::{
     recent::{Detail, History, Reach, Refusal},
 };
 
-/// The most trees whose changes are read from the log in one rebuild, which devices wait for.
-const MOST_REREAD: usize = 100_000;
-
 #[derive(Debug)]
 pub(crate) struct Plan {
     space: SpaceId,
@@ -131,11 +128,11 @@ impl<T> Latest<T> {
 type Entries = Vec<(Offset, Entry)>;
 
 impl Plan {
-    /// Scans the type once, and goes as far back as there is room for.
-    pub fn build(self) -> Result<Older> {
+    /// Scans the type once, and goes as far back as there is room for. It reads the changes of `reread_trees` at most.
+    pub fn build(self, reread_trees: usize) -> Result<Older> {
         let (goal, content_goal) = self.goals;
         let mut older = Latest::new(goal, self.room_bytes / ENTRY_BYTES * 4 / 5);
-        let mut reread = Latest::new(content_goal.unwrap_or(Offset::MAX), MOST_REREAD);
+        let mut reread = Latest::new(content_goal.unwrap_or(Offset::MAX), reread_trees);
         let (mut stubs, mut roots, mut previous) = (self.stubs.scan(Prefix::MIN).peekable(), self.roots.seeker(), None);
         while let Some(stub) = stubs.next().transpose()? {
             let prefix = stub.id.prefix();

@@ -145,7 +145,7 @@ fn a_span_leads_to_the_heads_at_its_cut_whatever_is_trimmed_and_rebuilt_meanwhil
             twins.write_or_trim();
             if let Some(plan) = plan {
                 let is_joined = twins.trimmed.is_extending;
-                twins.trimmed.extend(plan.build().unwrap());
+                twins.trimmed.extend(plan.build(usize::MAX / 2).unwrap());
                 assert!(!is_joined || twins.trimmed.lacks(reach).is_none(), "it would be scanned for again");
                 reached += usize::from(twins.trimmed.reaches(reach.cursor, Detail::Heads));
             }

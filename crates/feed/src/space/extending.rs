@@ -10,6 +10,7 @@ use instep_wire::{Channel, ConnId, Now};
 
 use super::spaces::Spaces;
 use crate::{
+    config::Config,
     history::{Older, Reach},
     jobs::{Awaited, Ended, Jobs, Work},
     seam::Source,
@@ -35,7 +36,7 @@ impl Jobs<Extending> {
         &mut self,
         spaces: &mut Spaces,
         source: &impl Source,
-        budget_bytes: usize,
+        config: &Config,
         now: Now,
     ) -> (Vec<Awaited<()>>, bool) {
         let mut awaited = Vec::new();
@@ -57,12 +58,13 @@ impl Jobs<Extending> {
                 release(waiters, None);
                 continue;
             };
-            let room_bytes = budget_bytes.saturating_sub(spaces.memory_bytes) / Extending::JOBS;
+            let room_bytes = config.history_bytes.saturating_sub(spaces.memory_bytes) / Extending::JOBS;
             let wanted = waiters.iter().map(|(.., reach)| *reach).collect();
             match spaces.history(space, &ty).and_then(|history| history.plan(store, wanted, room_bytes)) {
                 Some(plan) => {
                     has_begun = true;
-                    self.start(((space, ty), waiters), now, move || plan.build());
+                    let reread_trees = config.reread_trees;
+                    self.start(((space, ty), waiters), now, move || plan.build(reread_trees));
                 }
                 None => release(waiters, Some(())),
             }
