@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use instep_fleet::record::Broken;
-use instep_fleet::report::{Report, Second};
+use instep_fleet::report::{Report, Second, pool};
 use instep_net::LocalPorts;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::{TempDir, tempdir};
@@ -89,6 +89,35 @@ fn every_event_works_beside_the_others() {
     assert!((2.5..3.0).contains(&report.payload_ratio) && report.measures.live_ms.n == report.measures.step_ms.n);
     assert!(report.refills.len() >= 2 && report.refills.iter().all(|refill| refill.whole_ms > 0.0 && refill.bytes > 0));
     assert!(report.measures.widen_ms.n > 0 && report.measures.light_widen_ms.n > 0 && report.unwritten > 0);
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn light_devices_take_what_real_ones_do_where_the_feed_falls_short() {
+    let folder = tempdir().unwrap();
+    let report = report_of(&mut fleet("run", "tests/workloads/past-the-history.toml", &folder), &folder);
+    pool::ensure_counts(&report).unwrap();
+    assert_eq!(report.loads.len(), 5);
+    assert!(report.loads.iter().all(|load| load.real.n > 0 && load.light.n > 0 && load.node_cpu_ms_per_mb > 0.0));
+    // Only the asks of a comparison and the pulls after it take this much.
+    assert!(report.loads[4].devices == "night" && report.loads[4].light.sent_bytes() > 6 * 100_000);
+    let (night, new) = (&report.by_group["night"], &report.by_group["new"]);
+    assert_eq!((night.fetch_ms.n, night.type_step_ms["work_order"].n, new.type_join_ms["work_order"].n), (2, 2, 1));
+    assert!(night.type_step_ms["work_order"].max <= night.step_ms.max);
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn devices_in_several_spaces_and_light_writers_outlast_the_loss_of_a_zone() {
+    let folder = tempdir().unwrap();
+    let report = report_of(&mut fleet("run", "tests/workloads/zones.toml", &folder), &folder);
+    pool::ensure_counts(&report).unwrap();
+    assert_eq!((report.devices, report.light_devices, report.crowds[0].step_ms.n), (4, 20, 15 * 3));
+    assert!(report.measures.light_save_ms.n > 1_000);
+    let faults: Vec<_> = report.timeline.iter().flat_map(|second| &second.faults).map(String::as_str).collect();
+    for fault in ["node 0 killed", "node 3 killed", "node 1 slowed", "node 2 cut from nodes", "node 5 cut from nodes"] {
+        assert!(faults.contains(&fault), "{faults:?}");
+    }
 }
 
 #[test]
@@ -185,4 +214,27 @@ fn a_split_run_passes_although_a_part_is_killed() {
     assert!(report.timeline.iter().flat_map(|second| &second.faults).any(|fault| fault == "part 1 dies"));
     let partial = report_of(merge().arg(&records[0]).stdout(Stdio::null()), folder);
     assert!(partial.violations.iter().any(|violation| violation.promise == Broken::Unchecked));
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn a_split_run_whose_machines_vanish_ends_and_reports_what_the_rest_saw() {
+    let split = Split::new(SMOKE);
+    let mut parts = [0, 1, 2].map(|part| split.part(part, 0).stderr(Stdio::piped()).spawn().unwrap());
+    let mut log = BufReader::new(parts[0].stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.any(|line| line.starts_with("playing")), "it ended before play");
+    std::thread::sleep(Duration::from_secs(6));
+    for victim in &mut parts[1..] {
+        victim.kill().unwrap();
+        victim.wait().unwrap();
+    }
+    std::fs::remove_file(&split.records[2]).unwrap();
+    assert!(log.filter(|line| line.contains("vanished")).count() == 1 && parts[0].wait().unwrap().success());
+    // Killed parts leave their folders.
+    std::fs::remove_dir_all(split.folder.path().join("scratch")).unwrap();
+
+    let report = report_of(merge().args(&split.records), &split.folder);
+    assert_eq!(report.incomplete[..2], ["the record of part 1 is cut short", "node 0 has vanished"]);
+    assert!(report.violations.iter().all(|violation| violation.promise == Broken::Unchecked));
+    assert!(report.measures.save_ms.n > 0 && pool::ensure_counts(&report).is_err());
 }

@@ -10,7 +10,7 @@ use crate::record::Time;
 use crate::report::{Crowd, Distribution, Visit, Wait, milliseconds};
 
 /// A return is recorded no sooner than it was due, but for rounding.
-const ROUNDING: Duration = Duration::from_millis(1);
+pub(super) const ROUNDING: Duration = Duration::from_millis(1);
 /// How long after a late timer its part may come to record it.
 const LATENESS_TOLD_WITHIN: Duration = Duration::from_millis(600);
 
@@ -28,7 +28,12 @@ pub(super) fn crowds(run: &Merged, lives: &[Life]) -> Vec<Crowd> {
         Crowd { devices: crowd.group, at_s: crowd.back.as_secs_f64(), step_ms, widening_step_ms }
     };
     // A run whose events cannot be unrolled has not begun.
-    schedule::crowds(&run.plan).unwrap_or_default().into_iter().map(sum_up).collect()
+    schedule::crowds(&run.plan)
+        .unwrap_or_default()
+        .into_iter()
+        .filter(|crowd| crowd.cause == schedule::Cause::Return)
+        .map(sum_up)
+        .collect()
 }
 
 /// Every return, and every widening, in order of time.

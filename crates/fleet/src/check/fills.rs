@@ -26,22 +26,28 @@ impl Stock {
     }
 }
 
+/// The trees that a stretch of joining or widening brought, and the floor for its bytes.
+pub(super) fn brought(life: &Life, [before, stretch]: &[Stretch; 2], stock: &[Stock], saves: &[Save]) -> (u64, u64) {
+    let is_join = life.joined == Some(stretch.time.start);
+    let added = stretch.types.without(if is_join { TypeSet::NONE } else { before.types });
+    let (mut trees, mut floor_bytes) = (0, 0);
+    for (kind, stock) in stock.iter().enumerate().filter(|(kind, _)| is_join || added.has(*kind)) {
+        trees += stock.trees;
+        floor_bytes += u64::from(added.has(kind)) * stock.content_floor_bytes;
+        floor_bytes += u64::from(is_join) * stock.trees * (SKIPPED_TREE_BYTES + NEW_TREE_BYTES);
+    }
+    for save in saves.iter().take_while(|save| save.at < stretch.time.start).filter(|save| added.has(save.kind)) {
+        trees += u64::from(save.starts_tree);
+        floor_bytes += save.payload_bytes + SELECTED_CHANGE_BYTES;
+    }
+    (trees, floor_bytes + floor(stretch, saves))
+}
+
 /// The fills of one device. `saves` are those of its space, in order.
 pub(super) fn list(run: &Merged, device: &DevicePlan, life: &Life, stock: &[Stock], saves: &[Save]) -> Vec<Fill> {
-    let fill = |before: &Stretch, stretch: &Stretch| {
+    let fill = |pair @ [_, stretch]: &[Stretch; 2]| {
         let is_join = life.joined == Some(stretch.time.start);
-        let added = stretch.types.without(if is_join { TypeSet::NONE } else { before.types });
-        let (mut trees, mut floor_bytes) = (0, 0);
-        for (kind, stock) in stock.iter().enumerate().filter(|(kind, _)| is_join || added.has(*kind)) {
-            trees += stock.trees;
-            floor_bytes += u64::from(added.has(kind)) * stock.content_floor_bytes;
-            floor_bytes += u64::from(is_join) * stock.trees * (SKIPPED_TREE_BYTES + NEW_TREE_BYTES);
-        }
-        for save in saves.iter().take_while(|save| save.at < stretch.time.start).filter(|save| added.has(save.kind)) {
-            trees += u64::from(save.starts_tree);
-            floor_bytes += save.payload_bytes + SELECTED_CHANGE_BYTES;
-        }
-        floor_bytes += floor(stretch, saves);
+        let (trees, floor_bytes) = brought(life, pair, stock, saves);
         let (took, bytes) = (stretch.time.end.saturating_sub(stretch.time.start), stretch.bytes);
         let rate = run.plan.shape_of(device.index).bytes_per_s;
         (trees > 0).then(|| Fill {
@@ -56,6 +62,5 @@ pub(super) fn list(run: &Merged, device: &DevicePlan, life: &Life, stock: &[Stoc
             floor_bytes,
         })
     };
-    let filling = life.stretches.windows(2).filter(|pair| pair[1].doing == Doing::Filling);
-    filling.filter_map(|pair| fill(&pair[0], &pair[1])).collect()
+    life.changes_of_stretch().filter(|[_, stretch]| stretch.doing == Doing::Filling).filter_map(fill).collect()
 }

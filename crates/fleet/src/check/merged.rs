@@ -1,6 +1,6 @@
 //! The records of all parts, sorted into tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,13 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use instep_model::Digest;
 
-use super::Findings;
 use crate::link::Trace;
 use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
-    self, Broken, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
-    Violation, Worker, Wrote,
+    self, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View, Violation,
+    Worker, Wrote,
 };
 
 /// What one part ran, and how busy its machine was.
@@ -55,6 +54,10 @@ pub struct Merged {
     pub(super) hang_ups: Vec<Vec<Range<Time>>>,
     /// For each device, the traces of its link, each with its beginning.
     pub(super) traces: Vec<Vec<(Time, Trace)>>,
+    /// For each device, the waits of its app for an object that it named.
+    pub(super) fetches: Vec<Vec<Range<Time>>>,
+    /// The nodes that some part has given up on.
+    vanished: BTreeSet<usize>,
     pub(super) writes: Vec<Wrote>,
     pub(super) durable: HashSet<Mark>,
     pub(super) saved: HashMap<Mark, Time>,
@@ -78,6 +81,11 @@ impl Merged {
     pub fn read(records: &[PathBuf], plan: Option<Arc<Plan>>) -> Result<Self> {
         let mut merged = plan.map(Self::new);
         for path in records {
+            // A part that has vanished leaves no file, or an empty one. The report names it.
+            if std::fs::metadata(path).map_or(true, |file| file.len() == 0) {
+                eprintln!("passing over {}, which is missing or empty", path.display());
+                continue;
+            }
             let mut begun = false;
             record::read(path, |entry| {
                 if let (Entry::Begin { workload, .. }, None) = (&entry, &merged) {
@@ -102,6 +110,8 @@ impl Merged {
             refills: BTreeMap::new(),
             hang_ups: vec![Vec::new(); plan.devices.len()],
             traces: vec![Vec::new(); plan.devices.len()],
+            fetches: vec![Vec::new(); plan.devices.len()],
+            vanished: BTreeSet::new(),
             writes: Vec::new(),
             durable: HashSet::default(),
             saved: HashMap::default(),
@@ -163,6 +173,8 @@ impl Merged {
             Entry::Shrunk { bytes } => self.shrunk_bytes.push(bytes),
             Entry::Refill(refill) => drop(self.refills.insert((refill.began, refill.node), refill)),
             Entry::HungUp { device, during } => self.hang_ups[device].push(during),
+            Entry::Fetched { device, during } => self.fetches[device].push(during),
+            Entry::Vanished { nodes } => self.vanished.extend(nodes),
             Entry::End { at } => {
                 self.parts.insert(self.part.index, true);
                 self.ended = self.ended.max(at);
@@ -177,7 +189,7 @@ impl Merged {
     }
 
     pub(super) fn part_of(&self, device: usize) -> usize {
-        device % self.part.count
+        self.plan.devices[device].number % self.part.count
     }
 
     fn fits(&self, entry: &Entry) -> bool {
@@ -187,9 +199,10 @@ impl Merged {
         match entry {
             Entry::Begin { part, .. } => part.count > 0,
             Entry::Wrote(wrote) => wrote.device < devices && wrote.kind < kinds,
-            Entry::Turn(Turn { device, .. }) | Entry::HungUp { device, .. } | Entry::Trace { device, .. } => {
-                *device < devices
-            }
+            Entry::Turn(Turn { device, .. })
+            | Entry::HungUp { device, .. }
+            | Entry::Fetched { device, .. }
+            | Entry::Trace { device, .. } => *device < devices,
             Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),
             Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
             Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,
@@ -204,7 +217,9 @@ impl Merged {
     fn crash_part(&mut self) {
         self.faults.push((self.part_alive, format!("part {} dies", self.part.index)));
         let last_writes: HashMap<_, _> = self.writes.iter().map(|wrote| (wrote.device, wrote.made)).collect();
-        for (device, turns) in self.turns.iter_mut().enumerate().filter(|(device, _)| self.part.has(*device)) {
+        for (device, turns) in
+            self.turns.iter_mut().enumerate().filter(|(device, _)| self.part.plays(&self.plan.devices[*device]))
+        {
             let last_seen = self.sightings[device].last().map(|(at, _)| *at);
             let signs = [turns.last().map(|last| last.at), last_seen, last_writes.get(&device).copied()];
             let at = signs.into_iter().flatten().fold(self.part_alive, Ord::max);
@@ -212,14 +227,22 @@ impl Merged {
         }
     }
 
-    pub(super) fn check_complete(&self, findings: &Findings) {
-        for index in 0..self.part.count {
-            match self.parts.get(&index) {
-                Some(true) => {}
-                Some(false) => findings.add(Broken::Unchecked, || format!("the record of part {index} is cut short")),
-                None => findings.add(Broken::Unchecked, || format!("there is no record of part {index}")),
-            }
+    /// What is missing from the run: parts whose records do not reach their end, and nodes that have vanished.
+    pub fn gaps(&self) -> Vec<String> {
+        let mut gaps = Vec::new();
+        for index in (0..self.part.count).filter(|index| !self.parts.contains_key(index)) {
+            gaps.push(format!("there is no record of part {index}"));
         }
+        for (index, _) in self.parts.iter().filter(|(_, has_ended)| !**has_ended) {
+            gaps.push(format!("the record of part {index} is cut short"));
+        }
+        gaps.extend(self.vanished.iter().map(|node| format!("node {node} has vanished")));
+        gaps
+    }
+
+    /// Whether the part that played `device` lived to the end.
+    pub(super) fn has_whole_record_of(&self, device: usize) -> bool {
+        self.parts.get(&self.part_of(device)) == Some(&true)
     }
 
     /// How many reads of a device tested a claim to be in step, followed a watched tree, and how many views there are.

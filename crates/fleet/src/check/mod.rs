@@ -2,11 +2,13 @@
 //!
 //! It knows what was written from the record and the seed alone. The product's digests only time the settling.
 
+mod arrivals;
 mod crowds;
 mod endings;
 mod fills;
 mod ledger;
 mod live;
+mod loads;
 mod merged;
 mod sightings;
 mod traffic;
@@ -54,21 +56,34 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
     for violation in &run.violations {
         findings.add(violation.promise, || violation.evidence.clone());
     }
-    run.check_complete(&findings);
+    let gaps = run.gaps();
+    for gap in &gaps {
+        findings.add(Broken::Unchecked, || gap.clone());
+    }
+    // Without all writes and all readings, each change of a lost part would look as if nobody had written it.
+    let unfounded = Findings::default();
+    let judged = if gaps.is_empty() { &findings } else { &unfounded };
     let lives: Vec<Life> = (0..run.plan.devices.len()).map(|device| Life::of(run, device)).collect();
     let ledger = Ledger::new(run, &lives);
     let mut tally = Tally::new(run);
 
-    waits::tally(run, &lives, &mut tally, &findings);
-    waits::tally_saves(run, &ledger, &lives, &mut tally, &findings);
-    traffic::tally(run, &ledger, &lives, &mut tally);
-    sightings::check_probes(run, &ledger, skew, &findings);
-    sightings::follow(run, &ledger, &lives, &mut tally, &findings);
-    endings::check_views(run, &ledger, &findings);
-    let settle = endings::check_digests(run, &findings);
+    waits::tally(run, &lives, &mut tally, judged);
+    waits::tally_saves(run, &ledger, &lives, &mut tally, judged);
+    let saves = traffic::saves(&ledger);
+    traffic::tally(run, &saves, &lives, &mut tally);
+    sightings::follow(run, &ledger, &lives, &mut tally, judged);
+    let mut settle = Duration::ZERO;
+    if gaps.is_empty() {
+        sightings::check_probes(run, &ledger, skew, &findings);
+        endings::check_views(run, &ledger, &findings);
+        settle = endings::check_digests(run, &findings);
+    }
     let [returns, widenings] = crowds::explain(run, &lives);
     tally.keep_waits(crowds::crowds(run, &lives), returns, widenings);
-    tally.into_report(run, settle, findings.into_list())
+    let mut report = tally.into_report(run, settle, findings.into_list());
+    report.loads = loads::list(run, &saves, &lives, &report.timeline);
+    report.incomplete = gaps;
+    report
 }
 
 /// A time, as evidence gives it.

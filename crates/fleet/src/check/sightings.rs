@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use instep_model::Prefix;
 use rayon::prelude::*;
 
+use super::arrivals::Arrivals;
 use super::ledger::{Change, Cover, Ledger, Tree};
 use super::live::{self, LIVE_WITHIN, Late};
 use super::waits::Life;
@@ -59,18 +60,35 @@ fn identify<'l, 'a>(
 /// Follows the watched trees on every real device: heads may only advance, and each change gives a sample of lag.
 pub(super) fn follow(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally, findings: &Findings) {
     // The devices of a busy space stand together, and must not all fall to one thread.
-    let real = run.plan.devices.par_iter().with_max_len(1).filter(|device| !device.light);
+    let real = run
+        .plan
+        .devices
+        .par_iter()
+        .with_max_len(1)
+        .filter(|device| !device.light && run.has_whole_record_of(device.index));
     let followers = real.map(|device| {
         let life = &lives[device.index];
-        let mut follower =
-            Follower { run, ledger, device, life, seen: HashMap::default(), lags: Vec::new(), late: Vec::new() };
+        let arrivals = Arrivals::new(run, life);
+        let mut follower = Follower {
+            run,
+            ledger,
+            device,
+            life,
+            seen: HashMap::default(),
+            lags: Vec::new(),
+            late: Vec::new(),
+            arrivals,
+        };
         for (at, sighting) in &run.sightings[device.index] {
             follower.see(*at, sighting, findings);
         }
         (device, follower.finish())
     });
-    for (device, lags) in followers.collect::<Vec<_>>() {
-        lags.into_iter().for_each(|(measure, saved, lag)| tally.sample(device, measure, saved, lag));
+    for (device, (lags, arrivals)) in followers.collect::<Vec<_>>() {
+        for (measure, saved, lag) in lags {
+            tally.sample(device, measure, saved, lag);
+        }
+        arrivals.tally(device, &lives[device.index], tally);
     }
 }
 
@@ -90,6 +108,7 @@ struct Follower<'l, 'a> {
     seen: HashMap<Prefix, Seen>,
     lags: Vec<(Measure, Time, Duration)>,
     late: Vec<Late>,
+    arrivals: Arrivals,
 }
 
 impl Follower<'_, '_> {
@@ -103,7 +122,16 @@ impl Follower<'_, '_> {
             gone.retain(|head| !change.wrote.parents.contains(head));
             self.time(Measure::StubLag, change, at);
         });
-        ledger.extend(&tree, &mut seen.held, &sighting.held, |change| self.time(Measure::ContentLag, change, at));
+        let had_preload = seen.held.preload;
+        ledger.extend(&tree, &mut seen.held, &sighting.held, |change| {
+            self.time(Measure::ContentLag, change, at);
+            if let Some(saved) = change.saved.filter(|_| change.wrote.device != self.device.index) {
+                self.arrivals.note(tree.kind, Some(saved), at);
+            }
+        });
+        if seen.held.preload && !had_preload {
+            self.arrivals.note(tree.kind, None, at);
+        }
         // A crash may undo what was readable and not yet fsynced; the probe after the restart holds it to its claims.
         let crashed = || self.life.crashes.iter().any(|crash| (seen.at..=at).contains(crash));
         if !gone.is_empty()
@@ -140,7 +168,7 @@ impl Follower<'_, '_> {
     }
 
     /// Counts the changes that the device never showed, with the time waited, and adds its waits until it was live.
-    fn finish(mut self) -> Vec<(Measure, Time, Duration)> {
+    fn finish(mut self) -> (Vec<(Measure, Time, Duration)>, Arrivals) {
         let space = &self.run.plan.spaces[self.device.space];
         for (prefix, tree) in self.ledger.spaces[self.device.space].iter().filter(|(tree, _)| space.watches(**tree)) {
             let seen = self.seen.remove(prefix).unwrap_or_else(|| unseen(tree));
@@ -152,7 +180,7 @@ impl Follower<'_, '_> {
         }
         let lives = live::waits(self.run, self.device, self.life, self.late);
         self.lags.extend(lives.into_iter().map(|(back, waited)| (Measure::Live, back, waited)));
-        self.lags
+        (self.lags, self.arrivals)
     }
 }
 

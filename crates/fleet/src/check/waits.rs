@@ -101,6 +101,8 @@ impl Life {
             stretch.types = types;
         }
         life.away.extend(left.map(|left| left..run.ended));
+        // Nobody saw how the last waits of a lost part's devices went on.
+        life.waits.retain(|wait| wait.ended.is_some() || run.has_whole_record_of(device));
         life.stretches.push(stretch);
         life
     }
@@ -134,6 +136,27 @@ impl Life {
     pub fn in_step_at(&self, at: Time) -> Option<&Stretch> {
         let stretch = self.stretches.get(self.stretches.partition_point(|stretch| stretch.time.end <= at))?;
         (stretch.doing == Doing::InStep).then_some(stretch)
+    }
+
+    /// Each stretch but the first, with the one before it.
+    pub fn changes_of_stretch(&self) -> impl Iterator<Item = &[Stretch; 2]> {
+        self.stretches.windows(2).filter_map(|pair| pair.try_into().ok())
+    }
+
+    /// Each wait for content: its kind, its time, and the types that it is for if those are not all that are selected.
+    pub fn content_waits(&self, run: &Merged) -> impl Iterator<Item = (Measure, Range<Time>, TypeSet)> {
+        self.waits.iter().filter(|wait| wait.measure != Measure::Step).map(|wait| {
+            let types = if wait.measure == Measure::Widen { wait.added } else { TypeSet::ALL };
+            (wait.measure, wait.began..wait.ended.unwrap_or(run.ended), types)
+        })
+    }
+
+    /// How long a wait counts for. Time away is left out of a return, but not of a join or a widening.
+    pub fn waited(&self, measure: Measure, time: Range<Time>) -> Time {
+        match measure {
+            Measure::Join | Measure::Widen => time.end.saturating_sub(time.start),
+            _ => self.present_in(time),
+        }
     }
 
     /// Each return, until the device was next in step.
@@ -174,10 +197,7 @@ pub(super) fn tally(run: &Merged, lives: &[Life], tally: &mut Tally, findings: &
     for (device, life) in run.plan.devices.iter().zip(lives) {
         for wait in &life.waits {
             let time = wait.began..wait.ended.unwrap_or(run.ended);
-            let waited = match wait.measure {
-                Measure::Join | Measure::Widen => time.end.saturating_sub(time.start),
-                _ => life.present_in(time.clone()),
-            };
+            let waited = life.waited(wait.measure, time.clone());
             tally.sample(device, wait.measure, wait.began, waited);
             if wait.measure == Measure::Step && !device.light {
                 let is_inside = |lost: &Range<Time>| time.start <= lost.start && lost.end <= time.end;
@@ -188,7 +208,16 @@ pub(super) fn tally(run: &Merged, lives: &[Life], tally: &mut Tally, findings: &
             let name = run.plan.device_name(device.index);
             findings.add(Broken::TimedOut, || format!("{name} was never in step after {}", seconds(wait.began)));
         }
-        tally.count_in_step(device, |at| life.in_step_at(at).is_some());
+        for during in &run.fetches[device.index] {
+            // A crash ends the asking, and the device's claim then stands for the answer.
+            let in_step = life.returns(run).map(|time| time.end).find(|end| *end >= during.start);
+            let end = if during.end == Time::MAX { in_step.unwrap_or(run.ended) } else { during.end };
+            tally.sample(device, Measure::Fetch, during.start, life.present_in(during.start..end));
+        }
+        if device.slot == 0 && run.has_whole_record_of(device.index) {
+            let siblings = &lives[run.plan.siblings(device.index)];
+            tally.count_in_step(device, |at| siblings.iter().all(|life| life.in_step_at(at).is_some()));
+        }
     }
 }
 
@@ -197,6 +226,9 @@ pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: 
     for change in ledger.spaces.iter().flat_map(|trees| trees.values()).flat_map(|tree| &tree.changes) {
         let (author, Some(planned)) = (change.wrote.device, change.wrote.planned) else { continue };
         let life = &lives[author];
+        if change.acknowledged.is_none() && !run.has_whole_record_of(author) {
+            continue;
+        }
         tally.count_write(change.acknowledged);
         if !change.exists {
             continue;

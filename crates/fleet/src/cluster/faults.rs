@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::refills;
+use super::throttle::Throttle;
 use crate::plan::Stream;
 use crate::plan::event::{CutFrom, NodePick, NodeRule};
 use crate::plan::schedule::{NodeAction, NodeFault};
@@ -27,6 +28,8 @@ const DEADLY: [NodeFault; 3] = [NodeFault::Kill, NodeFault::Wipe, NodeFault::Rew
 pub struct Faults {
     stage: Arc<Stage>,
     struck: BTreeMap<usize, (usize, NodeFault)>,
+    /// What holds back each slow node of this part.
+    throttles: BTreeMap<usize, Throttle>,
     map: ClusterMap,
     /// Tells the timers of refills of each new `map`.
     latest: watch::Sender<ClusterMap>,
@@ -63,6 +66,7 @@ impl Faults {
         Self {
             stage: stage.clone(),
             struck: BTreeMap::new(),
+            throttles: BTreeMap::new(),
             latest: watch::Sender::new(map.clone()),
             emptied: BTreeSet::new(),
             losers: BTreeSet::new(),
@@ -106,7 +110,7 @@ impl Faults {
     }
 
     /// Starts, and freezes, the nodes of this part as the account says.
-    pub fn bring_all_in_line(&self) -> Result<()> {
+    pub fn bring_all_in_line(&mut self) -> Result<()> {
         (0..self.joined_with.len()).try_for_each(|node| self.bring_in_line(node))
     }
 
@@ -205,6 +209,7 @@ impl Faults {
             _ if !begins => "back",
             NodeFault::Kill => "killed",
             NodeFault::Pause => "paused",
+            NodeFault::Slow(_) => "slowed",
             NodeFault::Wipe => "wiped",
             NodeFault::Rewind => "rewound",
             NodeFault::Isolate(CutFrom::Nodes) => "cut from nodes",
@@ -219,8 +224,9 @@ impl Faults {
         }
     }
 
-    fn bring_in_line(&self, index: usize) -> Result<()> {
-        let cluster = &self.stage.cluster;
+    fn bring_in_line(&mut self, index: usize) -> Result<()> {
+        let cluster = self.stage.cluster.clone();
+        self.throttles.remove(&index);
         let Some(process) = cluster.nodes[index].process.as_ref().filter(|_| !self.replaying) else { return Ok(()) };
         if self.suffers(index, &DEADLY) {
             process.measure(Duration::from_millis(50));
@@ -230,7 +236,15 @@ impl Faults {
         let (in_force, joined_with) = (cluster.map_in_force(), &self.joined_with[index]);
         let newer = in_force.version > joined_with.version && in_force.node(index as NodeIndex).is_some();
         process.start(&cluster.map_file(if newer { &in_force } else { joined_with })?)?;
-        Ok(process.set_paused(self.suffers(index, &[NodeFault::Pause]))?)
+        process.set_paused(self.suffers(index, &[NodeFault::Pause]))?;
+        let shares = self.struck.values().filter_map(|(node, fault)| match fault {
+            NodeFault::Slow(cores) if *node == index => Some(*cores),
+            _ => None,
+        });
+        if let Some(cores) = shares.min_by(f64::total_cmp) {
+            self.throttles.insert(index, Throttle::start(cluster, index, cores)?);
+        }
+        Ok(())
     }
 
     fn note(&self, node: usize, what: &str) {

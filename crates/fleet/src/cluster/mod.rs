@@ -3,6 +3,7 @@
 mod faults;
 mod process;
 mod refills;
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, TcpListener};
@@ -85,7 +86,9 @@ impl Cluster {
             let peers = nodes.iter().filter(|peer| cuts_nodes && usize::from(peer.info.index) != index);
             let routes: Vec<_> = peers.map(|peer| proxy(&nodes[index], peer)).collect::<Result<_>>()?;
             let (key, data) = (files.node_key(index as NodeIndex), folder.join(format!("node-{index}")));
-            nodes[index].process = Some(NodeProcess::new(&placement.program, &key, data, http, &routes));
+            let mut process = NodeProcess::new(&placement.program, &key, data, http, &routes);
+            process.arguments.extend(plan.workload.history_kib.map(|kib| format!("--history-kib={kib}")));
+            nodes[index].process = Some(process);
         }
         let mut admin = Client::new(plan.admin.clone(), map);
         admin.patience = Duration::from_secs(120);
@@ -203,7 +206,7 @@ fn node_infos(plan: &Plan, addresses: &[String]) -> Result<Vec<NodeInfo>> {
         index: index as NodeIndex,
         id: plan.node_key(index).id(),
         address: address.clone(),
-        zone: String::new(),
+        zone: plan.workload.zone_of(index).map_or_else(String::new, |zone| format!("zone-{zone}")),
     };
     Ok(addresses.iter().enumerate().map(info).collect())
 }

@@ -25,7 +25,7 @@ pub struct NodeProcess {
     data: PathBuf,
     http: String,
     /// Its arguments, apart from the cluster file.
-    arguments: Vec<String>,
+    pub(super) arguments: Vec<String>,
     state: Mutex<State>,
 }
 
@@ -122,6 +122,16 @@ impl NodeProcess {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Stops it for a moment, or lets it go on, unless it is paused. Gives its process.
+    pub(super) fn hold_back(&self, is_held: bool) -> Option<Pid> {
+        let state = self.state();
+        let pid = Pid::from_child(state.child.as_ref()?);
+        if !state.paused {
+            kill_process(pid, if is_held { Signal::STOP } else { Signal::CONT }).ok()?;
+        }
+        Some(pid)
     }
 
     /// If it has ended by itself: how, and the end of its log.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::workload::{Types, Workload, rate, seconds, within};
@@ -34,6 +34,10 @@ pub struct Event {
     pub changes_per_s: Option<f64>,
     /// The node that it strikes.
     pub node: Option<NodePick>,
+    /// The zone whose nodes it strikes, in place of one node.
+    pub zone: Option<usize>,
+    /// The share of one core that a slow node gets.
+    pub cores: Option<f64>,
     /// Whom an isolated node is cut from.
     pub from: Option<CutFrom>,
 }
@@ -53,6 +57,7 @@ pub enum Verb {
     WipeNode,
     RewindNode,
     IsolateNode,
+    SlowNode,
     AddNode,
     RemoveNode,
 }
@@ -104,8 +109,9 @@ impl Verb {
             Self::Forget => (&["devices"], &["share", "spread_s"]),
             Self::Select => (&["devices", "types"], &["share", "spread_s"]),
             Self::Rate => (&["space", "changes_per_s"], &[]),
-            Self::KillNode | Self::PauseNode | Self::WipeNode | Self::RewindNode => (&["node"], &["for_s"]),
-            Self::IsolateNode => (&["node"], &["for_s", "from"]),
+            Self::KillNode | Self::PauseNode | Self::WipeNode | Self::RewindNode => (&["node"], &["zone", "for_s"]),
+            Self::IsolateNode => (&["node"], &["zone", "for_s", "from"]),
+            Self::SlowNode => (&["node", "cores"], &["zone", "for_s"]),
             Self::AddNode => (&[], &[]),
             Self::RemoveNode => (&["node"], &[]),
         }
@@ -129,7 +135,9 @@ impl Event {
             ("types", self.types.is_some()),
             ("space", self.space.is_some()),
             ("changes_per_s", self.changes_per_s.is_some()),
-            ("node", self.node.is_some()),
+            ("zone", self.zone.is_some()),
+            ("node", self.node.is_some() || self.zone.is_some()),
+            ("cores", self.cores.is_some()),
             ("from", self.from.is_some()),
         ];
         let (needed, allowed) = self.verb.keys();
@@ -142,6 +150,12 @@ impl Event {
         seconds("for_s", self.for_s.unwrap_or(0.0))?;
         within("share", self.share.unwrap_or(1.0), 0.0, 1.0)?;
         rate("changes_per_s", self.changes_per_s.unwrap_or(0.0))?;
+        within("cores", self.cores.unwrap_or(1.0), 0.05, 1.0)?;
+        if let Some(zone) = self.zone {
+            ensure!(self.node.is_none(), "it takes `node` or `zone`, not both");
+            let zones = workload.zones.context("`zone` needs the workload's key `zones`")?;
+            ensure!(zone < zones, "there is no zone {zone}: the zones are 0 to {}", zones - 1);
+        }
         if let Some(every_s) = self.every_s {
             within("every_s", every_s, 0.01, 1e9)?;
         }

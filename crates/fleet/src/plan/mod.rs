@@ -8,12 +8,15 @@ pub mod objects;
 pub mod schedule;
 pub mod workload;
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use instep_model::limits::INLINE_PAYLOAD_BYTES;
 use instep_model::{Prefix, SecretKey, Selection, SpaceId, TypeName};
-use rand::SeedableRng;
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng as _, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::json::Schema;
@@ -37,6 +40,7 @@ pub(crate) enum Stream {
     NodeKey,
     DeviceKey,
     Schema,
+    MoreSpaces,
 }
 
 /// One of the processes that share a run.
@@ -55,6 +59,11 @@ impl Part {
     /// Whether the `item`-th of some things dealt out in turn falls to this part.
     pub fn has(self, item: usize) -> bool {
         item % self.count == self.index
+    }
+
+    /// Whether this part plays `device`.
+    pub fn plays(self, device: &DevicePlan) -> bool {
+        self.has(device.number)
     }
 }
 
@@ -88,11 +97,15 @@ impl SpacePlan {
     }
 }
 
-/// One device.
+/// One device in one space. A device that follows several has one of these for each, in a row.
 #[derive(Clone, Copy, Debug)]
 pub struct DevicePlan {
     /// Its place in [`Plan::devices`]; real devices come first.
     pub index: usize,
+    /// The number of the device itself, which gives its key and its part.
+    pub number: usize,
+    /// Which of the device's spaces this is, from 0.
+    pub slot: usize,
     /// Its `[[devices]]` table.
     pub group: usize,
     /// Its space.
@@ -168,19 +181,36 @@ impl Plan {
 
     fn add_devices(&mut self, group: usize, light: bool) -> Result<()> {
         let spec = &self.workload.groups[group];
-        let table = self.workload.space_table(&spec.space)?;
         let types = self.workload.selection(&spec.types)?;
-        let first = self.spaces.iter().position(|space| space.table == table).context("a table has no space")?;
-        let scales: Vec<f64> = self.spaces.iter().filter(|s| s.table == table).map(|s| s.scale).collect();
+        let (homes, scales) = self.family(&spec.space)?;
+        let (others, other_scales) = self.family(spec.more_table())?;
+        let popularity = WeightedIndex::new(other_scales)?;
+        let mut rng = self.rng(Stream::MoreSpaces, (group as u64) << 1 | u64::from(light));
         let total = if light { spec.light } else { spec.count };
-        for (space, count) in (first..).zip(deal(total as u64, &scales)) {
+        for (home, count) in homes.zip(deal(total as u64, &scales)) {
             for _ in 0..count {
-                let index = self.devices.len();
-                self.devices.push(DevicePlan { index, group, space, light, types });
-                self.spaces[space].devices.push(index);
+                let mut spaces = vec![home];
+                for _ in 0..spec.more_spaces {
+                    let onwards = others.clone().cycle().skip(rng.sample(&popularity));
+                    spaces.extend(onwards.take(others.len()).find(|space| !spaces.contains(space)));
+                }
+                let number = self.devices.last().map_or(0, |last| last.number + 1);
+                for (slot, space) in spaces.into_iter().enumerate() {
+                    let index = self.devices.len();
+                    self.devices.push(DevicePlan { index, number, slot, group, space, light, types });
+                    self.spaces[space].devices.push(index);
+                }
             }
         }
         Ok(())
+    }
+
+    /// The spaces of the `[[space]]` table called `name`, and the scale of each.
+    fn family(&self, name: &str) -> Result<(Range<usize>, Vec<f64>)> {
+        let table = self.workload.space_table(name)?;
+        let first = self.spaces.iter().position(|space| space.table == table).context("a table has no space")?;
+        let spaces = first..first + self.workload.spaces[table].count;
+        Ok((spaces.clone(), self.spaces[spaces].iter().map(|space| space.scale).collect()))
     }
 
     pub(crate) fn rng(&self, stream: Stream, index: u64) -> Rng {
@@ -194,7 +224,7 @@ impl Plan {
 
     /// The key of a device.
     pub fn device_key(&self, device: usize) -> SecretKey {
-        SecretKey::from_seed(derive(&self.workload, Stream::DeviceKey, device as u64))
+        SecretKey::from_seed(derive(&self.workload, Stream::DeviceKey, self.devices[device].number as u64))
     }
 
     /// How long play lasts.
@@ -210,6 +240,23 @@ impl Plan {
     /// The table of a device's group.
     pub fn group_of(&self, device: usize) -> &GroupTable {
         &self.workload.groups[self.devices[device].group]
+    }
+
+    /// The entries of [`Plan::devices`] that stand for the same device as this one, in all its spaces.
+    pub fn siblings(&self, device: usize) -> Range<usize> {
+        let first = device - self.devices[device].slot;
+        first..first + 1 + self.group_of(device).more_spaces
+    }
+
+    /// Whether a device writes.
+    pub fn is_writer(&self, device: usize) -> bool {
+        let group = self.group_of(device);
+        if self.devices[device].light { group.light_writes } else { group.writes }
+    }
+
+    /// Whether a type's payloads may be too large to travel with their changes.
+    pub fn may_be_large(&self, kind: usize) -> bool {
+        self.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64
     }
 
     /// A device's link.
@@ -243,9 +290,12 @@ impl Plan {
 
 fn derive(workload: &Workload, stream: Stream, index: u64) -> [u8; 32] {
     let seed = match stream {
-        Stream::Object | Stream::Schema | Stream::AdminKey | Stream::NodeKey | Stream::DeviceKey => {
-            workload.preload_seed()
-        }
+        Stream::Object
+        | Stream::Schema
+        | Stream::MoreSpaces
+        | Stream::AdminKey
+        | Stream::NodeKey
+        | Stream::DeviceKey => workload.preload_seed(),
         Stream::Event | Stream::NodePick | Stream::Writes | Stream::Local | Stream::Payloads => workload.seed,
     };
     blake3::hash([seed.to_le_bytes(), (stream as u64).to_le_bytes(), index.to_le_bytes()].as_flattened()).into()

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::limits::{CHUNK_BYTES, INLINE_PAYLOAD_BYTES};
 use instep_model::{
-    Body, Change, Heads, Kind, Payload, Prefix, Root, Signature, TreeId, chunk_hash, large_payload_hash,
+    Body, Change, ChangeId, Heads, Kind, Payload, Prefix, Root, Signature, TreeId, chunk_hash, large_payload_hash,
 };
 use rand::{Rng, RngCore};
 use rayon::prelude::*;
@@ -23,6 +23,8 @@ pub struct Preloaded {
     pub id: TreeId,
     /// Its one head.
     pub head: Mark,
+    /// That head in full.
+    pub head_id: ChangeId,
     /// Its id, history and payloads.
     pub content: Fingerprint,
     /// Its changes after the root.
@@ -105,9 +107,10 @@ impl Plan {
             let object = self.object(space, kind, index, false);
             let id = object.root.id();
             let (head, content, changes) = (Mark::of(&id.0), Fingerprint::of_stub(id), object.changes.len() as u64);
-            let mut summary = Preloaded { id, head, content, changes, payload_bytes: 0 };
+            let mut summary = Preloaded { id, head, head_id: id.as_change(), content, changes, payload_bytes: 0 };
             for (change, bytes) in &object.changes {
                 summary.payload_bytes += bytes.len() as u64;
+                summary.head_id = change.id();
                 summary.head = change.id().into();
                 summary.content.add(summary.head, &Mark::all(&change.parents), Mark::of(bytes));
             }

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::event::{CutFrom, Event, NodePick, Verb};
-use super::workload::TypeSet;
+use super::workload::{Start, TypeSet};
 use super::{Plan, Stream};
 
 const MAX_MOMENTS: usize = 20_000_000;
@@ -89,7 +89,7 @@ pub enum NodeAction {
 }
 
 /// A fault of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum NodeFault {
     /// Killed, keeping its disk.
     Kill,
@@ -101,13 +101,31 @@ pub enum NodeFault {
     Rewind,
     /// Silently cut off.
     Isolate(CutFrom),
+    /// Held to this share of one core.
+    Slow(f64),
 }
 
-/// The devices that one occurrence of an `offline` event takes away.
+/// Why devices have to get in step.
+#[derive(Clone, Copy, Debug, serde::Deserialize, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// They come back from an `offline` event.
+    Return,
+    /// They come back from a `crash`.
+    Restart,
+    /// They start empty.
+    Join,
+    /// A `select` event may have added types.
+    Widening,
+}
+
+/// The devices that one occurrence of an event, or the start of play, sends to catch up.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Crowd {
     /// The name of their group.
     pub group: String,
+    /// Why.
+    pub cause: Cause,
     /// When they begin to come back.
     pub back: Duration,
     /// Each device, and when the event lets it go.
@@ -117,6 +135,11 @@ pub struct Crowd {
 /// Lists the crowds of `plan` in the order in which they come back.
 pub fn crowds(plan: &Plan) -> Result<Vec<Crowd>> {
     let mut crowds = List::of(plan)?.crowds;
+    for (index, group) in plan.workload.groups.iter().enumerate().filter(|(_, group)| group.start == Start::Empty) {
+        let devices = plan.devices.iter().filter(|device| device.group == index);
+        let members = devices.map(|device| (device.index, Duration::ZERO)).collect();
+        crowds.push(Crowd { group: group.name.clone(), cause: Cause::Join, back: Duration::ZERO, members });
+    }
     crowds.sort_by_key(|crowd| crowd.back);
     Ok(crowds)
 }
@@ -179,41 +202,55 @@ impl<'a> List<'a> {
                 (_, Some(types)) => (DeviceAction::Select(workload.selection(types)?), None),
                 (_, None) => (DeviceAction::Forget, None),
             };
-            for device in self.pick(workload.group(group)?, event.share.unwrap_or(1.0), rng) {
+            for first in self.pick(workload.group(group)?, event.share.unwrap_or(1.0), rng) {
                 let at_s = at_s + rng.random::<f64>() * event.spread_s.unwrap_or(0.0);
-                if at_s < workload.duration_s {
+                if at_s >= workload.duration_s {
+                    continue;
+                }
+                for device in self.plan.siblings(first) {
                     self.push(at_s, Action::Device(device, begin));
                     if let Some(end) = end {
                         self.push(at_s + lasts_s, Action::Device(device, end));
                     }
                 }
             }
+            let (cause, back_s) = match begin {
+                DeviceAction::Offline => (Cause::Return, at_s + lasts_s),
+                DeviceAction::Crash => (Cause::Restart, at_s + lasts_s),
+                _ => (Cause::Widening, at_s),
+            };
             let members = self.moments[id..].iter().filter_map(|moment| match moment.action {
-                Action::Device(device, DeviceAction::Online) => Some((device, moment.at)),
+                Action::Device(device, DeviceAction::Online | DeviceAction::Restart | DeviceAction::Select(_)) => {
+                    Some((device, moment.at))
+                }
                 _ => None,
             });
             let crowd =
-                Crowd { group: group.clone(), back: self.within_play(at_s + lasts_s), members: members.collect() };
+                Crowd { group: group.clone(), cause, back: self.within_play(back_s), members: members.collect() };
             self.crowds.extend(Some(crowd).filter(|crowd| !crowd.members.is_empty()));
         } else if let (Some(name), Some(changes_per_s)) = (&event.space, event.changes_per_s) {
             let table = workload.space_table(name)?;
             for (index, space) in self.plan.spaces.iter().enumerate().filter(|(_, space)| space.table == table) {
                 self.push(at_s, Action::Rate(index, changes_per_s * space.scale));
             }
-        } else if let Some(pick) = event.node {
+        } else if let (Verb::RemoveNode, Some(pick)) = (event.verb, event.node) {
+            self.push(at_s, Action::Node(NodeAction::Remove { id, pick }));
+        } else if event.verb != Verb::AddNode {
             let fault = match event.verb {
                 Verb::KillNode => NodeFault::Kill,
                 Verb::PauseNode => NodeFault::Pause,
                 Verb::WipeNode => NodeFault::Wipe,
                 Verb::RewindNode => NodeFault::Rewind,
                 Verb::IsolateNode => NodeFault::Isolate(event.from.unwrap_or_default()),
-                _ => {
-                    self.push(at_s, Action::Node(NodeAction::Remove { id, pick }));
-                    return Ok(());
-                }
+                _ => NodeFault::Slow(event.cores.unwrap_or(1.0)),
             };
-            self.push(at_s, Action::Node(NodeAction::Strike { id, pick, fault }));
-            self.push(at_s + lasts_s, Action::Node(NodeAction::Lift(id)));
+            let is_in_zone = |node: &usize| event.zone.is_some() && workload.zone_of(*node) == event.zone;
+            let zone = (0..self.plan.all_nodes()).filter(is_in_zone).map(NodePick::Index);
+            for pick in event.node.into_iter().chain(zone) {
+                let id = self.moments.len();
+                self.push(at_s, Action::Node(NodeAction::Strike { id, pick, fault }));
+                self.push(at_s + lasts_s, Action::Node(NodeAction::Lift(id)));
+            }
         } else {
             self.push(at_s, Action::Node(NodeAction::Add));
         }
@@ -226,7 +263,7 @@ impl<'a> List<'a> {
         const ROUNDING_SLACK: f64 = 1e-9;
         let mut picked = Vec::new();
         for light in [false, true] {
-            let devices = self.plan.devices.iter();
+            let devices = self.plan.devices.iter().filter(|device| device.slot == 0);
             let pool: Vec<usize> = devices.filter(|d| d.group == group && d.light == light).map(|d| d.index).collect();
             let count = (pool.len() as f64 * share - ROUNDING_SLACK).ceil() as usize;
             picked.extend(pool.choose_multiple(rng, count));

@@ -50,6 +50,19 @@ fn the_twin_of_the_aged_workload_differs_only_in_its_history() {
 }
 
 #[test]
+fn a_device_in_several_spaces_has_one_key_and_one_part() {
+    let plan = plan_of(include_str!("../../tests/workloads/zones.toml")).unwrap();
+    for first in plan.devices.iter().filter(|device| device.slot == 0) {
+        let siblings = &plan.devices[plan.siblings(first.index)];
+        let spaces: std::collections::BTreeSet<_> = siblings.iter().map(|device| device.space).collect();
+        assert_eq!(spaces.len(), 1 + plan.group_of(first.index).more_spaces);
+        let part = Part { index: first.number % 5, count: 5 };
+        let key = plan.device_key(first.index).id();
+        assert!(siblings.iter().all(|device| part.plays(device) && plan.device_key(device.index).id() == key));
+    }
+}
+
+#[test]
 fn a_mistake_is_named() {
     for (from, to, named) in [
         ("zipf =", "zipff =", "zipff"),
@@ -60,6 +73,11 @@ fn a_mistake_is_named() {
         ("node = \"busiest\"", "node = \"idlest\"", "an index, \"any\" or \"busiest\""),
         ("types = \"all\"", "types = [\"poem\"]", "no type \"poem\""),
         ("types = \"all\"", "types = \"photo\"", "not \"photo\""),
+        ("node = \"busiest\"", "zone = 0", "needs the workload's key `zones`"),
+        ("do = \"kill_node\"", "do = \"slow_node\"", "needs the key `cores`"),
+        ("duration_s = 20", "duration_s = 20\nzones = 4", "`zones` must be from 1 to `nodes`"),
+        ("types = \"all\"", "types = \"all\"\nmore_spaces = 1", "`more_spaces` must be at most 0"),
+        ("types = \"all\"", "types = []\nfetches = \"photo\"", "a type that they always select"),
         ("share = 0.7", "share = 7", "`share` must be from 0 to 1"),
         ("duration_s = 20", "duration_s = 20\npayloads = \"xml\"", "`random` or `json`"),
         ("duration_s = 20", "duration_s = nan", "`duration_s`"),

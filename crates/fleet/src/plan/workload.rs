@@ -1,18 +1,21 @@
 //! A workload file: its keys, their defaults, and the refusal of values that make no sense.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::event::Event;
+use super::event::{Event, Verb};
 
 /// The longest time that any key may name: a week.
 const MAX_SECONDS: f64 = 604_800.0;
 const MAX_NODES: usize = 1_000;
 const MAX_TYPES: usize = 64;
 const MAX_SPACES: usize = 100_000;
+/// The most spaces that one device follows.
+pub const MAX_DEVICE_SPACES: usize = 256;
 const MAX_DEVICES: usize = 1_000_000;
 const MAX_OBJECTS: u64 = 1_000_000_000;
 const MAX_RATE: f64 = 10_000_000.0;
@@ -32,6 +35,10 @@ pub struct Workload {
     pub duration_s: f64,
     /// Sync node processes at the start.
     pub nodes: usize,
+    /// How many zones the nodes are dealt out to. Without, each node is a zone of its own.
+    pub zones: Option<usize>,
+    /// Each node's memory for recent changes, if that is not to be the product's default.
+    pub history_kib: Option<NonZeroU32>,
     /// How long pending content may take to arrive after play.
     #[serde(default = "default_drain_s")]
     pub drain_s: f64,
@@ -125,6 +132,11 @@ pub struct GroupTable {
     pub name: String,
     /// The `[[space]]` table that its devices are dealt out to.
     pub space: String,
+    /// How many further spaces each of them follows.
+    #[serde(default)]
+    pub more_spaces: usize,
+    /// The `[[space]]` table that those are drawn from, if that is another.
+    pub more_from: Option<String>,
     /// Real devices.
     #[serde(default)]
     pub count: usize,
@@ -139,7 +151,12 @@ pub struct GroupTable {
     /// Whether the real ones write.
     #[serde(default)]
     pub writes: bool,
-    /// What each real writer adds while offline.
+    /// Whether the light ones write.
+    #[serde(default)]
+    pub light_writes: bool,
+    /// The type of which a real one's app asks for the latest object, each time that it comes back.
+    pub fetches: Option<String>,
+    /// What each writer adds while offline.
     #[serde(default = "default_offline_writes_per_s")]
     pub offline_writes_per_s: f64,
     /// The link's round trip.
@@ -253,15 +270,22 @@ impl Workload {
         self.groups.iter().position(|g| g.name == name).with_context(|| format!("there are no devices {name:?}"))
     }
 
+    /// The index of the `[[type]]` table called `name`.
+    pub fn kind(&self, name: &str) -> Result<usize> {
+        self.types.iter().position(|t| t.name == name).with_context(|| format!("there is no type {name:?}"))
+    }
+
+    /// The zone of a node, if there are zones.
+    pub fn zone_of(&self, node: usize) -> Option<usize> {
+        self.zones.map(|zones| node % zones)
+    }
+
     /// Resolves a selection against the `[[type]]` tables.
     pub fn selection(&self, types: &Types) -> Result<TypeSet> {
         match types {
             Types::Word(word) if word == "all" => Ok(TypeSet::ALL),
             Types::Word(word) => bail!("`types` must be a list of type names, or \"all\", not {word:?}"),
-            Types::Named(names) => names.iter().try_fold(TypeSet::NONE, |set, name| {
-                let kind = self.types.iter().position(|t| &t.name == name);
-                Ok(set.with(kind.with_context(|| format!("there is no type {name:?}"))?))
-            }),
+            Types::Named(names) => names.iter().try_fold(TypeSet::NONE, |set, name| Ok(set.with(self.kind(name)?))),
         }
     }
 
@@ -270,6 +294,7 @@ impl Workload {
         seconds("drain_s", self.drain_s)?;
         within("watched_per_s", self.watched_per_s, 1.0, MAX_RATE)?;
         ensure!((3..=MAX_NODES).contains(&self.nodes), "`nodes` must be from 3 to {MAX_NODES}");
+        ensure!(self.zones.is_none_or(|zones| (1..=self.nodes).contains(&zones)), "`zones` must be from 1 to `nodes`");
         ensure!((1..MAX_TYPES).contains(&self.types.len()), "there must be 1 to {} [[type]] tables", MAX_TYPES - 1);
         ensure!(!self.spaces.is_empty(), "there must be a [[space]] table");
         distinct("type", self.types.iter().map(|t| &t.name))?;
@@ -285,8 +310,11 @@ impl Workload {
             group.validate(self).with_context(|| format!("in devices {:?}", group.name))?;
         }
         ensure!(self.spaces.iter().map(|s| s.count).sum::<usize>() <= MAX_SPACES, "more than {MAX_SPACES} spaces");
-        let devices: usize = self.groups.iter().map(|g| g.count + g.light).sum();
-        ensure!(devices <= MAX_DEVICES, "more than {MAX_DEVICES} devices");
+        let devices: usize = self.groups.iter().map(|g| (g.count + g.light) * (1 + g.more_spaces)).sum();
+        ensure!(
+            devices <= MAX_DEVICES,
+            "more than {MAX_DEVICES} devices, where each counts once for each of its spaces"
+        );
         for (index, event) in self.events.iter().enumerate() {
             event.validate(self).with_context(|| format!("in event {} (`{}`)", index + 1, event.verb))?;
         }
@@ -324,9 +352,31 @@ impl SpaceTable {
 }
 
 impl GroupTable {
+    /// The `[[space]]` table of its devices' further spaces.
+    pub fn more_table(&self) -> &str {
+        self.more_from.as_ref().unwrap_or(&self.space)
+    }
+
+    /// Asking for an object of a skipped type would pin it, and the device would end with more than it selects.
+    fn validate_fetches(&self, workload: &Workload) -> Result<()> {
+        let Some(name) = &self.fetches else { return Ok(()) };
+        let kind = workload.kind(name)?;
+        let is_own = |event: &&Event| event.verb == Verb::Select && event.devices.as_ref() == Some(&self.name);
+        let later = workload.events.iter().filter(is_own).filter_map(|event| event.types.as_ref());
+        for types in later.chain([&self.types]) {
+            ensure!(workload.selection(types)?.has(kind), "`fetches` must name a type that they always select");
+        }
+        Ok(())
+    }
+
     fn validate(&self, workload: &Workload) -> Result<()> {
-        workload.space_table(&self.space)?;
+        let own_table = workload.space_table(&self.space)?;
+        let more_table = workload.space_table(self.more_table())?;
+        let others = workload.spaces[more_table].count - usize::from(more_table == own_table);
+        let most = others.min(MAX_DEVICE_SPACES - 1);
+        ensure!(self.more_spaces <= most, "`more_spaces` must be at most {most}");
         workload.selection(&self.types)?;
+        self.validate_fetches(workload)?;
         ensure!(self.count.max(self.light) <= MAX_DEVICES, "more than {MAX_DEVICES} devices");
         rate("offline_writes_per_s", self.offline_writes_per_s)?;
         within("rtt_ms", self.rtt_ms, 0.0, 60_000.0)?;

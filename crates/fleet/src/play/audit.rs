@@ -12,13 +12,16 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use instep_device::{ChangeInfo, Query, Space, State};
-use instep_model::{Change, ChangeId, DeviceId, Heads, NodeInfo, Payload, Prefix, TreeId, TypeName, chunk_count};
+use instep_model::{
+    Change, ChangeId, DeviceId, Heads, NodeInfo, Payload, Prefix, Since, SpaceId, TreeId, TypeName, chunk_count,
+};
 use instep_wire::{BatchReader, PayloadKey, TreeRef};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Stage;
-use super::downloads::{Downloads, Got, large_payload};
+use super::downloads::{Downloads, Got, Nothing, large_payload};
 use super::owner::Owner;
+use crate::plan::DevicePlan;
 use crate::plan::workload::TypeSet;
 use crate::record::{Broken, Difference, Entry, Fingerprint, Mark, Marks, Replica, View, Wrote};
 
@@ -35,8 +38,8 @@ struct Shown {
 pub struct Audit<'a> {
     stage: &'a Stage,
     listings: Mutex<HashSet<Mark>>,
-    /// This part's real devices, by key.
-    authors: HashMap<DeviceId, usize>,
+    /// This part's writers, by key and space.
+    authors: HashMap<(DeviceId, SpaceId), usize>,
     /// In a part that died and was started again, the changes that are on record.
     recorded: Option<Mutex<HashSet<ChangeId>>>,
 }
@@ -44,8 +47,10 @@ pub struct Audit<'a> {
 impl<'a> Audit<'a> {
     /// `recorded` gives the changes on record, if the part may have died before recording others.
     pub fn new(stage: &'a Stage, recorded: Option<HashSet<ChangeId>>) -> Self {
-        let own = stage.plan.devices.iter().filter(|device| !device.light && stage.part.has(device.index));
-        let authors = own.map(|device| (stage.plan.device_key(device.index).id(), device.index)).collect();
+        let plan = &stage.plan;
+        let own = plan.devices.iter().filter(|device| plan.is_writer(device.index) && stage.part.plays(device));
+        let name = |device: &DevicePlan| (plan.device_key(device.index).id(), plan.spaces[device.space].id);
+        let authors = own.map(|device| (name(device), device.index)).collect();
         Self { stage, listings: Mutex::default(), authors, recorded: recorded.map(Mutex::new) }
     }
 
@@ -96,15 +101,15 @@ impl<'a> Audit<'a> {
             let bytes = change.inline.clone().map_or_else(read_large, Ok);
             let bytes = bytes.with_context(|| format!("no payload of change {} of {tree}", change.id))?;
             content.add(change.id.into(), &Mark::all(&change.parents), Mark::of(&bytes));
-            self.adopt(kind, tree, change, &bytes);
+            self.adopt(space.id(), kind, tree, change, &bytes);
         }
         Ok(content)
     }
 
     /// Records a change signed by one of this part's devices that the part did not live to record.
-    fn adopt(&self, kind: usize, tree: TreeId, change: &ChangeInfo, payload: &[u8]) {
+    fn adopt(&self, space: SpaceId, kind: usize, tree: TreeId, change: &ChangeInfo, payload: &[u8]) {
         if let Some(recorded) = &self.recorded
-            && let Some(&device) = self.authors.get(&change.author)
+            && let Some(&device) = self.authors.get(&(change.author, space))
             && recorded.lock().expect("no panic while inserting").insert(change.id)
         {
             self.stage.recorder.note(&Entry::Wrote(Wrote {
@@ -136,7 +141,7 @@ impl<'a> Audit<'a> {
             let mut reading = NodeReading {
                 ty,
                 space: id,
-                downloads: Downloads::new(id),
+                downloads: Downloads::new(0),
                 trees: HashMap::default(),
                 large: HashMap::default(),
             };
@@ -180,7 +185,7 @@ impl<'a> Audit<'a> {
 /// One type being read from a node.
 struct NodeReading<'a> {
     ty: &'a TypeName,
-    space: instep_model::SpaceId,
+    space: SpaceId,
     downloads: Downloads,
     /// Each listed tree, and the heads of the content read so far.
     trees: HashMap<Prefix, (Shown, Heads)>,
@@ -190,12 +195,13 @@ struct NodeReading<'a> {
 
 impl NodeReading<'_> {
     async fn read(&mut self, owner: &mut Owner<'_>, trees: u64) -> Result<()> {
-        self.downloads.list(self.ty, trees);
-        self.downloads.page(self.ty, trees, None);
+        self.downloads.compare(Nothing { space: self.space, ty: self.ty.clone() }, trees, false);
+        self.drain(owner).await?;
+        self.downloads.pages(self.ty, trees);
         self.drain(owner).await?;
         // Pages leave out long histories, and may be from a while ago.
         for (shown, held) in self.trees.values().filter(|(shown, held)| Mark::all(held) != shown.heads) {
-            self.downloads.pull(self.ty, shown.id, held.clone());
+            self.downloads.pull(self.ty, vec![(shown.id, Since::Heads(held.clone()))]);
         }
         self.drain(owner).await
     }
@@ -209,7 +215,7 @@ impl NodeReading<'_> {
 
     fn take(&mut self, got: Got) -> Result<()> {
         match got {
-            Got::Listed(items) => {
+            Got::Listed(_, items) => {
                 for item in items {
                     let TreeRef::Id(id) = item.tree else { bail!("it lists a tree without its root") };
                     let heads = Mark::all(&item.open(id)?.1.unwrap_or_default());
@@ -219,11 +225,11 @@ impl NodeReading<'_> {
                     );
                 }
             }
-            Got::Page(_, batch) => self.take_changes(&batch)?,
-            Got::Pulled { tree, batch, is_cut } => {
+            Got::Page { batch, .. } => self.take_changes(&batch)?,
+            Got::Pulled { batch, cut, .. } => {
                 self.take_changes(&batch)?;
-                if let Some((_, held)) = self.trees.get(&tree.prefix()).filter(|_| is_cut) {
-                    self.downloads.pull(self.ty, tree, held.clone());
+                if let Some((shown, held)) = cut.and_then(|tree| self.trees.get(&tree.prefix())) {
+                    self.downloads.pull(self.ty, vec![(shown.id, Since::Heads(held.clone()))]);
                 }
             }
             Got::Chunk(key, number, bytes) => {

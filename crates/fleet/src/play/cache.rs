@@ -41,6 +41,8 @@ impl Cache {
         let spaces: Vec<_> = plan.spaces.iter().map(|space| (&space.name, &space.objects)).collect();
         let stores: Vec<_> = patterns(plan).into_keys().collect();
         let preload = format!("{:?}", (workload.nodes, plan.all_nodes(), workload.payloads, types, spaces, stores));
+        let zones = workload.zones.map_or_else(String::new, |zones| format!(" in {zones} zones"));
+        let preload = preload + &zones;
         let hash = xxhash_rust::xxh3::xxh3_64(preload.as_bytes());
         Self { folder: parent.join(format!("seed-{}-{hash:016x}", workload.preload_seed())) }
     }
@@ -134,9 +136,11 @@ fn copy_store(from: &Path, to: &Path) -> Result<()> {
     Ok(store.commit_durably()?)
 }
 
-/// The devices that have a store when play begins.
+/// The devices that can start from a copied store. One with several spaces joins them itself.
 pub(super) fn stored_devices(plan: &Plan) -> impl Iterator<Item = &DevicePlan> {
-    plan.devices.iter().filter(|device| !device.light && starts_in_step(plan, device.index))
+    plan.devices
+        .iter()
+        .filter(|device| !device.light && starts_in_step(plan, device.index) && plan.siblings(device.index).len() == 1)
 }
 
 pub(super) fn pattern_name(device: &DevicePlan) -> String {

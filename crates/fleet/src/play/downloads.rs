@@ -1,7 +1,7 @@
-//! Fetching from a node without a store: listings, pages, pulls and large payloads, a few requests at a time.
+//! Fetching from a node without a store: comparisons, pages, pulls and large payloads, a few requests at a time.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,78 +11,102 @@ use instep_model::{Heads, Prefix, Since, SpaceId, TreeId, TypeName, chunk_count}
 use instep_wire::{Channel, Fetch, Item, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode};
 use tokio::time::Instant;
 
-/// The most requests in flight.
+/// The most requests for content in flight.
 const WINDOW: usize = 8;
+/// The most asks of comparisons in flight, over all types, as on a real device.
+const ASKS: usize = 48;
 /// How long to wait before asking again for a part that the node lacks.
 const MISSING_PAUSE: Duration = Duration::from_millis(200);
 
 enum Want {
-    /// The standard pages from `next` on, at most `pages` of them.
+    /// The standard pages from `next` on.
     Pages {
         ty: TypeName,
         trees: u64,
         next: Prefix,
-        pages: u64,
     },
     Page(TypeName, Prefix, Prefix),
-    Pull(TypeName, TreeId, Since),
+    Pull(TypeName, Vec<(TreeId, Since)>),
     Part(PayloadKey, PayloadPart),
-    Listing(AskId),
+    /// A step of the comparison with this number.
+    Ask(u64, AskId),
 }
 
 /// An answer.
 pub enum Got {
     /// Roots and heads.
-    Listed(Vec<Item>),
-    /// A page's batch.
-    Page(TypeName, Bytes),
-    /// A pull's batch, and whether the tree has to be pulled again for more.
-    Pulled { tree: TreeId, batch: Bytes, is_cut: bool },
+    Listed(TypeName, Vec<Item>),
+    /// A page's batch, and the prefixes that it covers.
+    Page { ty: TypeName, range: RangeInclusive<Prefix>, batch: Bytes },
+    /// A pull's batch, with so many whole `trees`. One that was `cut` short has to be pulled again by its new heads.
+    Pulled { ty: TypeName, batch: Bytes, trees: usize, cut: Option<TreeId> },
     /// A chunk of a large payload.
     Chunk(PayloadKey, u32, Bytes),
 }
 
 /// What is still to be fetched about one space. It outlives connections.
-pub struct Downloads {
-    space: SpaceId,
-    listings: VecDeque<(Nothing, Comparison)>,
+pub struct Downloads<I = Nothing> {
+    /// In the order in which they take their turns.
+    comparisons: BTreeMap<u64, (I, Comparison)>,
+    last_comparison: u64,
     wanted: VecDeque<Want>,
     asked: BTreeMap<RequestId, Want>,
-    requests: RequestId,
+    last_request: RequestId,
     /// Nothing is asked before this, because the node said to come back later.
     pub paused_until: Option<Instant>,
 }
 
-impl Downloads {
-    pub fn new(space: SpaceId) -> Self {
+impl<I: Index> Downloads<I> {
+    /// Its requests are numbered from `last_request` on.
+    pub fn new(last_request: RequestId) -> Self {
         Self {
-            space,
-            listings: VecDeque::new(),
+            comparisons: BTreeMap::new(),
+            last_comparison: 0,
             wanted: VecDeque::new(),
             asked: BTreeMap::new(),
-            requests: 0,
+            last_request,
             paused_until: None,
         }
     }
 
-    /// Wants the roots and heads of a type of `trees` trees.
-    pub fn list(&mut self, ty: &TypeName, trees: u64) {
-        self.listings.push_back((Nothing { space: self.space, ty: ty.clone() }, Comparison::new(trees, 0, 0)));
+    /// Wants the roots and heads in which the node's type of `trees` trees differs from `index`. Urgent ones go first.
+    pub fn compare(&mut self, index: I, trees: u64, is_urgent: bool) {
+        self.last_comparison += 1;
+        let number = u64::from(!is_urgent) << 63 | self.last_comparison;
+        self.comparisons.insert(number, (index, Comparison::new(trees, 0, rand::random())));
     }
 
-    /// Wants the content of a type, or only its first `pages` pages.
-    pub fn page(&mut self, ty: &TypeName, trees: u64, pages: Option<u64>) {
-        self.wanted.push_back(Want::Pages {
-            ty: ty.clone(),
-            trees,
-            next: Prefix::MIN,
-            pages: pages.unwrap_or(u64::MAX),
-        });
+    pub fn is_comparing(&self, ty: &TypeName) -> bool {
+        self.comparisons.values().any(|(index, _)| index.ty() == ty)
     }
 
-    /// Wants the changes of a tree beyond `held`.
-    pub fn pull(&mut self, ty: &TypeName, tree: TreeId, held: Heads) {
-        self.wanted.push_back(Want::Pull(ty.clone(), tree, Since::Heads(held)));
+    /// Wants all the content of a type.
+    pub fn pages(&mut self, ty: &TypeName, trees: u64) {
+        self.wanted.push_back(Want::Pages { ty: ty.clone(), trees, next: Prefix::MIN });
+    }
+
+    /// Wants the content of the trees from `first` to `last`.
+    pub fn page(&mut self, ty: &TypeName, first: Prefix, last: Prefix) {
+        self.wanted.push_back(Want::Page(ty.clone(), first, last));
+    }
+
+    /// Wants the changes of some trees, beyond what is held of each.
+    pub fn pull(&mut self, ty: &TypeName, trees: Vec<(TreeId, Since)>) {
+        self.wanted.push_back(Want::Pull(ty.clone(), trees));
+    }
+
+    /// Whether further content would be asked for at once.
+    pub fn has_room(&self) -> bool {
+        self.wanted.is_empty() && self.asked.len() - self.asks() < WINDOW
+    }
+
+    /// Whether a page is wanted, or on its way.
+    pub fn awaits_pages(&self) -> bool {
+        self.wanted.iter().chain(self.asked.values()).any(|want| matches!(want, Want::Page(..)))
+    }
+
+    fn asks(&self) -> usize {
+        self.asked.values().filter(|want| matches!(want, Want::Ask(..))).count()
     }
 
     /// Wants a large payload, ahead of further pages.
@@ -99,14 +123,14 @@ impl Downloads {
             Want::Pages { ty, .. } | Want::Page(ty, ..) | Want::Pull(ty, ..) | Want::Part(PayloadKey { ty, .. }, _) => {
                 keep(ty)
             }
-            Want::Listing(_) => true,
+            Want::Ask(..) => true,
         };
         self.wanted.retain(keep);
         self.asked.retain(|_, want| keep(want));
     }
 
     pub fn is_done(&self) -> bool {
-        self.listings.is_empty() && self.wanted.is_empty() && self.asked.is_empty()
+        self.comparisons.is_empty() && self.wanted.is_empty() && self.asked.is_empty()
     }
 
     /// The connection is gone, and with it all answers.
@@ -117,80 +141,91 @@ impl Downloads {
     }
 
     fn put_back(&mut self, want: Want) {
-        match (want, self.listings.front_mut()) {
-            (Want::Listing(ask), Some((_, listing))) => listing.retry(ask),
-            (want, _) => self.wanted.push_front(want),
+        let Want::Ask(number, ask) = want else { return self.wanted.push_front(want) };
+        if let Some((_, comparison)) = self.comparisons.get_mut(&number) {
+            comparison.retry(ask);
         }
     }
 
     /// The next request to send, if the window has room.
     pub fn next_request(&mut self, channel: Channel) -> Result<Option<ToNode>> {
         self.paused_until.take_if(|until| *until <= Instant::now());
-        if self.asked.len() >= WINDOW || self.paused_until.is_some() {
+        if self.paused_until.is_some() {
             return Ok(None);
         }
-        let request = self.requests + 1;
+        let (request, asks) = (self.last_request + 1, self.asks());
         let fetch = |ty: &TypeName, what| ToNode::Fetch { channel, request, ty: ty.clone(), what };
-        let (want, message) = if let Some((index, listing)) = self.listings.front_mut() {
-            let Some((ask, bytes)) = listing.next_ask(index)? else { return Ok(None) };
-            (Want::Listing(ask), fetch(&index.ty, Fetch::Compare(bytes)))
-        } else {
-            let Some(want) = self.next_want() else { return Ok(None) };
+        let mut next = None;
+        for (&number, (index, comparison)) in self.comparisons.iter_mut().take_while(|_| asks < ASKS) {
+            if let Some((ask, bytes)) = comparison.next_ask(index)? {
+                next = Some((Want::Ask(number, ask), fetch(index.ty(), Fetch::Compare(bytes))));
+                break;
+            }
+        }
+        if next.is_none()
+            && self.asked.len() - asks < WINDOW
+            && let Some(want) = self.next_want()
+        {
             let message = match &want {
                 Want::Page(ty, first, last) => fetch(ty, Fetch::Page { first: *first, last: *last }),
-                Want::Pull(ty, tree, held) => {
-                    fetch(ty, Fetch::Pull { trees: vec![(*tree, held.clone())], urgent: false })
-                }
+                Want::Pull(ty, trees) => fetch(ty, Fetch::Pull { trees: trees.clone(), urgent: false }),
                 Want::Part(key, part) => {
                     ToNode::Payload(PayloadMessage::Want { request, key: key.clone(), part: *part })
                 }
-                Want::Pages { .. } | Want::Listing(_) => unreachable!("neither is handed out"),
+                Want::Pages { .. } | Want::Ask(..) => unreachable!("neither is handed out"),
             };
-            (want, message)
-        };
-        self.requests = request;
+            next = Some((want, message));
+        }
+        let Some((want, message)) = next else { return Ok(None) };
+        self.last_request = request;
         self.asked.insert(request, want);
         Ok(Some(message))
     }
 
     fn next_want(&mut self) -> Option<Want> {
         let want = self.wanted.pop_front()?;
-        let Want::Pages { ty, trees, next, pages } = want else { return Some(want) };
+        let Want::Pages { ty, trees, next } = want else { return Some(want) };
         let (first, last) = Fetch::page(next, trees);
-        if let Some(next) = last.0.checked_add(1).filter(|_| pages > 1) {
-            self.wanted.push_front(Want::Pages { ty: ty.clone(), trees, next: Prefix(next), pages: pages - 1 });
+        if let Some(next) = last.0.checked_add(1) {
+            self.wanted.push_front(Want::Pages { ty: ty.clone(), trees, next: Prefix(next) });
         }
         Some(Want::Page(ty, first, last))
     }
 
     /// Takes in a message, if it answers a request.
     pub fn answered(&mut self, message: ToDevice) -> Result<Option<Got>> {
-        let (ToDevice::Compared { request, .. }
-        | ToDevice::Page { request, .. }
-        | ToDevice::Pulled { request, .. }
-        | ToDevice::Later { request, .. }
-        | ToDevice::Payload(PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request })) = &message
-        else {
-            return Ok(None);
-        };
-        let Some(want) = self.asked.remove(request) else { return Ok(None) };
+        let Some(want) = request_of(&message).and_then(|request| self.asked.remove(&request)) else { return Ok(None) };
         Ok(match (want, message) {
-            (Want::Listing(ask), ToDevice::Compared { answer, .. }) => {
-                let Some((index, listing)) = self.listings.front_mut() else { return Ok(None) };
-                let items = listing.answered(index, ask, &answer)?.items;
-                if listing.is_done() {
-                    self.listings.pop_front();
+            (Want::Ask(number, ask), ToDevice::Compared { answer, .. }) => {
+                let Some((index, comparison)) = self.comparisons.get_mut(&number) else { return Ok(None) };
+                let items = comparison.answered(index, ask, &answer)?.items;
+                let ty = index.ty().clone();
+                if comparison.is_done() {
+                    self.comparisons.remove(&number);
                 }
-                Some(Got::Listed(items))
+                Some(Got::Listed(ty, items))
             }
-            (Want::Page(ty, _, last), ToDevice::Page { batch, rest, .. }) => {
-                rest.inspect(|&rest| self.wanted.push_front(Want::Page(ty.clone(), rest, last)));
-                Some(Got::Page(ty, batch))
+            (Want::Page(ty, first, last), ToDevice::Page { batch, rest, .. }) => {
+                if let Some(rest) = rest {
+                    self.wanted.push_front(Want::Page(ty.clone(), rest, last));
+                }
+                let covered = rest.map_or(last, |rest| Prefix(rest.0.saturating_sub(1)));
+                Some(Got::Page { ty, range: first..=covered, batch })
             }
-            (Want::Pull(ty, tree, _), ToDevice::Pulled { batch, answered, rest, .. }) => {
-                let is_cut = answered == 0 && rest.is_none();
-                rest.into_iter().for_each(|rest| self.wanted.push_front(Want::Pull(ty.clone(), tree, rest)));
-                Some(Got::Pulled { tree, batch, is_cut })
+            (Want::Pull(ty, mut trees), ToDevice::Pulled { batch, answered, rest, .. }) => {
+                let mut left = trees.split_off(trees.len().min(answered as usize));
+                let mut cut = None;
+                if !left.is_empty() && (trees.is_empty() || rest.is_some()) {
+                    let (tree, _) = left.remove(0);
+                    match rest {
+                        Some(rest) => self.wanted.push_front(Want::Pull(ty.clone(), vec![(tree, rest)])),
+                        None => cut = Some(tree),
+                    }
+                }
+                if !left.is_empty() {
+                    self.wanted.push_front(Want::Pull(ty.clone(), left));
+                }
+                Some(Got::Pulled { ty, batch, trees: trees.len(), cut })
             }
             (Want::Part(key, part), ToDevice::Payload(PayloadMessage::Part { bytes, .. })) => match part {
                 PayloadPart::Chunk(number) => Some(Got::Chunk(key, number, bytes)),
@@ -209,10 +244,24 @@ impl Downloads {
     }
 }
 
+/// The request that a message answers.
+pub fn request_of(message: &ToDevice) -> Option<RequestId> {
+    match message {
+        ToDevice::Compared { request, .. }
+        | ToDevice::Page { request, .. }
+        | ToDevice::Pulled { request, .. }
+        | ToDevice::Later { request, .. }
+        | ToDevice::Payload(PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request }) => {
+            Some(*request)
+        }
+        _ => None,
+    }
+}
+
 /// An index with no trees. Comparing it with a node's lists the node's.
-struct Nothing {
-    space: SpaceId,
-    ty: TypeName,
+pub struct Nothing {
+    pub space: SpaceId,
+    pub ty: TypeName,
 }
 
 impl Index for Nothing {

@@ -30,7 +30,7 @@ pub enum Stores {
 /// Gives this part's real devices in large spaces their stores, with at most one join for each space and selection.
 pub(super) fn share(stage: &Stage, stores: &Stores, deadline: Instant) -> Result<()> {
     let mut alike = BTreeMap::<_, Vec<_>>::new();
-    let own = stored_devices(&stage.plan).filter(|device| stage.part.has(device.index));
+    let own = stored_devices(&stage.plan).filter(|device| stage.part.plays(device));
     for device in own.filter(|device| stage.plan.spaces[device.space].is_large()) {
         alike.entry(pattern_name(device)).or_default().push(device);
     }

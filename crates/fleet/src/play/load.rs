@@ -27,8 +27,8 @@ struct Lot {
 }
 
 /// Starts the nodes, and gives them the spaces with their members and objects: by way of `cache`, if there is one.
-pub fn prepare(stage: &Stage, faults: &Faults, cache: Option<&Cache>, deadline: Instant) -> Result<()> {
-    let start_nodes = || {
+pub fn prepare(stage: &Stage, faults: &mut Faults, cache: Option<&Cache>, deadline: Instant) -> Result<()> {
+    let mut start_nodes = || {
         faults.bring_all_in_line()?;
         stage.step("starting the nodes", deadline, async {
             stage.cluster.await_ready().await;
@@ -86,7 +86,7 @@ async fn create(stage: &Stage, space: usize) -> Result<()> {
     let space = &plan.spaces[space];
     admin.create_space(&space.name).await.with_context(|| format!("cannot create {}", space.name))?;
     for (role, writes) in [(Role::Writer, true), (Role::Reader, false)] {
-        let devices = space.devices.iter().filter(|&&device| plan.group_of(device).writes == writes);
+        let devices = space.devices.iter().filter(|&&device| plan.is_writer(device) == writes);
         let ids: Vec<_> = devices.map(|&device| plan.device_key(device).id()).collect();
         if !ids.is_empty() {
             admin.set_role(space.id, &ids, Some(role)).await.with_context(|| format!("cannot grant {}", space.name))?;

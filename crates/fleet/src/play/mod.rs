@@ -2,6 +2,7 @@
 
 mod audit;
 mod cache;
+mod chronicle;
 mod downloads;
 mod gauges;
 mod joins;
@@ -20,24 +21,26 @@ mod writes;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::{HashMap, HashSet};
-use instep_model::{ChangeId, NodeIndex};
+use instep_model::{ChangeId, Heads, NodeIndex, TreeId};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
+use self::chronicle::Chronicle;
+use self::settle::Outcome;
 use self::station::{Cue, Station};
 use self::{audit::Audit, light::Light, reads::Trail, real::Real, runtimes::Runtimes, writes::Job, writes::Writes};
 pub use self::{cache::Cache, joins::Stores, scratch::Scratch, start::Start};
 use crate::cluster::{Cluster, Faults, Placement};
 use crate::plan::event::{NodePick, Verb};
 use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment};
-use crate::plan::{Part, Plan};
-use crate::record::{Broken, Entry, Recorder, Time};
+use crate::plan::{DevicePlan, Part, Plan, Rng, Stream};
+use crate::record::{Broken, Entry, Mark, Recorder, Time, Wrote};
 
 /// The longest that loading may take when no start time is set.
 const LOAD_LIMIT: Duration = Duration::from_secs(3_600);
@@ -76,6 +79,10 @@ pub struct Stage {
     pub(crate) runtime: tokio::runtime::Handle,
     folder: PathBuf,
     trails: Vec<Trail>,
+    /// For each space in which this part has light devices, or apps that fetch.
+    chronicles: Vec<Option<Arc<Chronicle>>>,
+    /// The writes that light devices have been given, and have not seen decided.
+    light_unsaved: AtomicU64,
     blocks: ratio::Blocks,
     playing: AtomicBool,
     /// The first failure of a node or a device.
@@ -93,6 +100,61 @@ impl Stage {
         alone * self.part.count.min(patient).max(self.part.count / 12) as u32
     }
 
+    fn plays(&self, device: usize) -> bool {
+        self.part.plays(&self.plan.devices[device])
+    }
+
+    /// Whether this part draws the writes of a space. For light readers alone, that is worth it only in a large one.
+    fn follows_writes(&self, space: usize) -> bool {
+        let space = &self.plan.spaces[space];
+        let needs_them =
+            |device: usize| !self.plan.devices[device].light || self.plan.is_writer(device) || space.is_large();
+        space.devices.iter().any(|&device| self.plays(device) && needs_them(device))
+    }
+
+    fn chronicle(&self, space: usize) -> Result<&Arc<Chronicle>> {
+        self.chronicles[space].as_ref().context("its space has no chronicle")
+    }
+
+    /// What a device draws its payloads from. A part that is started again must not write the same bytes once more.
+    fn payload_rng(&self, device: usize) -> Rng {
+        self.plan.rng(Stream::Payloads, self.recorder.now().as_secs() << 32 | device as u64)
+    }
+
+    /// Records that a device has made the change for `job`.
+    fn wrote(&self, job: &Job, tree: TreeId, change: ChangeId, parents: &Heads, payload: &[u8]) {
+        self.recorder.note(&Entry::Wrote(Wrote {
+            device: job.device,
+            kind: job.kind,
+            tree,
+            change,
+            parents: Mark::all(parents),
+            payload: Mark::of(payload),
+            bytes: payload.len() as u64,
+            planned: Some(job.planned),
+            made: self.recorder.now(),
+            online: job.online,
+        }));
+        self.blocks.add(job.kind, payload, &self.recorder);
+    }
+
+    /// Notes that the author of that change has heard that it is saved.
+    fn saved(&self, at: Time, job: &Job, tree: TreeId, change: ChangeId, parents: &Heads) {
+        let space = self.plan.devices[job.device].space;
+        if let Some(chronicle) = &self.chronicles[space] {
+            chronicle.saved(at, job.kind, tree, change, parents);
+        }
+        self.trails[space].saved(at, job, tree);
+    }
+
+    /// Notes that another part is changing a tree.
+    fn touch(&self, at: Time, space: usize, kind: usize, tree: TreeId) {
+        if let Some(chronicle) = &self.chronicles[space] {
+            chronicle.touch(at, kind, tree);
+        }
+        self.trails[space].touch(at, kind, tree);
+    }
+
     fn device_folder(&self, device: usize) -> PathBuf {
         self.folder.join(format!("device-{device}"))
     }
@@ -108,7 +170,7 @@ impl Stage {
 
     /// The spaces in which this part has devices, or whose nodes it reads.
     fn spaces(&self) -> Vec<usize> {
-        let own = self.plan.devices.iter().filter(|device| self.part.has(device.index)).map(|device| device.space);
+        let own = self.plan.devices.iter().filter(|device| self.part.plays(device)).map(|device| device.space);
         let spaces: BTreeSet<_> =
             (0..self.plan.spaces.len()).filter(|&space| self.part.has(space)).chain(own).collect();
         spaces.into_iter().collect()
@@ -145,14 +207,19 @@ struct Fleet {
 impl Fleet {
     fn spawn(stage: &Arc<Stage>, conditions: &[Condition]) -> Result<Self> {
         let (returning, returned) = mpsc::channel();
-        let own = stage.plan.devices.iter().filter(|device| stage.part.has(device.index));
-        let stations = own.map(|&device| Station::new(stage, device, conditions[device.index]));
-        let (light, real): (Vec<_>, Vec<_>) = stations.partition(|station| station.device.light);
-        let real = real.into_iter().map(|station| Real::spawn(station, returning.clone())).collect::<Result<_>>()?;
-        let links = light.iter().map(|station| stage.plan.shape_of(station.device.index));
+        let own = stage.plan.devices.iter().filter(|device| device.slot == 0 && stage.part.plays(device));
+        let (own_light, own_real): (Vec<&DevicePlan>, Vec<_>) = own.partition(|device| device.light);
+        let stations = |device: &DevicePlan| Station::all_of(stage, *device, conditions[device.index]);
+        let mut real = Vec::new();
+        for device in own_real {
+            real.extend(Real::spawn(stations(device), returning.clone())?);
+        }
+        let links = own_light.iter().map(|device| stage.plan.shape_of(device.index));
         let light_runtimes = Runtimes::start(links, stage.cluster.processes().next().is_none())?;
-        let light = light.into_iter().zip(light_runtimes.handles().cycle());
-        let light = light.map(|(station, runtime)| (station.device.index, Light::spawn(station, runtime))).collect();
+        let mut light = HashMap::default();
+        for (device, runtime) in own_light.into_iter().zip(light_runtimes.handles().cycle()) {
+            light.extend(Light::spawn(stations(device), runtime)?.into_iter().map(|light| (light.index, light)));
+        }
         Ok(Self { real, light, light_runtimes, returned, _returning: returning })
     }
 
@@ -171,7 +238,17 @@ impl Fleet {
     }
 
     fn write(&self, job: Option<Job>) {
-        job.inspect(|job| self.real(job.device).into_iter().for_each(|real| real.write(*job)));
+        let Some(job) = job else { return };
+        if let Some(real) = self.real(job.device) {
+            real.write(job);
+        } else if let Some(light) = self.light.get(&job.device) {
+            light.write(job);
+        }
+    }
+
+    /// Stops the light devices.
+    fn into_real(self) -> Vec<Real> {
+        self.real
     }
 
     fn in_step(&self) -> impl Iterator<Item = &watch::Receiver<bool>> {
@@ -197,6 +274,8 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     scratch.guard(&cluster);
     let stage = Arc::new(Stage {
         trails: (0..role.plan.spaces.len()).map(|_| Trail::new(&role.plan)).collect(),
+        chronicles: (0..role.plan.spaces.len()).map(|space| chronicle_for(&role.plan, role.part, space)).collect(),
+        light_unsaved: AtomicU64::new(0),
         blocks: ratio::Blocks::new(&role.plan),
         plan: role.plan,
         part: role.part,
@@ -214,9 +293,8 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
     }
     gauges::watch_processes(&stage);
-    // Worked out once, ahead of the threads that need it. Light devices do not.
-    let is_real_here = |&device: &usize| stage.part.has(device) && !stage.plan.devices[device].light;
-    let is_needed = |&space: &usize| stage.part.has(space) || stage.plan.spaces[space].devices.iter().any(is_real_here);
+    // Worked out once, ahead of the threads that need it.
+    let is_needed = |&space: &usize| stage.part.has(space) || stage.follows_writes(space);
     for space in stage.spaces().into_iter().filter(is_needed) {
         stage.plan.preloaded(space, 0);
     }
@@ -226,21 +304,26 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let mut moments = &moments[..];
     let fleet = match &past {
         Some(past) => resume(&stage, past, &mut moments, &mut faults, &mut writes)?,
-        None => load(&stage, &faults, &role.start, role.cache.as_ref(), &role.stores)?,
+        None => load(&stage, &mut faults, &role.start, role.cache.as_ref(), &role.stores)?,
     };
     for runtime in fleet.light_runtimes.handles().chain([runtime]) {
         runtime.spawn(gauges::watch_timers(stage.recorder.clone()));
     }
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
     eprintln!("play is over");
-    settle::wait(&stage, &fleet, faults.into_aftermath())?;
+    let outcome = settle::wait(&stage, &fleet, faults.into_aftermath())?;
     let ended = stage.recorder.now();
     eprintln!("settling: {:.1} s", ended.saturating_sub(stage.plan.duration()).as_secs_f64());
     for (node, process) in stage.cluster.processes() {
         stage.recorder.note(&Entry::Usage { node, usage: process.usage() });
     }
     stage.blocks.finish(&stage);
-    read_replicas(&stage, fleet, &writes, past.map(|past| past.changes));
+    let real = fleet.into_real();
+    // Replicas that have not settled show nothing that could be judged.
+    if outcome == Outcome::Settled {
+        read_replicas(&stage, &real, &writes, past.map(|past| past.changes));
+    }
+    stop_devices(&stage, real);
     eprintln!("reading every replica: {:.1} s", (stage.recorder.now() - ended).as_secs_f64());
     stage.recorder.note(&Entry::End { at: ended });
     stage.recorder.flush()?;
@@ -248,6 +331,12 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         linger(&stage);
     }
     Ok(())
+}
+
+fn chronicle_for(plan: &Arc<Plan>, part: Part, space: usize) -> Option<Arc<Chronicle>> {
+    let mut own = plan.spaces[space].devices.iter().filter(|&&device| part.plays(&plan.devices[device]));
+    let is_needed = own.any(|&device| plan.devices[device].light || plan.group_of(device).fetches.is_some());
+    is_needed.then(|| Arc::new(Chronicle::new(plan, space)))
 }
 
 fn open_record(role: &Role<'_>) -> Result<(Arc<Recorder>, Option<Past>)> {
@@ -273,7 +362,13 @@ fn open_record(role: &Role<'_>) -> Result<(Arc<Recorder>, Option<Past>)> {
 }
 
 /// Starts the nodes, fills the spaces, brings devices into step, and begins play at `start`.
-fn load(stage: &Arc<Stage>, faults: &Faults, start: &Start, cache: Option<&Cache>, stores: &Stores) -> Result<Fleet> {
+fn load(
+    stage: &Arc<Stage>,
+    faults: &mut Faults,
+    start: &Start,
+    cache: Option<&Cache>,
+    stores: &Stores,
+) -> Result<Fleet> {
     let (plan, deadline) = (&stage.plan, start.known()?.unwrap_or(Instant::now() + LOAD_LIMIT));
     ensure!(deadline > Instant::now(), "the start time has passed");
     load::prepare(stage, faults, cache, deadline)?;
@@ -403,12 +498,11 @@ fn conduct(
     faults.context("cannot strike a node")
 }
 
-/// Reads this part's real devices, and the owners of the spaces that fall to it. Then it stops the devices.
-fn read_replicas(stage: &Stage, fleet: Fleet, writes: &Writes, recorded: Option<HashSet<ChangeId>>) {
+/// Reads this part's real devices, and the owners of the spaces that fall to it.
+fn read_replicas(stage: &Stage, real: &[Real], writes: &Writes, recorded: Option<HashSet<ChangeId>>) {
     let (plan, audit) = (&stage.plan, Audit::new(stage, recorded));
     let devices: Vec<_> =
-        fleet.real.iter().filter_map(|real| Some((real.index, real.space()?, writes.types_of(real.index)))).collect();
-    drop((fleet.light, fleet.light_runtimes));
+        real.iter().filter_map(|real| Some((real.index, real.space()?, writes.types_of(real.index)))).collect();
     let map = stage.cluster.map_in_force();
     let spaces = (0..plan.spaces.len()).filter(|&space| stage.part.has(space));
     let shares = spaces.flat_map(|space| {
@@ -438,7 +532,11 @@ fn read_replicas(stage: &Stage, fleet: Fleet, writes: &Writes, recorded: Option<
             }
         });
     });
-    let closing: Vec<_> = fleet.real.into_iter().map(|real| (real.index, real.close())).collect();
+}
+
+fn stop_devices(stage: &Stage, real: Vec<Real>) {
+    let plan = &stage.plan;
+    let closing: Vec<_> = real.into_iter().filter_map(|real| Some((real.index, real.close()?))).collect();
     for (device, thread) in closing {
         if thread.join().is_err() {
             stage.fail(format!("{} panicked", plan.device_name(device)));

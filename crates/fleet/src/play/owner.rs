@@ -126,9 +126,9 @@ mod tests {
         let (space, client) = (SpaceId::named(&admin.id(), "yard"), Client::new(admin, map));
 
         let mut owner = Owner::subscribe(&client, &node, space).await.unwrap();
-        let mut downloads = Downloads::new(space);
-        downloads.page(&TypeName::new("note").unwrap(), 1, None);
-        assert!(matches!(owner.fetch(&mut downloads).await.unwrap(), Some(Got::Page(..))));
+        let mut downloads = Downloads::new(0);
+        downloads.pages(&TypeName::new("note").unwrap(), 1);
+        assert!(matches!(owner.fetch(&mut downloads).await.unwrap(), Some(Got::Page { .. })));
         assert!(owner.fetch(&mut downloads).await.unwrap().is_none());
     }
 }

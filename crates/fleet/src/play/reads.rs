@@ -1,13 +1,14 @@
 //! Reading a real device during play: watched trees as they change, and recent trees when it claims to be in step.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use instep_device::{Error, Space};
-use instep_model::{Heads, TreeId};
+use instep_model::{ChangeId, Heads, TreeId};
 use rand::seq::IndexedRandom;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
@@ -33,6 +34,9 @@ const TREES_PER_ENTRY: usize = 512;
 const TREES_PER_SCAN: usize = 4_096;
 const SNAPSHOT_NICENESS: i32 = 19;
 const TOUCHES_PER_LOCK: usize = 512;
+/// How long an app waits in one `fetch`, and how long between two that did not give what it wants.
+const FETCH_PATIENCE: Duration = Duration::from_secs(1);
+const FETCH_PAUSE: Duration = Duration::from_millis(50);
 
 /// The trees of one space that this part knows to have changed, in order of time.
 pub struct Trail {
@@ -134,6 +138,35 @@ impl Reader {
             self.read_claimed(claim, note);
         });
         probing.expect("a thread can be started")
+    }
+
+    /// Asks for an object as an app would that has come back at `began`, until its history has `change`. It gives up
+    /// if the device dies, or the run `is_over`.
+    pub fn fetch(
+        self,
+        tree: TreeId,
+        change: ChangeId,
+        began: Time,
+        is_over: Arc<AtomicBool>,
+    ) -> io::Result<JoinHandle<()>> {
+        std::thread::Builder::new().name("fleet-fetch".into()).spawn(move || {
+            let (mut last_heads, mut ended) = (Heads::default(), Time::MAX);
+            while !is_over.load(SeqCst) {
+                match self.space.fetch(tree, FETCH_PATIENCE) {
+                    Err(Error::Closed) => break,
+                    Ok(object) if object.entry.held_heads != last_heads => {
+                        let (at, history) = (self.stage.recorder.now(), self.space.history(tree, None, usize::MAX));
+                        if history.is_ok_and(|history| history.items.iter().any(|it| it.id == change)) {
+                            ended = at;
+                            break;
+                        }
+                        last_heads = object.entry.held_heads;
+                    }
+                    _ => std::thread::sleep(FETCH_PAUSE),
+                }
+            }
+            self.stage.recorder.note(&Entry::Fetched { device: self.device.index, during: began..ended });
+        })
     }
 
     fn read_claimed(&self, claim: Claim, note: impl Fn(Vec<Sighting>) -> Option<()>) -> Option<()> {

@@ -1,7 +1,6 @@
 //! A real device: the shipped library on a thread that takes its cues, makes its writes and records its claims.
 
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
@@ -12,12 +11,13 @@ use instep_device::{Content, Device, Error, Event, Observer, Options, Space, Syn
 use instep_model::{ChangeId, Kind, TreeId};
 use tokio::sync::watch;
 
+use super::Stage;
 use super::reads::{self, Claim};
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
+use crate::plan::Rng;
 use crate::plan::workload::TypeSet;
-use crate::plan::{Rng, Stream};
-use crate::record::{Broken, Entry, Mark, Time, Wrote};
+use crate::record::{Broken, Entry, Time};
 
 /// A device that is this many writes behind makes them as one batch, as an app would.
 const SHORTEST_BATCH: usize = 16;
@@ -32,47 +32,63 @@ enum Command {
     Close,
 }
 
-/// The run's hold on a real device.
+/// Takes commands to a device, each with the slot of the space that it is about.
+type Commands = mpsc::Sender<(usize, Command)>;
+/// Takes the watched trees that have changed in a space, with their type.
+type Changed = mpsc::Sender<(usize, Vec<TreeId>)>;
+
+/// The run's hold on a real device in one space. That of its first space stands for the device itself.
 pub struct Real {
     pub index: usize,
     pub in_step: watch::Receiver<bool>,
-    commands: mpsc::Sender<Command>,
-    thread: JoinHandle<()>,
+    slot: usize,
+    commands: Commands,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl Real {
-    /// Starts the device's thread. Writes that it cannot make go to `returned`.
-    pub fn spawn(station: Station, returned: mpsc::Sender<Job>) -> Result<Self> {
+    /// Starts the thread of a device, which has a station for each space. Writes that it cannot make go to `returned`.
+    pub fn spawn(stations: Vec<Station>, returned: mpsc::Sender<Job>) -> Result<Vec<Self>> {
         let (commands, inbox) = mpsc::channel();
-        let (index, in_step, stage) = (station.device.index, station.watch(), station.stage.clone());
-        let actor = Actor {
-            folder: stage.device_folder(index),
-            // A part that is started again must not write the same bytes once more.
-            rng: stage.plan.rng(Stream::Payloads, stage.recorder.now().as_secs() << 32 | index as u64),
-            station,
+        let (stage, index) = (stations[0].stage.clone(), stations[0].device.index);
+        let hold = |station: &Station| Self {
+            index: station.device.index,
+            in_step: station.watch(),
+            slot: station.device.slot,
             commands: commands.clone(),
-            returned,
-            open: None,
-            life: 0,
+            thread: None,
+        };
+        let mut holds: Vec<_> = stations.iter().map(hold).collect();
+        let member = |station: Station| Member {
+            rng: stage.payload_rng(station.device.index),
+            station,
+            returned: returned.clone(),
+            space: None,
             epoch: Arc::default(),
+            is_over: Arc::default(),
             sync: None,
             proven: None,
-            forgetful: false,
             unsaved: HashMap::default(),
             due: Vec::new(),
             probes: Vec::new(),
         };
+        let members = stations.into_iter().map(member).collect();
+        let actor = Actor { stage, index, members, commands, open: None, life: 0, forgetful: false };
         let thread = std::thread::Builder::new().name(format!("fleet-{index}")).spawn(move || actor.run(&inbox))?;
-        Ok(Self { index, in_step, commands, thread })
+        holds[0].thread = Some(thread);
+        Ok(holds)
     }
 
     // A device that has failed is on record as such, and takes no more commands.
     fn send(&self, command: Command) {
-        let _ = self.commands.send(command);
+        let _ = self.commands.send((self.slot, command));
     }
 
+    /// All of a device's spaces get the same cues, so it takes those of the first for all.
     pub fn cue(&self, cue: Cue) {
-        self.send(Command::Cue(cue));
+        if self.slot == 0 {
+            self.send(Command::Cue(cue));
+        }
     }
 
     pub fn write(&self, job: Job) {
@@ -87,179 +103,230 @@ impl Real {
     }
 
     /// Asks the device to stop, and returns the thread to wait for.
-    pub fn close(self) -> JoinHandle<()> {
+    pub fn close(self) -> Option<JoinHandle<()>> {
         self.send(Command::Close);
         self.thread
     }
 }
 
 struct Actor {
-    station: Station,
-    folder: PathBuf,
-    rng: Rng,
-    commands: mpsc::Sender<Command>,
-    returned: mpsc::Sender<Job>,
-    open: Option<(Device, Space)>,
+    stage: Arc<Stage>,
+    /// That of its first space.
+    index: usize,
+    members: Vec<Member>,
+    commands: Commands,
+    open: Option<Device>,
     /// How often it has been opened.
     life: u64,
+    /// Whether it must lose its cursors before it next connects.
+    forgetful: bool,
+}
+
+/// The device in one of its spaces.
+struct Member {
+    station: Station,
+    rng: Rng,
+    returned: mpsc::Sender<Job>,
+    /// While the device is open.
+    space: Option<Space>,
     /// Moves on before anything that takes content away, which ends the probes under way.
     epoch: Arc<AtomicU64>,
+    /// Set once the run is over, which ends the app's fetches.
+    is_over: Arc<AtomicBool>,
     /// The sync that it is waiting for, and when that began.
     sync: Option<(SyncId, Time)>,
     /// Its last claim to be in step, which has to survive a crash.
     proven: Option<Claim>,
-    /// Whether it must lose its cursors before it next connects.
-    forgetful: bool,
-    unsaved: HashMap<ChangeId, (Job, TreeId)>,
+    unsaved: HashMap<ChangeId, (Job, Written)>,
     /// Writes that it has yet to make, being busy or dead.
     due: Vec<Job>,
     probes: Vec<JoinHandle<()>>,
 }
 
 impl Actor {
-    fn run(mut self, inbox: &mpsc::Receiver<Command>) {
+    fn run(mut self, inbox: &mpsc::Receiver<(usize, Command)>) {
         if let Err(error) = self.serve(inbox) {
-            let (stage, index) = (&self.station.stage, self.station.device.index);
-            stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(index)));
+            self.stage.fail(format!("{} failed: {error:#}", self.stage.plan.device_name(self.index)));
         }
     }
 
-    fn serve(&mut self, inbox: &mpsc::Receiver<Command>) -> Result<()> {
-        if self.station.starts_early() {
+    fn serve(&mut self, inbox: &mpsc::Receiver<(usize, Command)>) -> Result<()> {
+        if self.members[0].station.starts_early() {
             self.perform(Duties { start: true, sync: Some(Time::ZERO), ..Duties::default() })?;
         }
         loop {
             let waiting = inbox.try_recv().ok();
             // Writes gather for as long as more of them, or news of saves, are already waiting.
-            let gathers = matches!(waiting, Some(Command::Write(_) | Command::Heard(_, _, Event::Saved { .. })));
-            if !gathers || self.due.len() >= LONGEST_BATCH {
-                self.write_due();
+            let gathers = matches!(waiting, Some((_, Command::Write(_) | Command::Heard(_, _, Event::Saved { .. }))));
+            for member in self.members.iter_mut().filter(|member| !gathers || member.due.len() >= LONGEST_BATCH) {
+                member.write_due();
             }
-            match waiting.map_or_else(|| inbox.recv(), Ok)? {
+            let (slot, command) = waiting.map_or_else(|| inbox.recv(), Ok)?;
+            match command {
                 Command::Cue(cue) => {
-                    let duties = self.station.take(cue);
-                    self.perform(duties)?;
+                    // The stations are all in one condition, so the duties of the first hold for the others.
+                    let duties: Vec<_> = self.members.iter_mut().map(|member| member.station.take(cue)).collect();
+                    self.perform(duties[0])?;
                 }
-                Command::Write(job) => self.due.push(job),
-                Command::Heard(life, at, event) => self.hear(life, at, event),
-                Command::Lend(lend) => drop(self.open.as_ref().map(|(_, space)| lend.send(space.clone()))),
+                Command::Write(job) => self.members[slot].due.push(job),
+                Command::Heard(life, at, event) => self.members[slot].hear(at, event, life == self.life),
+                Command::Lend(lend) => drop(self.members[slot].space.clone().map(|space| lend.send(space))),
                 Command::Close => break,
             }
         }
-        for probe in self.probes.drain(..) {
-            anyhow::ensure!(probe.join().is_ok(), "a probe panicked");
+        for member in &mut self.members {
+            member.is_over.store(true, SeqCst);
+            for probe in member.probes.drain(..) {
+                anyhow::ensure!(probe.join().is_ok(), "a probe panicked");
+            }
         }
-        Ok(self.open.take().map_or(Ok(()), |(device, _)| device.close())?)
+        Ok(self.open.take().map_or(Ok(()), |device| device.close())?)
     }
 
     fn perform(&mut self, duties: Duties) -> Result<()> {
-        let types = self.station.types();
-        if duties.die || duties.select {
-            self.epoch.fetch_add(1, SeqCst);
-            self.proven.iter_mut().for_each(|claim| claim.content = claim.content.and(types));
+        let condition = self.members[0].station.condition;
+        for member in &mut self.members {
+            member.prepare_for(duties);
         }
-        if let Some((device, _)) = self.open.take_if(|_| duties.die) {
+        if let Some(device) = self.open.take_if(|_| duties.die) {
             device.abort();
-        }
-        if !self.station.condition.is_online() {
-            self.sync = None;
         }
         self.forgetful |= duties.forget;
         if duties.start {
             self.start()?;
         }
-        if let Some((device, space)) = &self.open {
-            if duties.select {
-                space.select(self.station.stage.plan.selection(types))?;
-            }
-            // A connected device would have new cursors at once, so it loses them while it is away.
-            if !self.station.condition.is_online() && std::mem::take(&mut self.forgetful) {
-                device.forget_cursors()?;
-            }
+        for space in self.members.iter().filter_map(|member| member.space.as_ref()).filter(|_| duties.select) {
+            space.select(self.stage.plan.selection(condition.types))?;
         }
-        self.station.relink();
-        if let Some((device, space)) = &self.open {
-            if duties.wake {
-                device.wake();
-            }
-            if let Some(began) = duties.sync {
-                self.sync = Some((space.start_sync()?, began));
-            }
+        // A connected device would have new cursors at once, so it loses them while it is away.
+        if let Some(device) = &self.open
+            && !condition.is_online()
+            && std::mem::take(&mut self.forgetful)
+        {
+            device.forget_cursors()?;
         }
-        Ok(())
+        for member in &mut self.members {
+            member.station.relink();
+        }
+        if let Some(device) = self.open.as_ref().filter(|_| duties.wake) {
+            device.wake();
+        }
+        let Some(began) = duties.sync else { return Ok(()) };
+        self.members.iter_mut().try_for_each(|member| member.start_sync(began, duties.is_back))
     }
 
     fn start(&mut self) -> Result<()> {
-        let (stage, plan) = (self.station.stage.clone(), self.station.device);
-        if !self.folder.exists() {
-            Device::init_with(&self.folder, &stage.cluster.map_in_force(), &stage.plan.device_key(plan.index))?;
+        let stage = self.stage.clone();
+        let folder = stage.device_folder(self.index);
+        if !folder.exists() {
+            Device::init_with(&folder, &stage.cluster.map_in_force(), &stage.plan.device_key(self.index))?;
         }
         if std::mem::take(&mut self.forgetful) {
-            let device = Device::open_with(&self.folder, Options { offline: true, ..Options::default() })?;
+            let device = Device::open_with(&folder, Options { offline: true, ..Options::default() })?;
             device.forget_cursors()?;
             device.close()?;
         }
         self.life += 1;
-        let (changed, to_read) = mpsc::channel();
+        let (changed, to_read): (_, Vec<_>) = self.members.iter().map(|_| mpsc::channel()).unzip();
         let options = Options {
-            dialer: Some(self.station.dialer()),
+            dialer: Some(self.members[0].station.dialer()),
             runtime: Some(stage.runtime.clone()),
             observer: Some(self.observer(changed)),
             ..Options::default()
         };
-        let device = Device::open_with(&self.folder, options)?;
-        let space = device.join(stage.plan.spaces[plan.space].id, stage.plan.selection(self.station.types()))?;
-        let reader = reads::Reader { stage, device: plan, space: space.clone() };
-        if let Some(claim) = self.proven {
-            let (reader, epoch) = (reader.clone(), self.epoch.clone());
-            self.probes.push(reader.probe(claim, epoch));
+        let device = Device::open_with(&folder, options)?;
+        for (member, to_read) in self.members.iter_mut().zip(to_read) {
+            let (plan, types) = (member.station.device, member.station.types());
+            let space = device.join(stage.plan.spaces[plan.space].id, stage.plan.selection(types))?;
+            let reader = member.reader(&space);
+            if let Some(claim) = member.proven {
+                member.probes.push(reader.clone().probe(claim, member.epoch.clone()));
+            }
+            std::thread::Builder::new().name("fleet-watch".into()).spawn(move || reader.watch(&to_read))?;
+            member.space = Some(space);
         }
-        std::thread::Builder::new().name("fleet-watch".into()).spawn(move || reader.watch(&to_read))?;
-        self.open = Some((device, space));
+        self.open = Some(device);
         Ok(())
     }
 
-    fn observer(&self, changed: mpsc::Sender<(usize, Vec<TreeId>)>) -> Observer {
-        let (stage, plan, life, commands) =
-            (self.station.stage.clone(), self.station.device, self.life, self.commands.clone());
+    fn observer(&self, changed: Vec<Changed>) -> Observer {
+        let (stage, life, commands) = (self.stage.clone(), self.life, self.commands.clone());
+        let plans: Vec<_> = self.members.iter().map(|member| member.station.device).collect();
         // Sends fail only once the device is being closed.
-        Arc::new(move |_, event| match event {
-            Event::Changed { ty, objects } if stage.is_playing() => {
-                let space = &stage.plan.spaces[plan.space];
-                let watched: Vec<_> = objects.iter().copied().filter(|tree| space.watches(tree.prefix())).collect();
-                if let Some(kind) = stage.plan.kind_of(ty).filter(|_| !watched.is_empty()) {
-                    let _ = changed.send((kind, watched));
+        Arc::new(move |id, event| {
+            let Some(plan) = plans.iter().find(|plan| stage.plan.spaces[plan.space].id == id) else { return };
+            match event {
+                Event::Changed { ty, objects } if stage.is_playing() => {
+                    let space = &stage.plan.spaces[plan.space];
+                    let watched: Vec<_> = objects.iter().copied().filter(|tree| space.watches(tree.prefix())).collect();
+                    if let Some(kind) = stage.plan.kind_of(ty).filter(|_| !watched.is_empty()) {
+                        let _ = changed[plan.slot].send((kind, watched));
+                    }
                 }
+                Event::Refused { change, reason, .. } => {
+                    let name = stage.plan.device_name(plan.index);
+                    stage
+                        .recorder
+                        .violation(Broken::WriteFailed, format!("change {change} of {name} was refused: {reason}"));
+                }
+                Event::Saved { .. } | Event::SelectedSynced { .. } | Event::Synced { .. } => {
+                    let _ = commands.send((plan.slot, Command::Heard(life, stage.recorder.now(), event.clone())));
+                }
+                _ => {}
             }
-            Event::Refused { change, reason, .. } => {
-                let name = stage.plan.device_name(plan.index);
-                stage
-                    .recorder
-                    .violation(Broken::WriteFailed, format!("change {change} of {name} was refused: {reason}"));
-            }
-            Event::Saved { .. } | Event::SelectedSynced { .. } | Event::Synced { .. } => {
-                let _ = commands.send(Command::Heard(life, stage.recorder.now(), event.clone()));
-            }
-            _ => {}
         })
     }
+}
 
-    fn hear(&mut self, life: u64, at: Time, event: Event) {
+impl Member {
+    fn reader(&self, space: &Space) -> reads::Reader {
+        reads::Reader { stage: self.station.stage.clone(), device: self.station.device, space: space.clone() }
+    }
+
+    /// Gives up the claims and waits that `duties` will undo.
+    fn prepare_for(&mut self, duties: Duties) {
+        if duties.die || duties.select {
+            self.epoch.fetch_add(1, SeqCst);
+            if let Some(claim) = &mut self.proven {
+                claim.content = claim.content.and(self.station.types());
+            }
+        }
+        if duties.die {
+            self.space = None;
+        }
+        if !self.station.condition.is_online() {
+            self.sync = None;
+        }
+    }
+
+    fn start_sync(&mut self, began: Time, is_back: bool) -> Result<()> {
+        let Some(space) = &self.space else { return Ok(()) };
+        self.sync = Some((space.start_sync()?, began));
+        let (stage, device) = (&self.station.stage, self.station.device);
+        if let Some(name) = stage.plan.group_of(device.index).fetches.as_ref().filter(|_| is_back)
+            && let Some((tree, change)) = stage.chronicle(device.space)?.latest(stage.plan.workload.kind(name)?)
+        {
+            self.probes.push(self.reader(space).fetch(tree, change, began, self.is_over.clone())?);
+        }
+        Ok(())
+    }
+
+    /// Takes in an event, which may be of an earlier life.
+    fn hear(&mut self, at: Time, event: Event, is_of_this_life: bool) {
         let stage = self.station.stage.clone();
         let (id, in_step) = match event {
             Event::SelectedSynced { sync } => (sync, false),
             Event::Synced { sync } => (sync, true),
             Event::Saved { change, .. } => {
                 stage.recorder.note(&Entry::Saved { change: change.into(), at });
-                if let Some((job, tree)) = self.unsaved.remove(&change) {
-                    stage.trails[self.station.device.space].saved(at, &job, tree);
+                if let Some((job, written)) = self.unsaved.remove(&change) {
+                    stage.saved(at, &job, written.id, written.change, &written.parents);
                 }
                 return;
             }
             _ => return,
         };
-        let (Some((_, space)), Some((_, as_of))) =
-            (&self.open, self.sync.filter(|sync| sync.0 == id && life == self.life))
+        let (Some(space), Some((_, as_of))) = (&self.space, self.sync.filter(|sync| sync.0 == id && is_of_this_life))
         else {
             return;
         };
@@ -268,8 +335,7 @@ impl Actor {
             let content = self.station.types();
             let types = if in_step { TypeSet::ALL.without(content) } else { content };
             let claim = Claim { as_of, since: self.station.behind_since, types, content, latest_only: false };
-            let reader = reads::Reader { stage, device: self.station.device, space: space.clone() };
-            self.probes.push(reader.probe(claim, self.epoch.clone()));
+            self.probes.push(self.reader(space).probe(claim, self.epoch.clone()));
             if in_step {
                 self.proven = Some(Claim { types: TypeSet::ALL, latest_only: true, ..claim });
             }
@@ -277,7 +343,7 @@ impl Actor {
     }
 
     fn write_due(&mut self) {
-        let Some(space) = self.open.as_ref().map(|(_, space)| space.clone()) else { return };
+        let Some(space) = self.space.clone().filter(|_| !self.due.is_empty()) else { return };
         let stage = self.station.stage.clone();
         let draw = |job: Job| (job, stage.plan.payload(job.kind, &mut self.rng));
         let due: Vec<_> = self.due.drain(..).map(draw).collect();
@@ -318,20 +384,7 @@ impl Actor {
     }
 
     fn record(&mut self, job: &Job, payload: &[u8], written: &Written) {
-        let recorder = &self.station.stage.recorder;
-        self.unsaved.insert(written.change, (*job, written.id));
-        recorder.note(&Entry::Wrote(Wrote {
-            device: job.device,
-            kind: job.kind,
-            tree: written.id,
-            change: written.change,
-            parents: Mark::all(&written.parents),
-            payload: Mark::of(payload),
-            bytes: payload.len() as u64,
-            planned: Some(job.planned),
-            made: recorder.now(),
-            online: job.online,
-        }));
-        self.station.stage.blocks.add(job.kind, payload, recorder);
+        self.station.stage.wrote(job, written.id, written.change, &written.parents, payload);
+        self.unsaved.insert(written.change, (*job, written.clone()));
     }
 }

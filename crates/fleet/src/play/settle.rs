@@ -1,6 +1,7 @@
 //! The settle phase: watches digests until this part's replicas agree with the owners and have nothing left to do.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,6 +18,19 @@ const POLL: Duration = Duration::from_millis(50);
 /// long. A device's longest back-off fits twice.
 const QUIET: Duration = Duration::from_secs(25);
 
+/// A node on another machine that gives no answer for this long has vanished with that machine. One that was
+/// started as play ended has to serve in the same time.
+const VANISHED_AFTER: Duration = SETTLE_LIMIT;
+
+/// How the settling ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// The replicas agree, or had all the time that they are promised.
+    Settled,
+    /// A node has vanished, so it was given up.
+    Incomplete,
+}
+
 /// Stands for the digest of a space that its owner says it does not have.
 const NOTHING: Digest = Digest([0; 32]);
 
@@ -32,7 +46,7 @@ fn promised_digest(answer: &BTreeMap<SpaceId, SpaceStatus>, space: SpaceId, is_r
 }
 
 /// Waits for the end, or records what it waited for in vain. The owners are those of the last map.
-pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
+pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<Outcome> {
     let Aftermath { map, mut transition, refilled, refills } = aftermath;
     let (plan, recorder) = (&stage.plan, &stage.recorder);
     let devices: Vec<_> = fleet.real.iter().filter_map(|real| Some((real.index, real.space()?))).collect();
@@ -40,9 +54,24 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
     let drained_by = began + Duration::from_secs_f64(plan.workload.drain_s).max(SETTLE_LIMIT);
     let mut digests = BTreeMap::<(usize, Replica), Digest>::new();
     let (mut last_change, mut last_write, mut unsaved_before) = (began, began, 0);
+    let is_hosted = |node: NodeIndex| stage.cluster.processes().any(|(hosted, _)| hosted == usize::from(node));
+    let others = map.nodes.iter().map(|node| node.index).filter(|node| !is_hosted(*node));
+    let mut last_answers: BTreeMap<_, _> = others.map(|node| (node, began)).collect();
     loop {
         let completed = transition.take_if(|transition| transition.is_finished()).is_some();
         let answers = stage.runtime.block_on(stage.cluster.all_spaces());
+        for (node, at) in &mut last_answers {
+            if answers.contains_key(node) {
+                *at = recorder.now();
+            }
+        }
+        let silent = last_answers.iter().filter(|(_, at)| recorder.now() > **at + VANISHED_AFTER);
+        let vanished: Vec<_> = silent.map(|(node, _)| usize::from(*node)).collect();
+        if !vanished.is_empty() {
+            eprintln!("giving up, since these nodes have vanished: {vanished:?}");
+            recorder.note(&Entry::Vanished { nodes: vanished });
+            return Ok(Outcome::Incomplete);
+        }
         let serves = |node: NodeIndex, space: usize| {
             answers.get(&node).and_then(|answer| answer.get(&plan.spaces[space].id)).is_some_and(|it| it.serving)
         };
@@ -78,7 +107,8 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
                 }
             }
         }
-        let mut unsaved = 0;
+        let mut unsaved = stage.light_unsaved.load(SeqCst);
+        open.extend((unsaved > 0).then(|| format!("light devices have {unsaved} unsaved")));
         for (device, space) in &devices {
             let status = space.status()?;
             see(plan.devices[*device].space, Replica::Device(*device), status.digest);
@@ -104,11 +134,11 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<()> {
         // Digests that still differ are for the checker to report.
         let gave_up = now > last_write + SETTLE_LIMIT && quiet;
         if open.is_empty() && ((agree && quiet) || gave_up) {
-            return Ok(());
+            return Ok(Outcome::Settled);
         }
         if now > drained_by.max(last_write + SETTLE_LIMIT) + if stage.alone { Duration::ZERO } else { QUIET } {
             open.into_iter().for_each(|what| recorder.violation(Broken::TimedOut, what));
-            return Ok(());
+            return Ok(Outcome::Settled);
         }
         std::thread::sleep(stage.poll_pause(POLL, 40));
     }

@@ -1,6 +1,7 @@
 //! What real and light devices have in common: a link of their own, the faults upon them, and their record of turns.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use instep_model::NodeIndex;
 use instep_net::{Dialer, Dialing};
@@ -35,9 +36,11 @@ pub struct Duties {
     pub wake: bool,
     /// It has to get in step, as of this time.
     pub sync: Option<Time>,
+    /// It has come back.
+    pub is_back: bool,
 }
 
-/// One device's surroundings.
+/// The surroundings of one device in one space.
 pub struct Station {
     pub stage: Arc<Stage>,
     pub device: DevicePlan,
@@ -51,32 +54,32 @@ pub struct Station {
     last_turn: Time,
     /// When the trace of its link began.
     traced_since: Time,
-    /// The bytes on its link by then: both ways, and received.
-    counted: [u64; 2],
 }
 
 impl Station {
-    pub fn new(stage: &Arc<Stage>, device: DevicePlan, condition: Condition) -> Self {
-        let shape = stage.plan.shape_of(device.index);
-        let link = Arc::new(if device.light { Link::coarse(shape) } else { Link::exact(shape) });
-        Self {
+    /// A station for each space of the device that `first` is the first entry of. They share a link.
+    pub fn all_of(stage: &Arc<Stage>, first: DevicePlan, condition: Condition) -> Vec<Self> {
+        let shape = stage.plan.shape_of(first.index);
+        let dialer = Arc::new(ShapedDialer {
             stage: stage.clone(),
-            device,
+            device: first,
+            link: Arc::new(if first.light { Link::coarse(shape) } else { Link::exact(shape) }),
+            gate: Arc::default(),
+            tracer: Arc::default(),
+            counted: Default::default(),
+        });
+        let station = |index: usize| Self {
+            stage: stage.clone(),
+            device: stage.plan.devices[index],
             condition,
             behind_since: Time::ZERO,
-            dialer: Arc::new(ShapedDialer {
-                stage: stage.clone(),
-                device,
-                link,
-                gate: Arc::default(),
-                tracer: Arc::default(),
-            }),
+            dialer: dialer.clone(),
             silenced: false,
             in_step: watch::Sender::new(false),
             last_turn: Time::ZERO,
             traced_since: Time::ZERO,
-            counted: [0; 2],
-        }
+        };
+        stage.plan.siblings(first.index).map(station).collect()
     }
 
     pub fn dialer(&self) -> Arc<dyn Dialer> {
@@ -138,6 +141,7 @@ impl Station {
             self.turn(now, Happening::Left);
         } else if came_back {
             self.turn(now, Happening::Back);
+            duties.is_back = true;
             duties.wake = self.stage.plan.group_of(self.device.index).wake;
         } else if duties.select {
             self.turn(now, Happening::Selected(after.types));
@@ -146,7 +150,7 @@ impl Station {
             self.behind_since = now;
         }
         duties.sync = (came_back || (widened && after.is_online())).then_some(now);
-        if duties.sync.is_some() {
+        if duties.sync.is_some() && self.device.slot == 0 {
             self.end_trace();
             self.traced_since = self.last_turn;
             self.dialer.tracer.begin();
@@ -154,8 +158,11 @@ impl Station {
         duties
     }
 
+    /// A link is traced for the waits of the device's first space.
     fn end_trace(&self) {
-        if let Some(trace) = self.dialer.tracer.end() {
+        if self.device.slot == 0
+            && let Some(trace) = self.dialer.tracer.end()
+        {
             self.stage.recorder.note(&Entry::Trace { device: self.device.index, began: self.traced_since, trace });
         }
     }
@@ -201,11 +208,10 @@ impl Station {
         self.stage.recorder.note(&Entry::Turn(turn));
     }
 
-    /// The bytes on its link since the last call: both ways, and received.
-    fn count_bytes(&mut self) -> [u64; 2] {
-        let before =
-            std::mem::replace(&mut self.counted, [self.dialer.link.bytes(), self.dialer.link.received_bytes()]);
-        [0, 1].map(|which| self.counted[which] - before[which])
+    /// The bytes on its link since any of its spaces last asked: both ways, and received.
+    fn count_bytes(&self) -> [u64; 2] {
+        let totals = [self.dialer.link.bytes(), self.dialer.link.received_bytes()];
+        [0, 1].map(|which| totals[which] - self.dialer.counted[which].swap(totals[which], Relaxed))
     }
 }
 
@@ -228,6 +234,8 @@ struct ShapedDialer {
     link: Arc<Link>,
     gate: Arc<Gate>,
     tracer: Arc<Tracer>,
+    /// The bytes on the link that are on record: both ways, and received.
+    counted: [AtomicU64; 2],
 }
 
 impl Dialer for ShapedDialer {

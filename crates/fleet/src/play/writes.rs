@@ -19,6 +19,8 @@ use crate::record::{Entry, Time};
 
 /// After this many devices lacked its object a write takes another object, and after twice as many it starts one.
 const TRIES_PER_OBJECT: u32 = 4;
+/// Among more writers than this, guessing finds an able one sooner than listing them all.
+const MANY_WRITERS: usize = 256;
 
 /// One write.
 #[derive(Clone, Copy, Debug)]
@@ -46,11 +48,20 @@ struct SpaceStream {
     rng: Rng,
     per_s: f64,
     writers: Vec<usize>,
+    /// How many of those are real. They come first.
+    real_writers: usize,
     /// Objects of each type: those preloaded, and those that the stream has started.
     objects: Vec<u64>,
 }
 
-/// The writes of the spaces in which this part has real devices.
+impl SpaceStream {
+    /// How many of the writers can make a change to a type. Light ones have no large payloads.
+    fn writers_for(&self, plan: &Plan, kind: usize) -> usize {
+        if plan.may_be_large(kind) { self.real_writers } else { self.writers.len() }
+    }
+}
+
+/// The writes of the spaces that this part follows.
 pub struct Writes<'a> {
     stage: &'a Stage,
     conditions: Vec<Condition>,
@@ -66,11 +77,11 @@ impl<'a> Writes<'a> {
     pub fn new(stage: &'a Stage) -> Self {
         let plan = &*stage.plan;
         let streams = plan.spaces.iter().enumerate().map(|(index, space)| {
-            let real = || space.devices.iter().copied().filter(|&device| !plan.devices[device].light);
-            let writers: Vec<_> = real().filter(|&device| plan.group_of(device).writes).collect();
+            let writers: Vec<_> = space.devices.iter().copied().filter(|&device| plan.is_writer(device)).collect();
+            let real_writers = writers.partition_point(|&device| !plan.devices[device].light);
             let rng = plan.rng(Stream::Writes, index as u64);
-            let stream = SpaceStream { rng, per_s: 0.0, writers, objects: space.objects.clone() };
-            (real().any(|device| stage.part.has(device)) && !stream.writers.is_empty()).then_some(stream)
+            let stream = SpaceStream { rng, per_s: 0.0, writers, real_writers, objects: space.objects.clone() };
+            (stage.follows_writes(index) && !stream.writers.is_empty()).then_some(stream)
         });
         let mut writes = Self {
             stage,
@@ -98,7 +109,7 @@ impl<'a> Writes<'a> {
         let was_linked = self.conditions[device].is_linked();
         self.conditions[device].apply(action);
         let plan = &self.stage.plan;
-        if self.stage.part.has(device) && !plan.devices[device].light && plan.group_of(device).writes {
+        if self.stage.plays(device) && plan.is_writer(device) {
             match (was_linked, self.conditions[device].is_linked()) {
                 (true, false) => self.plan_offline(at, device),
                 (false, true) => self.due.retain(|(_, source)| *source != Source::Offline(device)),
@@ -135,8 +146,9 @@ impl<'a> Writes<'a> {
         let stream = self.streams[space].as_mut()?;
         self.due.extend(arrival(at, stream.per_s, &mut stream.rng).map(|at| (at, Source::Space(space))));
         let kind = pick_kind(&stage.plan, TypeSet::ALL, &mut stream.rng)?;
-        let Some(device) = pick_writer(&self.conditions, stream.writers.iter().copied(), kind, &mut stream.rng) else {
-            if stage.part.has(stream.writers[0]) {
+        let writers = &stream.writers[..stream.writers_for(&stage.plan, kind)];
+        let Some(device) = pick_writer(&self.conditions, writers, kind, &mut stream.rng) else {
+            if stage.plays(stream.writers[0]) {
                 stage.recorder.note(&Entry::Unwritten { writes: 1 });
             }
             return None;
@@ -144,8 +156,10 @@ impl<'a> Writes<'a> {
         let rank = pick_rank(&stage.plan, space, kind, stream.objects[kind], &mut stream.rng);
         stream.objects[kind] += u64::from(rank.is_none());
         let tree = rank.and_then(|rank| self.tree(space, kind, rank));
-        if !stage.part.has(device) {
-            tree.inspect(|&tree| stage.trails[space].touch(at, kind, tree));
+        if !stage.plays(device) {
+            if let Some(tree) = tree {
+                stage.touch(at, space, kind, tree);
+            }
             return None;
         }
         Some(Job { device, kind, tree, planned: at, online: self.conditions[device].is_online(), own: false, tries: 0 })
@@ -159,7 +173,9 @@ impl<'a> Writes<'a> {
     fn draw_offline(&mut self, at: Time, device: usize) -> Option<Job> {
         self.plan_offline(at, device);
         let condition = Some(self.conditions[device]).filter(Condition::is_alive)?;
-        let kind = pick_kind(&self.stage.plan, condition.types, &mut self.rng)?;
+        let plan = &self.stage.plan;
+        let large = (0..plan.types.len()).filter(|&kind| plan.devices[device].light && plan.may_be_large(kind));
+        let kind = pick_kind(plan, condition.types.without(large.fold(TypeSet::NONE, TypeSet::with)), &mut self.rng)?;
         let tree = self.any_tree(self.stage.plan.devices[device].space, kind);
         Some(Job { device, kind, tree, planned: at, online: false, own: true, tries: 0 })
     }
@@ -167,9 +183,10 @@ impl<'a> Writes<'a> {
     /// Finds another device, or another object, for a write whose device did not hold its object.
     pub fn retry(&mut self, mut job: Job) -> Option<Job> {
         let (stage, space) = (self.stage, self.stage.plan.devices[job.device].space);
-        let writers = self.streams[space].as_ref()?.writers.iter().copied();
-        let writers = writers.filter(|&device| if job.own { device == job.device } else { stage.part.has(device) });
-        let Some(device) = pick_writer(&self.conditions, writers, job.kind, &mut self.rng) else {
+        let stream = self.streams[space].as_ref()?;
+        let mut writers = stream.writers[..stream.writers_for(&stage.plan, job.kind)].to_vec();
+        writers.retain(|&device| if job.own { device == job.device } else { stage.plays(device) });
+        let Some(device) = pick_writer(&self.conditions, &writers, job.kind, &mut self.rng) else {
             stage.recorder.note(&Entry::Unwritten { writes: 1 });
             return None;
         };
@@ -209,15 +226,18 @@ fn pick_kind(plan: &Plan, among: TypeSet, rng: &mut Rng) -> Option<usize> {
 }
 
 /// An online writer that selects the type; failing that an offline one; failing that a dead one, for when it restarts.
-fn pick_writer(
-    conditions: &[Condition],
-    writers: impl Iterator<Item = usize> + Clone,
-    kind: usize,
-    rng: &mut Rng,
-) -> Option<usize> {
+fn pick_writer(conditions: &[Condition], writers: &[usize], kind: usize, rng: &mut Rng) -> Option<usize> {
+    if writers.len() > MANY_WRITERS {
+        let mut guesses = std::iter::repeat_with(|| writers[rng.random_range(0..writers.len())]).take(MANY_WRITERS);
+        let lucky = guesses.find(|&device| conditions[device].types.has(kind) && conditions[device].is_online());
+        if lucky.is_some() {
+            return lucky;
+        }
+    }
     let tiers: [fn(&Condition) -> bool; 3] = [Condition::is_online, Condition::is_alive, |_| true];
     tiers.into_iter().find_map(|fit| {
-        let able = writers.clone().filter(|&device| conditions[device].types.has(kind) && fit(&conditions[device]));
+        let able =
+            writers.iter().copied().filter(|&device| conditions[device].types.has(kind) && fit(&conditions[device]));
         able.collect::<Vec<_>>().choose(rng).copied()
     })
 }

@@ -127,6 +127,10 @@ pub enum Entry {
     Trace { device: usize, began: Time, trace: Trace },
     /// This share of all the processors of the part's machine was busy between two readings.
     Machine { during: Range<Time>, busy: f64 },
+    /// The app on a device that came back asked for the latest object of a type, and had it at the end of `during`.
+    Fetched { device: usize, during: Range<Time> },
+    /// These nodes of other machines no longer answered after play, so the part neither settled nor read its replicas.
+    Vanished { nodes: Vec<usize> },
 }
 
 /// The refill of a node that was wiped, added or long dead.

@@ -1,6 +1,7 @@
 //! The report of a run: its JSON form, the tally that builds it, pooling over runs, and plots.
 
 mod fill;
+mod load;
 pub mod plot;
 pub mod pool;
 mod summary;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub use self::load::{Load, Share};
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
 pub use self::wait::{Crowd, Visit, Wait};
 pub use self::{fill::Fill, summary::Summary};
@@ -26,6 +28,8 @@ use crate::record::Violation;
 pub struct Report {
     pub seed: u64,
     pub violations: Vec<Violation>,
+    #[serde(default)]
+    pub incomplete: Vec<String>,
     #[serde(flatten)]
     pub measures: Measures,
     pub settle_ms: f64,
@@ -52,6 +56,8 @@ pub struct Report {
     pub refills: Vec<Refill>,
     #[serde(default)]
     pub crowds: Vec<Crowd>,
+    #[serde(default)]
+    pub loads: Vec<Load>,
     pub timeline: Vec<Second>,
     #[serde(default)]
     pub returns: Vec<Wait>,
@@ -134,6 +140,18 @@ pub struct Measures {
     pub submit_ms: Distribution,
     pub light_step_ms: Distribution,
     pub light_widen_ms: Distribution,
+    #[serde(default)]
+    pub light_join_ms: Distribution,
+    #[serde(default)]
+    pub light_save_ms: Distribution,
+    #[serde(default)]
+    pub fetch_ms: Distribution,
+    #[serde(default)]
+    pub type_step_ms: BTreeMap<String, Distribution>,
+    #[serde(default)]
+    pub type_join_ms: BTreeMap<String, Distribution>,
+    #[serde(default)]
+    pub type_widen_ms: BTreeMap<String, Distribution>,
     #[serde(default)]
     pub widen_over_link: Distribution,
     #[serde(default)]
@@ -306,6 +324,9 @@ impl fmt::Display for Report {
             ("stub_lag_ms", all.stub_lag_ms),
             ("light_step_ms", all.light_step_ms),
             ("light_widen_ms", all.light_widen_ms),
+            ("light_join_ms", all.light_join_ms),
+            ("light_save_ms", all.light_save_ms),
+            ("fetch_ms", all.fetch_ms),
         ];
         for (key, distribution) in rows.iter().filter(|(_, distribution)| distribution.n > 0) {
             writeln!(f, "{key:<16} {distribution}")?;
@@ -326,6 +347,7 @@ impl fmt::Display for Report {
             )?;
         }
         self.crowds.iter().try_for_each(|crowd| writeln!(f, "{crowd}"))?;
+        self.loads.iter().try_for_each(|load| writeln!(f, "{load}"))?;
         self.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
         for (name, group) in &self.by_group {
             for (is_join, verb) in [(true, "joining"), (false, "widening")] {
@@ -343,6 +365,12 @@ impl fmt::Display for Report {
         }
         let (offered, saved) = (self.offered_per_s, self.saved_per_s);
         writeln!(f, "offered {offered:.1}/s, saved {saved:.1}/s, settled in {:.0} ms", self.settle_ms)?;
+        if !self.incomplete.is_empty() {
+            writeln!(
+                f,
+                "INCOMPLETE: these figures are what the remaining parts saw, and the promises were not checked"
+            )?;
+        }
         for Violation { promise, evidence } in &self.violations {
             writeln!(f, "VIOLATION {promise:?}: {evidence}")?;
         }

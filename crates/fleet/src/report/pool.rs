@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use super::{Distribution, Report, Traffic};
@@ -28,11 +28,18 @@ const LEAST_SAVED: f64 = 0.99;
 
 /// Fails, and says why, if a run's figures do not count.
 pub fn ensure_counts(report: &Report) -> Result<()> {
+    ensure!(report.incomplete.is_empty(), "the run is incomplete, so its figures do not count");
     ensure!(report.violations.is_empty(), "the run broke a promise, so its figures do not count");
     ensure!(
         report.saved_per_s >= LEAST_SAVED * report.offered_per_s,
         "the run saved less than 99% of the writes offered, so its figures do not count"
     );
+    if let Some(load) = report.loads.iter().find(|load| !load.is_faithful) {
+        let (group, at_s) = (&load.devices, load.at_s);
+        bail!(
+            "the light devices of {group} at {at_s:.0} s did not cost what real ones do, so its figures do not count"
+        );
+    }
     Ok(())
 }
 

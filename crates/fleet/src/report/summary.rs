@@ -29,8 +29,15 @@ impl fmt::Display for Summary<'_> {
                 ms.iter().rev().take(LONGEST).try_for_each(|ms| write!(f, " {ms:.0}"))?;
                 writeln!(f)?;
             }
-            if group.light_step_ms.n > 0 {
-                writeln!(f, "{name} light_step_ms: {}", group.light_step_ms.brief())?;
+            let light = [("step", group.light_step_ms), ("join", group.light_join_ms), ("save", group.light_save_ms)];
+            for (what, waits) in light.iter().filter(|(_, waits)| waits.n > 0) {
+                writeln!(f, "{name} light_{what}_ms: {}", waits.brief())?;
+            }
+            let by_type =
+                [("step", &group.type_step_ms), ("join", &group.type_join_ms), ("widen", &group.type_widen_ms)];
+            for (what, types) in by_type.iter().filter(|(_, types)| !types.is_empty()) {
+                let each: Vec<_> = types.iter().map(|(ty, waits)| format!("{ty} {:.0}", waits.p99)).collect();
+                writeln!(f, "{name} type_{what}_ms at p99: {}", each.join(", "))?;
             }
             for (kind, ratios) in [("", group.widen_over_link), ("light_", group.light_widen_over_link)] {
                 if let Distribution { n: n @ 1.., p50, p99, max } = ratios {
@@ -57,6 +64,7 @@ impl fmt::Display for Summary<'_> {
             }
         }
         report.crowds.iter().try_for_each(|crowd| writeln!(f, "{crowd}"))?;
+        report.loads.iter().try_for_each(|load| writeln!(f, "{load}"))?;
         let all = &report.measures;
         for (key, waits) in [("save_ms", all.save_ms), ("content_lag_ms", all.content_lag_ms)] {
             writeln!(f, "{key}: {}", waits.brief())?;

@@ -23,12 +23,15 @@ pub(crate) enum Measure {
     Submit,
     ContentLag,
     StubLag,
+    Fetch,
 }
 
 /// Milliseconds, by measure and by whether the device is light.
 #[derive(Clone, Default)]
 struct Samples {
     ms: BTreeMap<(Measure, bool), Vec<f64>>,
+    /// The waits of real devices for one type, by its index.
+    type_ms: BTreeMap<(Measure, usize), Vec<f64>>,
     traffic: Traffic,
     /// Those of real devices.
     fills: Vec<Fill>,
@@ -97,6 +100,11 @@ impl Tally {
             _ => return,
         };
         *worst = worst.max(ms);
+    }
+
+    /// Adds the part of a wait that it took for one type to be current.
+    pub fn sample_type(&mut self, device: &DevicePlan, measure: Measure, kind: usize, waited: Duration) {
+        self.groups[device.group].type_ms.entry((measure, kind)).or_default().push(milliseconds(waited));
     }
 
     /// Keeps a real device's sample of `step_ms` by itself too.
@@ -198,37 +206,42 @@ impl Tally {
             all.fills.extend(&group.fills);
             all.light_fills.extend(&group.light_fills);
             all.steps.extend(&group.steps);
+            for (key, ms) in &group.type_ms {
+                all.type_ms.entry(*key).or_default().extend(ms);
+            }
             group.ms.iter().for_each(|(key, ms)| all.ms.entry(*key).or_default().extend(ms));
         }
         let usage: Vec<Usage> =
             (0..plan.all_nodes()).map(|node| run.usage.get(&node).copied().unwrap_or_default()).collect();
         let per_s = |count: u64| if count == 0 { 0.0 } else { count as f64 / plan.workload.duration_s };
-        let light_devices = plan.devices.iter().filter(|device| device.light).count();
+        let count = |light| plan.devices.iter().filter(|device| device.slot == 0 && device.light == light).count();
         let [probed_trees, sightings, listings] = run.evidence();
         let names = plan.workload.groups.iter().map(|group| group.name.clone());
         Report {
             seed: plan.workload.seed,
             violations,
             widened_trees_per_s: widened_trees_per_s(all.fills.iter().chain(&all.light_fills)),
-            measures: all.into_measures(),
+            measures: all.into_measures(plan),
             settle_ms: milliseconds(settle),
             offered_per_s: per_s(self.written),
             saved_per_s: per_s(self.saved),
             payload_ratio: (run.shrunk_bytes.len() * BLOCK_BYTES) as f64
                 / run.shrunk_bytes.iter().sum::<u64>().max(1) as f64,
             unwritten: run.unwritten,
-            devices: plan.devices.len() - light_devices,
-            light_devices,
+            devices: count(false),
+            light_devices: count(true),
             node_cpu_s: usage.iter().map(|node| node.cpu_s).collect(),
             node_cores_between_crowds: self.cores_between_crowds(plan),
             node_peak_rss_mb: usage.iter().map(|node| node.peak_rss_mb).collect(),
             node_sent_bytes: usage.iter().map(|node| node.sent_bytes).collect(),
             node_disk_bytes: usage.iter().map(|node| node.disk_bytes).collect(),
             checked: Checked { probed_trees, sightings, listings },
-            by_group: names.zip(self.groups.into_iter().map(Samples::into_measures)).collect(),
+            by_group: names.zip(self.groups.into_iter().map(|group| group.into_measures(plan))).collect(),
             refills: run.refills.values().map(|refill| sum_up_refill(refill, run.ended)).collect(),
             stalls: self.stalls.into_values().collect(),
             crowds: self.crowds,
+            loads: Vec::new(),
+            incomplete: Vec::new(),
             timeline: self.timeline,
             returns: self.returns,
             widenings: self.widenings,
@@ -237,7 +250,7 @@ impl Tally {
 }
 
 impl Samples {
-    fn into_measures(mut self) -> Measures {
+    fn into_measures(mut self, plan: &Plan) -> Measures {
         self.steps.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
         let mut samples = BTreeMap::new();
         let mut sum_up = |measure, light, keep_as: Option<&str>| {
@@ -246,7 +259,17 @@ impl Samples {
             samples.extend(keep_as.map(|key| (key.to_owned(), ms)));
             distribution
         };
+        let mut by_type = |wanted: Measure| {
+            let types = self.type_ms.iter_mut().filter(|((measure, _), _)| *measure == wanted);
+            types.map(|((_, kind), ms)| (plan.types[*kind].to_string(), Distribution::of(ms))).collect()
+        };
         Measures {
+            type_step_ms: by_type(Measure::ContentStep),
+            type_join_ms: by_type(Measure::Join),
+            type_widen_ms: by_type(Measure::Widen),
+            fetch_ms: sum_up(Measure::Fetch, false, Some("fetch_ms")),
+            light_join_ms: sum_up(Measure::Join, true, None),
+            light_save_ms: sum_up(Measure::Save, true, None),
             step_ms: sum_up(Measure::Step, false, Some("step_ms")),
             content_step_ms: sum_up(Measure::ContentStep, false, Some("content_step_ms")),
             live_ms: sum_up(Measure::Live, false, Some("live_ms")),

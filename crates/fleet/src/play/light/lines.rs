@@ -1,15 +1,14 @@
-//! A light device's connections: the one that serves it, and a spare that it dials whenever a real device would.
+//! The connections of a light device's space: the one that serves it, and a spare that it dials whenever a real device would.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_net::{Client, ClientError, Session};
-use instep_wire::limits::HEARTBEAT;
 use instep_wire::{Remedy, Signs, StallWatch, ToDevice, ToNode};
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::connections::{Closed, Connections, Handle, Interest, is_recent};
 use super::route::Route;
 use crate::link::Link;
 
@@ -19,8 +18,6 @@ const SLOW_DIAL: Duration = Duration::from_millis(300);
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// A node that has not begun the stream after this long, and two round trips, is left.
 const START_PATIENCE: Duration = Duration::from_secs(8);
-/// How late a heartbeat may be on a connection that is kept when the network returns.
-const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
 /// A spare connection is closed after this long.
 const UNUSED: Duration = Duration::from_secs(30);
 /// How long it stays with an owner that is not its first choice.
@@ -48,13 +45,13 @@ pub enum Owed {
 
 struct Line {
     node: NodeIndex,
-    session: Session,
+    connection: Handle,
     /// When it was dialled, or took up its present role.
     since: Instant,
 }
 
 pub struct Lines {
-    client: Client,
+    connections: Arc<Connections>,
     space: SpaceId,
     link: Arc<Link>,
     round_trip: Duration,
@@ -84,12 +81,12 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(client: Client, space: SpaceId, link: Arc<Link>) -> Self {
+    pub fn new(connections: Arc<Connections>, space: SpaceId, link: Arc<Link>) -> Self {
         let shape = link.shape();
         let round_trip = 2 * shape.one_way;
         Self {
-            route: Route::new(client.map().owners(&space)),
-            client,
+            route: Route::new(connections.map().owners(&space)),
+            connections,
             space,
             link,
             round_trip,
@@ -116,7 +113,7 @@ impl Lines {
 
     /// Sends to that node, if there is one.
     pub fn send(&mut self, message: &ToNode) {
-        self.serving.iter_mut().filter(|_| self.is_told).for_each(|line| line.session.send(message));
+        self.serving.iter_mut().filter(|_| self.is_told).for_each(|line| line.connection.send(message));
     }
 
     /// Closes all, and dials no more.
@@ -127,8 +124,7 @@ impl Lines {
 
     /// The device has started, or its network is back: it starts over, unless its node has just been heard.
     pub fn wake(&mut self) {
-        let is_heard =
-            |line: &Line| line.session.heard_at().is_some_and(|at| at.elapsed() < HEARTBEAT + HEARTBEAT_SLACK);
+        let is_heard = |line: &Line| line.connection.heard_at().is_some_and(is_recent);
         self.spare.take_if(|line| !is_heard(line));
         if !self.serving.as_ref().is_some_and(is_heard) {
             self.route.restart();
@@ -161,7 +157,7 @@ impl Lines {
 
     /// The node has sent the device to one of `nodes`. Its connection stays open for a while.
     pub fn redirected(&mut self, mut nodes: Vec<NodeIndex>) {
-        let (map, from) = (self.client.map(), self.serving.take());
+        let (map, from) = (self.connections.map(), self.serving.take());
         self.route.remap(map.owners(&self.space));
         nodes.retain(|node| from.as_ref().is_none_or(|from| from.node != *node) && map.node(*node).is_some());
         let pause = self.route.redirected(nodes);
@@ -241,8 +237,8 @@ impl Lines {
         let (line, epoch) = (self.serving.as_ref()?, self.epoch);
         let signs = Signs {
             queue: Duration::ZERO,
-            heard_at: line.session.heard_at()? - epoch,
-            other_heard_at: self.spare.as_ref().and_then(|line| line.session.heard_at()).map(|at| at - epoch),
+            heard_at: line.connection.heard_at()? - epoch,
+            other_heard_at: self.spare.as_ref().and_then(|line| line.connection.heard_at()).map(|at| at - epoch),
             round_trip: self.round_trip,
             received_bytes: self.link.received_bytes(),
             expected_bytes_per_s: self.expected_bytes_per_s.filter(|_| owed == Owed::Round && self.start_by.is_none()),
@@ -255,7 +251,7 @@ impl Lines {
             Remedy::Ask => {
                 self.ready_next(now);
                 let lines = self.serving.iter_mut().chain(&mut self.spare);
-                lines.filter(|line| is_up(line)).for_each(|line| line.session.send(&ToNode::Mark));
+                lines.filter(|line| is_up(line)).for_each(|line| line.connection.send(&ToNode::Mark));
             }
             Remedy::Redial => self.spare = self.dial_alternative(1),
             Remedy::Leave => return self.take_spare(now),
@@ -288,7 +284,7 @@ impl Lines {
         self.stall.suspend();
         self.dial_at = (!pause.is_zero()).then(|| Instant::now() + pause);
         if pause.is_zero() {
-            self.route.remap(self.client.map().owners(&self.space));
+            self.route.remap(self.connections.map().owners(&self.space));
             let node = self.route.node();
             let spare = self.spare.take_if(|line| line.node == node);
             self.serving = spare.map(|line| Line { since: Instant::now(), ..line }).or_else(|| self.dial(node));
@@ -316,21 +312,21 @@ impl Lines {
 
     /// `None` if the node has left the map.
     fn dial(&self, node: NodeIndex) -> Option<Line> {
-        Some(Line { node, session: self.client.session(self.client.map().node(node)?), since: Instant::now() })
+        Some(Line { node, connection: self.connections.to(node, Interest::Stream)?, since: Instant::now() })
     }
 }
 
 fn is_up(line: &Line) -> bool {
-    line.session.heard_at().is_some()
+    line.connection.heard_at().is_some()
 }
 
 fn end_of_visit() -> Instant {
     Instant::now() + Duration::from_secs_f64(rand::random_range(VISIT_S))
 }
 
-async fn hear(line: &mut Option<Line>) -> Result<Option<ToDevice>, ClientError> {
+async fn hear(line: &mut Option<Line>) -> Result<Option<ToDevice>, Closed> {
     match line {
-        Some(line) => line.session.hear().await,
+        Some(line) => line.connection.hear().await,
         None => std::future::pending().await,
     }
 }

@@ -1,79 +1,88 @@
-//! A light device: its own key, link and connection, and the real protocol, but no store.
+//! A light device: its own key, link and connections, and the real protocol, but no store.
 //!
-//! It asks for what a real device with cursors would, and reads it all. It looks inside a batch only as far as it must
-//! to know what else a real device would go on to fetch.
+//! It asks for what a real device would, and reads it all. It looks inside a batch only as far as it must to know what
+//! else a real device would go on to fetch.
 
+mod connections;
+mod cord;
+mod holdings;
 mod lines;
+mod outbox;
+mod pending;
 mod route;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
-use foldhash::HashSet;
-use instep_model::limits::INLINE_PAYLOAD_BYTES;
-use instep_model::{Prefix, SpaceId, TypeName};
+use instep_model::TypeName;
 use instep_net::Client;
 use instep_wire::limits::DEFAULT_BEAT;
-use instep_wire::{BatchReader, Channel, Codebook, Cursor, End, Goal, Opening, ToDevice, ToNode};
+use instep_wire::{Channel, Cursor, End, Goal, Opening, ToDevice, ToNode};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
+use self::connections::{Connections, next_channel, request_base};
+use self::holdings::{Frame, Holdings};
 use self::lines::{Lines, News, Owed};
-use super::downloads::{Downloads, Got, large_payload, until};
+use self::outbox::Outbox;
+use super::Stage;
+use super::downloads::until;
 use super::station::{Cue, Duties, Station};
-use crate::plan::workload::{Start, TypeSet};
+use super::writes::Job;
+use crate::plan::workload::Start;
+use crate::record::Time;
 
-/// About how many trees a standard page holds.
-const TREES_PER_PAGE: u64 = 384;
+enum Command {
+    Cue(Cue),
+    Write(Job),
+}
 
-/// The run's hold on a light device. Dropping it stops the device.
+/// The run's hold on a light device in one space. Dropping it stops that.
 pub struct Light {
+    pub index: usize,
     pub in_step: watch::Receiver<bool>,
-    cues: mpsc::UnboundedSender<Cue>,
+    stage: Arc<Stage>,
+    commands: mpsc::UnboundedSender<Command>,
 }
 
 impl Light {
-    pub fn spawn(station: Station, runtime: &Handle) -> Self {
-        let (cues, inbox) = mpsc::unbounded_channel();
-        let (stage, device, in_step) = (station.stage.clone(), station.device, station.watch());
-        let mut client = Client::new(stage.plan.device_key(device.index), stage.cluster.map_in_force());
-        client.dialer = station.dialer();
-        let (space, empty) =
-            (stage.plan.spaces[device.space].id, stage.plan.group_of(device.index).start == Start::Empty);
-        // Its timer belongs to the runtime that will run it.
+    /// Starts a device, which has a station for each of its spaces.
+    pub fn spawn(stations: Vec<Station>, runtime: &Handle) -> Result<Vec<Self>> {
+        let stage = stations[0].stage.clone();
+        let mut client = Client::new(stage.plan.device_key(stations[0].device.index), stage.cluster.map_in_force());
+        client.dialer = stations[0].dialer();
+        let connections = Arc::new(Connections::new(client));
+        // Its timers belong to the runtime that will run it.
         let _in_runtime = runtime.enter();
-        let actor = Actor {
-            lines: Lines::new(client, space, station.link()),
-            space,
-            stream: Stream::default(),
-            cursors: BTreeMap::new(),
-            goal: None,
-            token: 0,
-            awaited: None,
-            trees: BTreeMap::new(),
-            unlisted: empty,
-            filled: if empty { TypeSet::NONE } else { device.types },
-            owed_trees: BTreeMap::new(),
-            codebooks: BTreeMap::new(),
-            lagging: HashSet::default(),
-            downloads: Downloads::new(space),
-            catching_up: false,
-            station,
+        let spawn = |station: Station| {
+            let (commands, inbox) = mpsc::unbounded_channel();
+            let light = Self { index: station.device.index, in_step: station.watch(), stage: stage.clone(), commands };
+            let (stage, index, actor) = (stage.clone(), light.index, Actor::new(station, &connections)?);
+            runtime.spawn(async move {
+                if let Err(error) = actor.run(inbox).await {
+                    stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(index)));
+                }
+            });
+            Ok(light)
         };
-        runtime.spawn(async move {
-            if let Err(error) = actor.run(inbox).await {
-                stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(device.index)));
-            }
-        });
-        Self { in_step, cues }
+        stations.into_iter().map(spawn).collect()
+    }
+
+    // A device that has failed is on record as such, and takes no more commands.
+    fn send(&self, command: Command) {
+        let _ = self.commands.send(command);
     }
 
     pub fn cue(&self, cue: Cue) {
-        // A device that has failed is on record as such.
-        let _ = self.cues.send(cue);
+        self.send(Command::Cue(cue));
+    }
+
+    pub fn write(&self, job: Job) {
+        self.stage.light_unsaved.fetch_add(1, SeqCst);
+        self.send(Command::Write(job));
     }
 }
 
@@ -91,46 +100,71 @@ struct Stream {
 struct Actor {
     station: Station,
     lines: Lines,
-    space: SpaceId,
+    holdings: Holdings,
+    outbox: Outbox,
     /// The latest, which counts for as long as `lines` has a node.
     stream: Stream,
     cursors: BTreeMap<TypeName, Cursor>,
     /// The goal of a round that is unfinished.
     goal: Option<Goal>,
+    /// When the goal of a long round was taken.
+    goal_at: Option<Time>,
     /// The last token used, and the one whose barrier it has to pass to be in step.
     token: u64,
     awaited: Option<u64>,
-    /// How many trees of each type the node has.
-    trees: BTreeMap<TypeName, u64>,
-    /// Whether it has yet to ask for the index.
-    unlisted: bool,
-    /// The types whose content it has, or has asked for.
-    filled: TypeSet,
-    /// Selected trees for which it got heads alone. It knows no ids to pull, so it fetches pages of as many trees.
-    owed_trees: BTreeMap<TypeName, HashSet<Prefix>>,
-    codebooks: BTreeMap<TypeName, Arc<Codebook>>,
-    /// The types of which the feed has more to send.
-    lagging: HashSet<TypeName>,
-    downloads: Downloads,
+    /// How many of its own changes have to be saved for that.
+    awaited_saves: u64,
+    /// A new device selects nothing until it has the heads of the types that it wants.
+    is_joining: bool,
+    /// Whether it must lose its cursors before it next connects.
+    forgetful: bool,
     catching_up: bool,
+    is_in_last_round: bool,
 }
 
 impl Actor {
-    async fn run(mut self, mut cues: mpsc::UnboundedReceiver<Cue>) -> Result<()> {
+    fn new(station: Station, connections: &Arc<Connections>) -> Result<Self> {
+        let (stage, device) = (&station.stage, station.device);
+        let is_joining = stage.plan.group_of(device.index).start == Start::Empty;
+        let chronicle = stage.chronicle(device.space)?.clone();
+        Ok(Self {
+            lines: Lines::new(connections.clone(), stage.plan.spaces[device.space].id, station.link()),
+            holdings: Holdings::new(&stage.plan, chronicle, &device, is_joining, request_base(device.slot)),
+            outbox: Outbox::new(stage, device, connections.clone()),
+            stream: Stream { channel: device.slot as Channel, ..Stream::default() },
+            cursors: BTreeMap::new(),
+            goal: None,
+            goal_at: None,
+            token: 0,
+            awaited: None,
+            awaited_saves: 0,
+            is_joining,
+            forgetful: false,
+            catching_up: false,
+            is_in_last_round: false,
+            station,
+        })
+    }
+
+    async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) -> Result<()> {
         if self.station.starts_early() {
             self.perform(Duties { start: true, sync: Some(Duration::ZERO), ..Duties::default() });
         }
         loop {
-            let paused_until = self.downloads.paused_until.filter(|_| self.is_started());
+            let paused_until = self.holdings.downloads.paused_until.filter(|_| self.is_started());
             let owed =
                 if self.stream.has_round { self.catching_up.then_some(Owed::Answers) } else { Some(Owed::Round) };
             tokio::select! {
                 biased;
-                cue = cues.recv() => {
-                    let Some(cue) = cue else { return Ok(()) };
-                    let duties = self.station.take(cue);
-                    self.perform(duties);
-                }
+                command = commands.recv() => match command {
+                    None => return Ok(()),
+                    Some(Command::Cue(cue)) => {
+                        let duties = self.station.take(cue);
+                        self.perform(duties);
+                    }
+                    Some(Command::Write(job)) => self.outbox.write(job)?,
+                },
+                () = self.outbox.tend() => {}
                 news = self.lines.news(owed) => match news {
                     News::Connected => self.subscribe(),
                     News::Message(message) => self.receive(message)?,
@@ -142,24 +176,52 @@ impl Actor {
     }
 
     fn perform(&mut self, duties: Duties) {
-        let (stage, types) = (self.station.stage.clone(), self.station.types());
         if duties.die {
             self.lines.close();
         }
-        if duties.select {
-            self.filled = self.filled.and(types);
-            self.downloads.narrow(|ty| stage.plan.kind_of(ty).is_none_or(|kind| types.has(kind)));
-            self.lines.send(&ToNode::Select { channel: self.stream.channel, selection: stage.plan.selection(types) });
+        if duties.die || duties.wake {
+            self.outbox.reset();
+        }
+        self.tell_selection();
+        self.forgetful |= duties.forget;
+        if !self.station.condition.is_online() && std::mem::take(&mut self.forgetful) {
+            self.cursors = self.cursors.keys().map(|ty| (ty.clone(), Cursor::default())).collect();
+            self.goal = None;
+            // A stream that outlasted the absence would give it new cursors.
+            self.lines.close();
+            if self.station.condition.is_alive() {
+                self.lines.wake();
+            }
         }
         self.station.relink();
         self.catching_up = duties.sync.is_some() || (self.catching_up && self.station.condition.is_online());
-        self.awaited.take_if(|_| duties.sync.is_some());
         if duties.start || duties.wake {
             self.lines.wake();
         }
-        if duties.sync.is_some() && self.lines.node().is_some() {
-            (self.token, self.awaited) = (self.token + 1, Some(self.token + 1));
-            (self.stream.has_round, self.stream.covered) = (false, false);
+        if duties.sync.is_some() {
+            self.awaited_saves = self.outbox.written();
+            self.is_in_last_round = false;
+            self.ask_for_round();
+        }
+    }
+
+    fn tell_selection(&mut self) {
+        let (stage, types) = (&self.station.stage, self.station.types());
+        self.is_joining &= !self.holdings.has_heads(types) || !self.is_started();
+        if !self.is_joining && self.holdings.selected() != types {
+            self.holdings.select(types, stage.recorder.now());
+            self.lines.send(&ToNode::Select { channel: self.stream.channel, selection: stage.plan.selection(types) });
+        }
+    }
+
+    /// Awaits a new barrier: on this stream, or else the one that the next begins with.
+    fn ask_for_round(&mut self) {
+        self.awaited = None;
+        if self.lines.node().is_some() {
+            self.token += 1;
+            self.awaited = Some(self.token);
+            self.stream.has_round = false;
+            self.stream.covered = false;
             self.lines.send(&ToNode::Sync { channel: self.stream.channel, token: self.token });
         }
     }
@@ -168,65 +230,77 @@ impl Actor {
         self.stream.started && self.lines.node().is_some()
     }
 
+    /// When the node sent what arrives now.
+    fn sent_at(&self) -> Time {
+        let stage = &self.station.stage;
+        stage.recorder.now().saturating_sub(stage.plan.shape_of(self.station.device.index).one_way)
+    }
+
     fn subscribe(&mut self) {
-        self.downloads.lost();
-        self.stream = Stream { channel: self.stream.channel.wrapping_add(1), ..Stream::default() };
+        self.holdings.lost();
+        self.stream = Stream { channel: next_channel(self.stream.channel), ..Stream::default() };
         self.token += 1;
         self.awaited.get_or_insert(self.token);
+        self.goal_at.take_if(|_| self.goal.is_none());
+        let is_unplaced = |(ty, cursor): &(&TypeName, &Cursor)| !ty.is_members() && **cursor == Cursor::default();
+        let unplaced: Vec<_> = self.cursors.iter().filter(is_unplaced).map(|(ty, _)| ty.clone()).collect();
+        let plan = &self.station.stage.plan;
         self.lines.send(&ToNode::Subscribe {
             channel: self.stream.channel,
-            space: self.space,
-            selection: self.station.stage.plan.selection(self.station.types()),
+            space: plan.spaces[self.station.device.space].id,
+            selection: plan.selection(self.holdings.selected()),
             beat_ms: DEFAULT_BEAT.as_millis() as u32,
             cursors: self.cursors.clone().into_iter().collect(),
             opening: Opening {
                 token: self.token,
                 is_awaited: self.catching_up,
                 goal: self.goal.clone(),
+                has_samples: !unplaced.is_empty(),
                 ..Opening::default()
             },
         });
+        if !unplaced.is_empty() {
+            self.send_samples(&unplaced);
+        }
+    }
+
+    fn send_samples(&mut self, types: &[TypeName]) {
+        let kinds = types.iter().filter_map(|ty| self.station.stage.plan.kind_of(ty));
+        let samples = kinds.filter_map(|kind| self.holdings.sample(kind)).collect();
+        self.lines.send(&ToNode::Samples { channel: self.stream.channel, samples });
     }
 
     fn receive(&mut self, message: ToDevice) -> Result<()> {
+        let sent_at = self.sent_at();
         match message {
-            ToDevice::Started { types, .. } => {
-                (self.stream.started, self.trees) = (true, types.into_iter().collect());
+            ToDevice::Started { .. } => {
+                self.stream.started = true;
+                self.goal_at.get_or_insert(sent_at);
                 self.lines.started(self.catching_up && self.station.stage.is_playing());
             }
-            ToDevice::WantSamples { channel, .. } => {
-                self.lines.send(&ToNode::Samples { channel, samples: Vec::new() });
-            }
-            ToDevice::Goal { goal, .. } => self.goal = Some(goal),
-            ToDevice::Feed { ty, batch, cursor, state, behind, is_for_goal, .. } => {
-                self.codebooks.extend(Codebook::brought_by(&batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
-                self.goal.take_if(|_| !is_for_goal && !ty.is_members());
-                if behind > 0 {
-                    self.lagging.insert(ty.clone());
-                } else {
-                    self.lagging.remove(&ty);
+            ToDevice::WantSamples { types, .. } => self.send_samples(&types),
+            ToDevice::Goal { goal, .. } => {
+                if self.goal.as_ref().is_none_or(|last| last.token != goal.token) {
+                    self.goal_at = Some(sent_at);
                 }
-                self.look_into(&ty, &batch, cursor.content.is_some())?;
-                self.trees.extend(state.map(|state| (ty.clone(), state.trees)));
+                self.goal = Some(goal);
+            }
+            ToDevice::Feed { ty, batch, cursor, state, behind, is_for_goal, .. } => {
+                self.goal.take_if(|_| !is_for_goal && !ty.is_members());
+                if let Some(kind) = self.station.stage.plan.kind_of(&ty) {
+                    let goal_at = self.goal_at.filter(|_| is_for_goal).unwrap_or(sent_at);
+                    self.holdings.feed(Frame { kind, batch: &batch, cursor: &cursor, behind, state, goal_at })?;
+                }
                 self.cursors.insert(ty, cursor);
             }
-            ToDevice::Beat { token, .. } => {
+            ToDevice::Beat { token, age_ms, .. } => {
                 self.goal = None;
+                self.goal_at = None;
                 self.lines.worked();
+                self.holdings.beat(sent_at.saturating_sub(Duration::from_millis(age_ms.into())));
                 self.stream.has_round |= Some(token) >= self.awaited;
-                let (plan, types) = (&self.station.stage.plan, self.station.types());
                 // Content may still be flowing behind its heads.
-                if self.lagging.iter().filter_map(|ty| plan.kind_of(ty)).any(|kind| types.has(kind)) {
-                    return Ok(());
-                }
-                let newly_covered = Some(token) >= self.awaited && !std::mem::replace(&mut self.stream.covered, true);
-                // A tree that changes again while it waits is fetched once, as on a real device.
-                if newly_covered || self.downloads.is_done() {
-                    for (ty, owed) in std::mem::take(&mut self.owed_trees) {
-                        let trees = self.trees.get(&ty).copied().unwrap_or(0);
-                        self.downloads.page(&ty, trees, Some((owed.len() as u64).div_ceil(TREES_PER_PAGE)));
-                    }
-                }
+                self.stream.covered |= self.stream.has_round && !self.holdings.is_content_flowing();
             }
             ToDevice::Ended { why: End::NotAMember, .. } => bail!("a node says that it is not a member"),
             ToDevice::Ended { why: End::Redirect(nodes), .. } => {
@@ -234,66 +308,33 @@ impl Actor {
                 self.lines.redirected(nodes);
             }
             ToDevice::Ended { .. } => self.lines.failed(),
-            answer => {
-                if let Some(Got::Page(ty, batch)) = self.downloads.answered(answer)? {
-                    self.look_into(&ty, &batch, false)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Notes the large payloads in a batch of a selected type, and the heads whose content does not trail them.
-    fn look_into(&mut self, ty: &TypeName, batch: &Bytes, is_trailed: bool) -> Result<()> {
-        let plan = &self.station.stage.plan;
-        let Some(kind) = plan.kind_of(ty).filter(|&kind| self.station.types().has(kind)) else { return Ok(()) };
-        let may_be_large = plan.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64;
-        let codebook = self.codebooks.get(ty).cloned();
-        let items = BatchReader::with_codebook(batch, self.space, ty, codebook.as_deref())?;
-        if items.has_payloads() && !may_be_large && !self.owed_trees.contains_key(ty) {
-            return Ok(());
-        }
-        let mut owed = self.owed_trees.remove(ty).unwrap_or_default();
-        let (mut bare, mut has_content) = (Vec::from_iter(items.brief.iter().flat_map(|it| it.names())), false);
-        for item in items {
-            let item = item?;
-            if item.body().is_none() {
-                bare.push(item.tree.prefix());
-                continue;
-            }
-            has_content = true;
-            owed.remove(&item.tree.prefix());
-            large_payload(&item, self.space, ty).inspect(|key| self.downloads.payload(key));
-            if owed.is_empty() && !may_be_large {
-                break;
-            }
-        }
-        if !has_content && !is_trailed {
-            owed.extend(bare);
-        }
-        if !owed.is_empty() {
-            self.owed_trees.insert(ty.clone(), owed);
+            answer => self.holdings.answered(answer, sent_at)?,
         }
         Ok(())
     }
 
     /// Asks for whatever is missing, and notices when nothing is.
     fn advance(&mut self) -> Result<()> {
+        if self.station.condition.is_alive() {
+            self.outbox.offer(self.lines.node());
+        }
         if !self.is_started() {
             return Ok(());
         }
-        let (plan, types) = (&self.station.stage.plan, self.station.types());
-        if std::mem::take(&mut self.unlisted) {
-            self.trees.iter().for_each(|(ty, &trees)| self.downloads.list(ty, trees));
-        }
-        for kind in types.without(std::mem::replace(&mut self.filled, types)).iter(plan.types.len()) {
-            let ty = &plan.types[kind];
-            self.trees.get(ty).inspect(|&&trees| self.downloads.page(ty, trees, None));
-        }
-        while let Some(request) = self.downloads.next_request(self.stream.channel)? {
+        self.tell_selection();
+        self.holdings.compare(self.station.types());
+        while let Some(request) = self.holdings.next_request(self.stream.channel)? {
             self.lines.send(&request);
         }
-        if self.stream.covered && self.downloads.is_done() && std::mem::take(&mut self.catching_up) {
+        let is_whole = self.stream.covered && !self.is_joining && self.holdings.is_whole();
+        if !self.catching_up || !is_whole || !self.outbox.has_saved(self.awaited_saves) {
+            return Ok(());
+        }
+        // A real device that has fetched takes one more round, to end with all types at one cut.
+        if std::mem::take(&mut self.holdings.has_fetched) && !std::mem::replace(&mut self.is_in_last_round, true) {
+            self.ask_for_round();
+        } else {
+            self.catching_up = false;
             self.station.claim(self.station.stage.recorder.now(), true);
         }
         Ok(())

@@ -1,0 +1,224 @@
+//! A light device's own changes: signed like a real one's, kept in memory, and offered to an owner until they are saved.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use instep_model::limits::PARENTS;
+use instep_model::{Change, ChangeId, Heads, NodeIndex, OWNERS, Payload, Root, SecretKey, SpaceId};
+use instep_wire::{Record, ToDevice, ToNode, Verdict};
+use rand::Rng as _;
+use tokio::time::Instant;
+
+use super::connections::{Closed, Connections, Handle, Interest};
+use crate::plan::{DevicePlan, Rng};
+use crate::play::Stage;
+use crate::play::downloads::until;
+use crate::play::writes::Job;
+use crate::record::{Broken, Entry, Time};
+
+/// The most changes that await their verdicts.
+const WINDOW: usize = 256;
+/// An offer ends at the first chance after this size.
+const OFFER_BYTES: usize = 64 << 10;
+/// An owner that gives no verdict for this long, and four round trips, is left. That doubles with each owner in a row.
+const PATIENCE: Duration = Duration::from_millis(400);
+const MOST_DOUBLINGS: u32 = 4;
+/// The pause once each owner has failed, which doubles likewise.
+const PAUSE: Duration = Duration::from_millis(100);
+/// A connection that only writes have used is closed after this long without one.
+const UNUSED: Duration = Duration::from_secs(30);
+
+struct Unsaved {
+    number: u64,
+    job: Job,
+    record: Record,
+}
+
+pub struct Outbox {
+    stage: Arc<Stage>,
+    device: DevicePlan,
+    space: SpaceId,
+    key: SecretKey,
+    rng: Rng,
+    connections: Arc<Connections>,
+    /// In the order of writing. The first `offered` of them are on their way.
+    unsaved: VecDeque<Unsaved>,
+    offered: usize,
+    written: u64,
+    owner: Option<Handle>,
+    /// Which of the owners that is.
+    turn: usize,
+    /// The owners that have failed in a row.
+    failures: u32,
+    /// With an owner, when to leave it. Without, when to turn to the next.
+    due: Option<Instant>,
+}
+
+impl Outbox {
+    pub fn new(stage: &Arc<Stage>, device: DevicePlan, connections: Arc<Connections>) -> Self {
+        Self {
+            stage: stage.clone(),
+            device,
+            space: stage.plan.spaces[device.space].id,
+            key: stage.plan.device_key(device.index),
+            rng: stage.payload_rng(device.index),
+            connections,
+            unsaved: VecDeque::new(),
+            offered: 0,
+            written: 0,
+            owner: None,
+            turn: rand::random_range(0..OWNERS),
+            failures: 0,
+            due: None,
+        }
+    }
+
+    /// How many changes it has made.
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    /// Whether the first so many of them are saved.
+    pub fn has_saved(&self, changes: u64) -> bool {
+        self.unsaved.front().is_none_or(|first| first.number >= changes)
+    }
+
+    /// Signs a change on the tree's last saved heads. It outlasts a crash, so it counts as fsynced.
+    pub fn write(&mut self, job: Job) -> Result<()> {
+        let (plan, recorder) = (&self.stage.plan, &self.stage.recorder);
+        let ty = plan.types[job.kind].clone();
+        let chronicle = self.stage.chronicle(self.device.space)?;
+        let (tree, parents, nonce) = match job.tree.and_then(|tree| chronicle.find(job.kind, tree.prefix(), Time::MAX))
+        {
+            Some((tree, heads)) => (tree, heads.iter().copied().take(PARENTS).collect(), None),
+            None => {
+                let root = Root { space: self.space, ty: ty.clone(), author: self.key.id(), nonce: self.rng.random() };
+                (root.id(), Heads::one(root.id().as_change()), Some(root.nonce))
+            }
+        };
+        let (kind, bytes) = plan.payload(job.kind, &mut self.rng);
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let change = Change::sign(&self.key, tree, parents, time_ms, kind, Payload::Inline(bytes.clone()));
+        let change = change.context("cannot sign a change")?;
+        self.stage.wrote(&job, tree, change.id(), &change.parents, &bytes);
+        recorder.note(&Entry::Durable { change: change.id().into() });
+        self.unsaved.push_back(Unsaved { number: self.written, job, record: Record { ty, nonce, change } });
+        self.written += 1;
+        Ok(())
+    }
+
+    /// Drops its connection, and forgets past failures.
+    pub fn reset(&mut self) {
+        self.leave_owner();
+        self.failures = 0;
+    }
+
+    fn leave_owner(&mut self) {
+        self.owner = None;
+        self.offered = 0;
+        self.due = None;
+    }
+
+    fn fail(&mut self) {
+        self.leave_owner();
+        self.turn += 1;
+        self.failures += 1;
+        if self.failures.is_multiple_of(OWNERS as u32) {
+            self.due = Some(Instant::now() + self.backed_off(PAUSE));
+        }
+    }
+
+    fn backed_off(&self, time: Duration) -> Duration {
+        time * (1 << self.failures.min(MOST_DOUBLINGS))
+    }
+
+    fn patience(&self) -> Duration {
+        self.backed_off(PATIENCE + 8 * self.stage.plan.shape_of(self.device.index).one_way)
+    }
+
+    /// Offers what the window has room for, to the node that `serves` the device if that is an owner.
+    pub fn offer(&mut self, serves: Option<NodeIndex>) {
+        let end = self.unsaved.len().min(WINDOW);
+        if self.offered >= end || (self.owner.is_none() && self.due.is_some()) {
+            return;
+        }
+        if self.owner.is_none() {
+            let owners = self.connections.map().owners(&self.space);
+            let serving = owners.iter().position(|owner| Some(*owner) == serves && self.failures == 0);
+            self.turn = serving.unwrap_or(self.turn);
+            self.owner = self.connections.to(owners[self.turn % OWNERS], Interest::Verdicts(self.space));
+        }
+        if self.offered == 0 {
+            self.due = Some(Instant::now() + self.patience());
+        }
+        let Some(owner) = &mut self.owner else { return };
+        while self.offered < end {
+            let mut records = Vec::new();
+            while self.offered < end && records.len() < OFFER_BYTES {
+                self.unsaved[self.offered].record.encode(&mut records);
+                self.offered += 1;
+            }
+            owner.send(&ToNode::Offer { space: self.space, standing: None, records: records.into() });
+        }
+    }
+
+    /// Waits for verdicts or a time-out, and takes those in. It is safe to cancel.
+    pub async fn tend(&mut self) {
+        let heard = async {
+            match &mut self.owner {
+                Some(owner) => owner.hear().await,
+                None => std::future::pending().await,
+            }
+        };
+        let heard = tokio::select! {
+            biased;
+            heard = heard => heard,
+            () = until(self.due) => Err(Closed),
+        };
+        match heard {
+            Ok(Some(ToDevice::Verdicts { verdicts, .. })) => self.decide(&verdicts),
+            Ok(_) => {}
+            Err(Closed) if self.offered == 0 => self.leave_owner(),
+            Err(Closed) => self.fail(),
+        }
+    }
+
+    fn decide(&mut self, verdicts: &[(ChangeId, Verdict)]) {
+        let mut is_put_off = false;
+        for (id, verdict) in verdicts {
+            let Some(at) = self.unsaved.iter().take(self.offered).position(|it| it.record.change.id() == *id) else {
+                continue;
+            };
+            let Unsaved { job, record: Record { change, .. }, .. } = &self.unsaved[at];
+            match verdict {
+                Verdict::Saved => {
+                    let now = self.stage.recorder.now();
+                    self.stage.recorder.note(&Entry::Saved { change: (*id).into(), at: now });
+                    self.stage.saved(now, job, change.tree(), *id, &change.parents);
+                }
+                Verdict::Refused(why) => {
+                    let name = self.stage.plan.device_name(self.device.index);
+                    self.stage
+                        .recorder
+                        .violation(Broken::WriteFailed, format!("change {id} of {name} was refused: {why:?}"));
+                }
+                _ => {
+                    is_put_off = true;
+                    continue;
+                }
+            }
+            self.unsaved.remove(at);
+            self.offered -= 1;
+            self.failures = 0;
+            self.stage.light_unsaved.fetch_sub(1, SeqCst);
+        }
+        if is_put_off {
+            self.fail();
+        } else {
+            self.due = Some(Instant::now() + if self.offered == 0 { UNUSED } else { self.patience() });
+        }
+    }
+}

@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Plays one measure of coming back, cut to fit a quarter of an hour on 32 cores, and prints its main lines.
+#   tools/coming-back.sh ROW [SEED]
+# PROGRAMS names the folder with instep and instep-fleet, and SCRATCH the one for the data, the report and the full log.
+# EDIT is a further sed script for the workload.
+set -euo pipefail
+root=$(cd "$(dirname "$0")/.." && pwd)
+row=${1:?name a row} programs=${PROGRAMS:-$root/target/release} scratch=${SCRATCH:-/var/tmp/coming-back}
+tenth='s/objects = 3000000/objects = 300000/'
+
+case $row in
+  headline) file=headline-json edit='s/^duration_s = 290/duration_s = 90/' ;;
+  burst) file=targets/headline-burst edit='s/^duration_s = 290/duration_s = 90/' ;;
+  slow-relays) file=slow-relays edit=$tenth ;;
+  cut-off-zone) file=targets/cut-off-zone edit=$tenth ;;
+  # Half of the objects, the absences and the nodes' history, at the full rate.
+  tunnel) file=tunnel edit='s/objects = 3000000/objects = 1500000/; s/^nodes = 6/&\nhistory_kib = 262144/
+    s/for_s = 300/for_s = 150/; s/for_s = 600/for_s = 300/; s/^duration_s = 720/duration_s = 400/' ;;
+  # A tenth of the objects, the changes and the history. The shift returns in a tenth of the time.
+  quiet-night) file=quiet-night edit="$tenth"'; s/^nodes = 6/&\nhistory_kib = 52429/; s/for_s = 900/for_s = 90/
+    s/spread_s = 60/spread_s = 6/; s/at_s = 905/at_s = 95/; s/changes_per_s = 5000/changes_per_s = 500/
+    s/^duration_s = 1200/duration_s = 130/' ;;
+  night-hundredth | new-tablets) file=$row edit= ;;
+  absences | sync-beside-widening) file=targets/$row edit= ;;
+  *) echo "there is no row $row" >&2; exit 2 ;;
+esac
+
+mkdir -p "$scratch"
+sed -e "$edit" -e "${EDIT:-}" -e "s|^types_from = .*|types_from = \"$root/workloads/types.toml\"|" \
+  "$root/workloads/$file.toml" >"$scratch/$row.toml"
+status=0
+"$programs/instep-fleet" run "$scratch/$row.toml" ${2:+--seed "$2"} --dir "$scratch" --report "$scratch/$row.json" \
+  --summary >"$scratch/$row.log" 2>&1 || status=$?
+grep -E '^(error|VIOLATION)' "$scratch/$row.log" | head -3 | cut -c-200 || true
+sed '1,/^$/d' "$scratch/$row.log" |
+  grep -E 'fetch_ms|type_|join_ms|^(crowd|return|join|widening) of|^(save_ms|nodes|runner):|^saved' || true
+exit $status
