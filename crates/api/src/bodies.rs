@@ -433,6 +433,7 @@ impl From<device::ChangeInfo> for Change {
             Some(Kind::Patch) => "patch",
             Some(Kind::Opaque) => "opaque",
             Some(Kind::Tombstone) => "tombstone",
+            Some(Kind::Extension) => "extension",
         };
         let device::ChangeInfo { id, parents, author, size, time_ms, saved, .. } = change;
         Self { id, parents, author, size, kind: kind.into(), time_ms, saved }

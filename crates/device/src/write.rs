@@ -63,6 +63,7 @@ impl<'a> Content<'a> {
             Kind::Opaque => Ok(stager.bytes(bytes)?),
             Kind::Tombstone if bytes.is_empty() => Ok(instep_replica::Content::tombstone()),
             Kind::Tombstone => Err(Error::Invalid("a tombstone has no payload".into())),
+            Kind::Extension => Err(Error::Invalid("an object's content is a patch, bytes or a tombstone".into())),
         }
     }
 }

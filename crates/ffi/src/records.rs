@@ -135,10 +135,8 @@ pub enum State {
     Skipped,
 }
 
-type Kind = device::Kind;
-
 /// How a change's payload is read.
-#[uniffi::remote(Enum)]
+#[derive(uniffi::Enum)]
 pub enum Kind {
     /// As a JSON merge patch.
     Patch,
@@ -146,6 +144,17 @@ pub enum Kind {
     Opaque,
     /// It has none, and deletes the object.
     Tombstone,
+}
+
+impl From<device::Kind> for Kind {
+    /// No object's history has an extension.
+    fn from(kind: device::Kind) -> Self {
+        match kind {
+            device::Kind::Patch => Self::Patch,
+            device::Kind::Opaque | device::Kind::Extension => Self::Opaque,
+            device::Kind::Tombstone => Self::Tombstone,
+        }
+    }
 }
 
 /// An object's place in the index, without content.
@@ -253,6 +262,7 @@ pub struct ChangeInfo {
 
 impl From<device::ChangeInfo> for ChangeInfo {
     fn from(device::ChangeInfo { id, parents, author, time_ms, kind, size, saved, .. }: device::ChangeInfo) -> Self {
+        let kind = kind.map(Kind::from);
         Self { id: id.to_string(), parents: texts(&parents), author: author.to_string(), time_ms, kind, size, saved }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use smallvec::SmallVec;
 
 use crate::{
-    ChangeId, DeviceId, Heads, Payload, PayloadHash, Root, SecretKey, Signature, TreeId,
+    ChangeId, DeviceId, Extension, Heads, Payload, PayloadHash, Root, SecretKey, Signature, TreeId,
     codec::{Malformed, Reader, put_varint},
     ids::Domain,
     keys, limits,
@@ -20,6 +20,8 @@ pub enum Kind {
     Opaque = 1,
     /// The object is deleted, whatever else happened at the same time. No payload.
     Tombstone = 2,
+    /// An admin's [`Extension`], such as a deletion. It is never part of an object's content.
+    Extension = 3,
 }
 
 /// Why a change can never be part of a tree.
@@ -44,12 +46,15 @@ pub enum InvalidChange {
     /// The root does not hash to the change's tree id.
     #[error("the root belongs to another object")]
     WrongRoot,
+    /// A purge has a parent or a time, or names the membership tree.
+    #[error("a purge has no parent and no time, and cannot erase a space's members")]
+    PurgeForm,
 }
 
 /// A change without its tree id, as it is sent and stored wherever the tree is clear from the context.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Body {
-    /// The changes that it follows. A tree's first change has the root alone, see [`TreeId::as_change`].
+    /// The changes that it follows. A tree's first change has the root alone, see [`TreeId::as_change`]. A purge has none.
     pub parents: Heads,
     /// Who signed it.
     pub author: DeviceId,
@@ -92,7 +97,7 @@ impl Body {
     /// Reads what [`Body::encode_tail`] wrote.
     pub fn decode_tail(input: &mut Reader<'_>, author: DeviceId, parents: Heads) -> Result<Self, Malformed> {
         let time_ms = input.varint()?;
-        let (len, kind) = Self::split_len_and_kind(input.varint()?)?;
+        let (len, kind) = Self::split_len_and_kind(input.varint()?);
         let signature = Signature(input.array()?);
         let payload = match len {
             len if len <= limits::INLINE_PAYLOAD_BYTES as u64 => Payload::Inline(input.bytes(len as usize)?),
@@ -107,9 +112,28 @@ impl Body {
     }
 
     /// The parts of a [`Body::len_and_kind`].
-    pub fn split_len_and_kind(number: u64) -> Result<(u64, Kind), Malformed> {
-        let kind = [Kind::Patch, Kind::Opaque, Kind::Tombstone].get(number as usize & 3);
-        Ok((number >> 2, *kind.ok_or(Malformed("unknown kind of change"))?))
+    pub fn split_len_and_kind(number: u64) -> (u64, Kind) {
+        let kind = [Kind::Patch, Kind::Opaque, Kind::Tombstone, Kind::Extension][number as usize & 3];
+        (number >> 2, kind)
+    }
+
+    /// The root of the tree that it erases, if it is a purge.
+    pub fn purged_root(&self) -> Option<Root> {
+        match Extension::of(self)? {
+            Ok(Extension::Purge(root)) => Some(root),
+            _ => None,
+        }
+    }
+
+    /// A purge's id covers the tree alone, so the tree must fix every other field but the author, whom the signature does.
+    fn check_purge(&self, tree: TreeId, root: &Root) -> Result<(), InvalidChange> {
+        if root.id() != tree {
+            Err(InvalidChange::WrongRoot)
+        } else if !self.parents.is_empty() || self.time_ms != 0 || root.ty.is_members() {
+            Err(InvalidChange::PurgeForm)
+        } else {
+            Ok(())
+        }
     }
 
     fn check_form(&self, tree: TreeId) -> Result<(), InvalidChange> {
@@ -123,6 +147,8 @@ impl Body {
             Err(InvalidChange::TooLarge)
         } else if inline != (len <= limits::INLINE_PAYLOAD_BYTES as u64) || (self.kind == Kind::Tombstone && len > 0) {
             Err(InvalidChange::PayloadForm)
+        } else if self.kind == Kind::Extension && !inline {
+            Err(InvalidChange::TooLarge)
         } else {
             Ok(())
         }
@@ -154,6 +180,10 @@ pub struct Change {
 impl Change {
     /// Checks the form of `body` and hashes it.
     pub fn new(tree: TreeId, body: Body) -> Result<Self, InvalidChange> {
+        if let Some(root) = body.purged_root() {
+            body.check_purge(tree, &root)?;
+            return Ok(Self { id: tree.erased_head(), tree, body });
+        }
         body.check_form(tree)?;
         Ok(Self { id: body.id(tree), tree, body })
     }
@@ -171,6 +201,19 @@ impl Change {
         let mut change = Self::new(tree, body)?;
         change.body.signature = key.sign_hash(&change.id.0);
         Ok(change)
+    }
+
+    /// Makes and signs the purge that erases the tree with this `root`.
+    ///
+    /// It has no parents, so it fits any replica whatever that holds. Its id is [`TreeId::erased_head`].
+    pub fn purge(key: &SecretKey, root: &Root) -> Result<Self, InvalidChange> {
+        Self::sign(key, root.id(), Heads::default(), 0, Kind::Extension, Extension::Purge(root.clone()).payload())
+    }
+
+    /// Whether it is a purge.
+    #[inline]
+    pub fn is_purge(&self) -> bool {
+        self.kind == Kind::Extension && self.parents.is_empty()
     }
 
     /// The change's id.

@@ -198,7 +198,11 @@ impl Heads {
 
     /// Takes in a change that the tree did not have, and whose parents it has.
     pub fn advance(&mut self, change: &Change) {
-        self.replace(&change.parents, change.id());
+        if change.is_purge() {
+            *self = Self::one(change.id());
+        } else {
+            self.replace(&change.parents, change.id());
+        }
     }
 
     /// [`Heads::advance`], for a change known by its parents and id.

@@ -127,6 +127,11 @@ impl TreeId {
     pub fn as_change(&self) -> ChangeId {
         ChangeId(self.0)
     }
+
+    /// The id of the tree's purge, whoever signs it, and so the only head of an erased tree.
+    pub fn erased_head(&self) -> ChangeId {
+        ChangeId(Domain::Erased.hash(&self.0))
+    }
 }
 
 impl SpaceId {
@@ -150,6 +155,7 @@ pub(crate) enum Domain {
     SpaceDigest = 9,
     Map = 10,
     Placement = 11,
+    Erased = 32,
 }
 
 impl Domain {

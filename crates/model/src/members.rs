@@ -10,19 +10,26 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Change, DeviceId, Kind, Payload, Root, SpaceId, TreeId, TypeName, limits::INLINE_PAYLOAD_BYTES};
+use crate::{
+    Body, Change, Deletion, DeviceId, Extension, Kind, Payload, Retention, Root, SpaceId, TreeId, TypeName,
+    limits::INLINE_PAYLOAD_BYTES,
+};
 
 /// The room for an edit's groups, so that it stays inline.
 const GROUPS_BYTES: usize = INLINE_PAYLOAD_BYTES - 16;
 /// The most edits that are replaced at once for a device. Only edits that did not see each other add up.
-const REPLACED: usize = 1024;
+pub(crate) const REPLACED: usize = 1024;
 
 /// The start of the id of an edit's change.
-type EditTag = [u8; 8];
+pub(crate) type EditTag = [u8; 8];
 /// The generation and the role of a [`MemberEdit::Set`].
 type SetRole = (u64, Option<Role>);
 /// What an edit has seen of one device: the edits that stood, and the [`MemberEdit::Set`] that ranked highest.
 type Seen = (Vec<EditTag>, SetRole);
+
+fn tag_of(change: &Change) -> EditTag {
+    change.id().0.as_chunks().0[0]
+}
 
 fn rank((generation, role): &SetRole) -> impl Ord + use<> {
     (*generation, Reverse(*role))
@@ -48,6 +55,8 @@ impl Role {
 }
 
 /// The payload of a change to a membership tree, whose kind is [`Kind::Opaque`].
+///
+/// It gains no variant: bytes that do not parse have always been an edit that changes nothing. New edits are [`Extension`]s.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberEdit {
     /// Creates the space. It counts only if the name hashes to the space's id.
@@ -130,6 +139,10 @@ pub struct Members {
     admin: DeviceId,
     name: Option<String>,
     members: BTreeMap<DeviceId, Member>,
+    /// By the types' plain names.
+    retention: BTreeMap<TypeName, Retention>,
+    is_deleted: bool,
+    needs_upgrade: bool,
 }
 
 impl Members {
@@ -139,7 +152,15 @@ impl Members {
 
     /// The state before any change. `admin` is the cluster's admin key, which always has every right.
     pub fn new(space: SpaceId, admin: DeviceId) -> Self {
-        Self { space, admin, name: None, members: BTreeMap::new() }
+        Self {
+            space,
+            admin,
+            name: None,
+            members: BTreeMap::new(),
+            retention: BTreeMap::new(),
+            is_deleted: false,
+            needs_upgrade: false,
+        }
     }
 
     /// The id of the membership tree. No other tree may have the reserved type.
@@ -158,6 +179,31 @@ impl Members {
 
     /// Takes in a valid change to the membership tree. One that holds no edit changes nothing.
     pub fn apply(&mut self, change: &Change) {
+        match Extension::of(change) {
+            Some(Ok(extension)) => self.apply_extension(change, extension),
+            Some(Err(unknown)) => self.needs_upgrade |= unknown.is_critical,
+            None => self.apply_edit(change),
+        }
+    }
+
+    fn apply_extension(&mut self, change: &Change, extension: Extension) {
+        match extension {
+            Extension::Retain { ty, rule, replaces } if ty.is_plain() => {
+                self.retention.entry(ty).or_default().set_rule(tag_of(change), rule, replaces);
+            }
+            Extension::Expire { ty, now_ms, .. } if ty.is_plain() => {
+                self.retention.entry(ty).or_default().tell_time(now_ms);
+            }
+            _ => {}
+        }
+        match Deletion::of(change, &TypeName::members(), &self.admin) {
+            Some(Deletion::Cutoff { ty, end_ms }) => self.retention.entry(ty).or_default().cut_off(end_ms),
+            Some(Deletion::Space) => self.is_deleted = true,
+            Some(Deletion::Purge(_)) | None => {}
+        }
+    }
+
+    fn apply_edit(&mut self, change: &Change) {
         match MemberEdit::of(change) {
             Some(MemberEdit::Create { name }) if self.is_named(&name) => self.name = Some(name),
             Some(MemberEdit::Set { generation, role, devices }) => {
@@ -176,7 +222,7 @@ impl Members {
     }
 
     fn replace(&mut self, change: &Change, role: Option<Role>, groups: Vec<(Seen, Vec<DeviceId>)>) {
-        let tag = change.id().0.as_chunks().0[0];
+        let tag = tag_of(change);
         for (seen, devices) in groups {
             devices.into_iter().for_each(|device| self.name_member(device, role).assign(tag, role, &seen));
         }
@@ -216,7 +262,7 @@ impl Members {
     pub fn excerpt(&self, devices: &[DeviceId]) -> Self {
         let brief = |it: &Member| Member { standing: it.standing.clone(), replaced: BTreeSet::new(), ..*it };
         let members = devices.iter().filter_map(|device| Some((*device, brief(self.members.get(device)?)))).collect();
-        Self { name: self.name.clone(), members, ..*self }
+        Self { name: self.name.clone(), members, ..Self::new(self.space, self.admin) }
     }
 
     /// Adds an excerpt that is no older than this state.
@@ -233,6 +279,21 @@ impl Members {
     /// The space's name, once it has been created.
     pub fn name(&self) -> Option<&str> {
         self.name.as_deref()
+    }
+
+    /// Whether the cluster's admin has deleted the space. Its members stay, and its name is never used again.
+    pub fn is_deleted(&self) -> bool {
+        self.is_deleted
+    }
+
+    /// The retention of a type, or of the type that `ty` is a period of.
+    pub fn retention(&self, ty: &TypeName) -> &Retention {
+        self.retention.get(&ty.plain()).unwrap_or(Retention::NONE)
+    }
+
+    /// Whether a later version has made a critical edit that this one cannot parse. No other answer here holds then.
+    pub fn needs_upgrade(&self) -> bool {
+        self.needs_upgrade
     }
 
     /// The role that `device` has now. It decides sessions and intake.
@@ -258,6 +319,14 @@ impl Members {
     /// Whether `author` was ever allowed to. This only grows, so it can decide whether a saved change is valid.
     pub fn ever_allowed(&self, author: &DeviceId, ty: &TypeName) -> bool {
         *author == self.admin || self.members.get(author).is_some_and(|m| m.highest_ever >= Some(Role::to_write(ty)))
+    }
+
+    /// Whether the author of a change to a tree of `ty` was ever allowed to make it. An extension takes an admin.
+    pub fn is_valid(&self, change: &Body, ty: &TypeName) -> bool {
+        match change.kind {
+            Kind::Extension => self.ever_allowed(&change.author, &TypeName::members()),
+            Kind::Patch | Kind::Opaque | Kind::Tombstone => self.ever_allowed(&change.author, ty),
+        }
     }
 
     /// The current members in order of id, without the cluster's admin.

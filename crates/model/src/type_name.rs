@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::limits::TYPE_NAME_BYTES;
 
 const MEMBERS: &str = "$members";
+/// In the name of a period it follows the type's plain name. It sorts before all that a plain name can have there.
+const PERIOD_MARK: char = '\x1f';
+/// The period's end follows, in so many lowercase hex digits. So a type's periods sort by time, just after it.
+const PERIOD_DIGITS: usize = 12;
+const LAST_PERIOD_END_MS: u64 = (1 << (4 * PERIOD_DIGITS)) - 1;
 
 /// Text that cannot name a type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -14,6 +19,9 @@ const MEMBERS: &str = "$members";
 pub struct InvalidTypeName(String);
 
 /// The name of a type: any short text. It is not safe as a file name. Cheap to clone.
+///
+/// Under [retention](crate::Retention) a type's objects fall into *periods*. Each is stored and synced as a type of its own,
+/// whose name has the period's end. Users only see the [plain](TypeName::plain) name, which is also that of period 0.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct TypeName(Arc<str>);
@@ -21,15 +29,23 @@ pub struct TypeName(Arc<str>);
 impl TypeName {
     /// A type that users may write. `str::parse` does the same.
     pub fn new(name: &str) -> Result<Self, InvalidTypeName> {
+        Self::check(name).map(|()| Self(name.into()))
+    }
+
+    fn check(name: &str) -> Result<(), InvalidTypeName> {
         if name.is_empty() || name.len() > TYPE_NAME_BYTES || name.starts_with('$') || name.contains(char::is_control) {
             return Err(InvalidTypeName(name.chars().take(2 * TYPE_NAME_BYTES).collect()));
         }
-        Ok(Self(name.into()))
+        Ok(())
     }
 
-    /// A name from the wire or a disk, which may also be the reserved one. Deserialising does the same.
+    /// A name from the wire or a disk, which may also be the reserved one or a period's. Deserialising does the same.
     pub fn stored(name: &str) -> Result<Self, InvalidTypeName> {
-        if name == MEMBERS { Ok(Self::members()) } else { Self::new(name) }
+        match split_period(name) {
+            Some((plain, _)) => Self::check(plain).map(|()| Self(name.into())),
+            None if name == MEMBERS => Ok(Self::members()),
+            None => Self::new(name),
+        }
     }
 
     /// The reserved type of a space's membership tree.
@@ -42,10 +58,48 @@ impl TypeName {
         &*self.0 == MEMBERS
     }
 
-    /// The name.
+    /// Whether users may write this name: it is neither the reserved one nor a period's.
+    pub fn is_plain(&self) -> bool {
+        !self.is_members() && split_period(&self.0).is_none()
+    }
+
+    /// The period of this type that ends at `end_ms`. The reserved type has no periods.
+    pub fn in_period(&self, end_ms: u64) -> Self {
+        if end_ms == 0 || self.is_members() {
+            return self.plain();
+        }
+        let end_ms = end_ms.min(LAST_PERIOD_END_MS);
+        Self(format!("{}{PERIOD_MARK}{end_ms:0PERIOD_DIGITS$x}", self.plain_str()).into())
+    }
+
+    /// When its period ends, in milliseconds since 1970. That is 0 for a plain name.
+    pub fn period_end_ms(&self) -> u64 {
+        split_period(&self.0).map_or(0, |(_, end_ms)| end_ms)
+    }
+
+    /// The type without its period.
+    pub fn plain(&self) -> Self {
+        split_period(&self.0).map_or_else(|| self.clone(), |(plain, _)| Self(plain.into()))
+    }
+
+    /// The name without its period.
+    pub fn plain_str(&self) -> &str {
+        split_period(&self.0).map_or(&self.0, |(plain, _)| plain)
+    }
+
+    /// The name as it is stored and hashed.
     pub fn as_str(&self) -> &str {
         &self.0
     }
+}
+
+/// The plain name and the end in the name of a period. Each period has one spelling.
+fn split_period(name: &str) -> Option<(&str, u64)> {
+    let (rest, digits) = name.split_at_checked(name.len().checked_sub(PERIOD_DIGITS)?)?;
+    let plain = rest.strip_suffix(PERIOD_MARK)?;
+    let is_lowercase_hex = digits.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'));
+    let end_ms = u64::from_str_radix(digits, 16).ok()?;
+    (is_lowercase_hex && end_ms > 0).then_some((plain, end_ms))
 }
 
 impl FromStr for TypeName {
@@ -86,11 +140,13 @@ pub enum Selection {
 }
 
 impl Selection {
-    /// Whether content of `ty` is kept. Membership always is.
+    /// Whether content of `ty` is kept. Membership always is, and a period if its type is.
     pub fn contains(&self, ty: &TypeName) -> bool {
         match self {
             Self::All => true,
-            Self::Only(types) => ty.is_members() || types.contains(ty),
+            Self::Only(types) => {
+                ty.is_members() || types.contains(ty) || ty.period_end_ms() > 0 && types.contains(&ty.plain())
+            }
         }
     }
 

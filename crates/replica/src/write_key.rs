@@ -64,6 +64,7 @@ impl Content {
             Kind::Patch => 0,
             Kind::Opaque => 1,
             Kind::Tombstone => 2,
+            Kind::Extension => 3,
         };
         hasher.update(&[kind]).update(&self.payload.hash().0);
     }

@@ -82,6 +82,7 @@ impl World {
                     Verdict::Refused(why) => self.check_refusal(*change, *why, node),
                     Verdict::ParentMissing
                     | Verdict::Unavailable
+                    | Verdict::Gone
                     | Verdict::Crowded
                     | Verdict::NoRoom
                     | Verdict::Outdated(_)

@@ -65,6 +65,9 @@ impl Record {
         if change.is_first() != nonce.is_some() {
             return Err(Malformed("a first change without its root"));
         }
+        if change.purged_root().is_some_and(|root| root.space != space || root.ty != ty) {
+            return Err(Malformed("a purge of a tree that is elsewhere"));
+        }
         Ok(Self { ty, nonce, change })
     }
 }

@@ -299,6 +299,8 @@ pub enum Verdict {
     Unavailable,
     /// It will not be saved.
     Refused(Refusal),
+    /// A deletion covers one of its changes. Wait for that deletion, take those changes out, and offer the rest.
+    Gone,
     /// Like `Unavailable`, but because more is offered than this node can save. Keep less on its way.
     Crowded,
     /// Like `Unavailable`, but because this node's disk has no room for its large payloads. Other changes may still fit.

@@ -238,3 +238,27 @@ fn a_batch_takes_more_heads_of_one_tree_than_a_frame_does() {
     let item = BatchReader::new(&batch.finish(), root.space, &root.ty).unwrap().next().unwrap().unwrap();
     assert!(item.told == Told::Heads(heads));
 }
+
+#[test]
+fn a_purge_travels_like_any_change_but_only_under_its_own_space_and_type() {
+    let (root, changes) = tree(1);
+    let purge = Change::purge(&SecretKey::from_seed([9; 32]), &root).unwrap();
+    for follows_its_tree in [false, true] {
+        let mut batch = BatchWriter::default();
+        if follows_its_tree {
+            batch.first_change(&root.nonce, &changes[0]);
+        }
+        batch.fed(&purge, Parents::Hinted, false, &Told::Alone);
+        let item = BatchReader::new(&batch.finish(), SPACE, &ty()).unwrap().last().unwrap().unwrap();
+        assert_eq!(item.tree, TreeRef::Id(root.id()));
+        assert_eq!(item.open(root.id()), Ok((Some(purge.clone()), None)));
+    }
+
+    let decode = |ty: TypeName, space| {
+        let mut bytes = Vec::new();
+        Record { ty, nonce: None, change: purge.clone() }.encode(&mut bytes);
+        Record::decode(&mut Reader::new(&bytes), space).map(|record| record.change)
+    };
+    assert_eq!(decode(ty(), SPACE), Ok(purge.clone()));
+    assert!(decode(ty().in_period(1), SPACE).is_err() && decode(ty(), SpaceId([2; 32])).is_err());
+}

@@ -91,6 +91,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                             Verdict::Refused(why) => return Err(ClientError::Refused(id, why)),
                             Verdict::ParentMissing => drop(setback.get_or_insert(ClientError::ParentMissing(id))),
                             Verdict::Unavailable
+                            | Verdict::Gone
                             | Verdict::Crowded
                             | Verdict::NoRoom
                             | Verdict::Outdated(_)

@@ -1,6 +1,6 @@
 //! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
 
-use instep_model::{OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
+use instep_model::{Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
 
@@ -28,6 +28,11 @@ enum Outcome<'a> {
     Refuse(Refusal),
     /// To be said at once.
     Now(Verdict),
+}
+
+/// Whether the record is an extension or in a period. Devices do not act on deletions, so none may be logged.
+fn is_unsupported(record: &Record) -> bool {
+    record.change.kind == Kind::Extension || record.ty.period_end_ms() > 0
 }
 
 impl Intake {
@@ -131,6 +136,9 @@ impl Intake {
             change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
         };
         if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
+            return refuse(Refusal::Invalid);
+        }
+        if records().any(is_unsupported) {
             return refuse(Refusal::Invalid);
         }
         // Only once it is saved can no other owner refuse what is offered under the new standing.

@@ -144,6 +144,7 @@ fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
         Verdict::Refused(_) => &mut counters.refused,
         Verdict::ParentMissing
         | Verdict::Unavailable
+        | Verdict::Gone
         | Verdict::Crowded
         | Verdict::NoRoom
         | Verdict::Outdated(_)

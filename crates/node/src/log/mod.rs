@@ -373,7 +373,11 @@ impl Log {
             self.unsaved_edits(space).for_each(|change| logged.apply(change));
             self.members.insert(space, Membership { saved, logged });
         }
-        Ok(&self.members[&space])
+        let members = &self.members[&space];
+        if members.logged.needs_upgrade() {
+            return Err(store::Error::Invalid("a later version has edited the space's members: upgrade this node"));
+        }
+        Ok(members)
     }
 
     /// Whether any logged edit of the space's members is as `wanted`. It reads them all.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_model::{Change, Members, Payload, Role, Root, SpaceId, TypeName};
+use instep_model::{Change, Extension, Heads, Kind, Members, Payload, Role, Root, SpaceId, TypeName};
 use instep_wire::{ConnId, End, Record, Refusal, Standing, ToNode, Verdict, encode};
 
 use crate::{
@@ -130,6 +130,32 @@ fn bad_offers_get_their_verdicts_and_change_nothing() {
     let stray = cluster.client.create(&admin(), nowhere, 10);
     assert_eq!(cluster.decide(0, nowhere, &[stray]), [NOT_PERMITTED]);
     assert_eq!(cluster.read(0, nowhere), Err(End::NotAMember));
+    assert_eq!(cluster.status(0).log_bytes, logged);
+}
+
+/// Devices do not act on deletions, and would offer back what those cover.
+#[test]
+fn deletions_periods_and_unknown_extensions_are_refused() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let saved = cluster.write(0, space, 1, 10).remove(0);
+    let grant = cluster.client.set_role(space, &key(9), Some(Role::Reader));
+    cluster.save(0, space, std::slice::from_ref(&grant));
+    let logged = cluster.status(0).log_bytes;
+    let extend = |parent: &Record, payload| {
+        let (tree, parents) = (parent.change.tree(), Heads::one(parent.change.id()));
+        let change = Change::sign(&admin(), tree, parents, 0, Kind::Extension, payload).unwrap();
+        Record { ty: parent.ty.clone(), nonce: None, change }
+    };
+    let root = saved.root(space).unwrap();
+    let records = [
+        Record { ty: root.ty.clone(), nonce: None, change: Change::purge(&admin(), &root).unwrap() },
+        extend(&grant, Extension::DeleteSpace.payload()),
+        extend(&grant, Extension::Expire { ty: root.ty.clone(), now_ms: 2, cutoff_ms: Some(1) }.payload()),
+        extend(&saved, Payload::Inline("\x01\x40".into())),
+        first(&writer(), &Root { ty: root.ty.in_period(1000), ..root.clone() }, Payload::Inline("".into())),
+    ];
+    assert_eq!(cluster.decide(0, space, &records), [Verdict::Refused(Refusal::Invalid); 5]);
     assert_eq!(cluster.status(0).log_bytes, logged);
 }
 

@@ -39,7 +39,7 @@ impl Created {
     fn by(change: &Change) -> Self {
         let kind = match change.kind {
             Kind::Patch => StoredKind::Patch,
-            Kind::Opaque => StoredKind::Opaque,
+            Kind::Opaque | Kind::Extension => StoredKind::Opaque,
             Kind::Tombstone => StoredKind::Tombstone,
         };
         Self { object: change.tree(), change: change.id(), kind, payload: change.payload.hash() }

@@ -198,7 +198,7 @@ impl Space {
         change: &Change,
         source: Source,
     ) -> Result<Outcome> {
-        if !self.members.ever_allowed(&change.author, ty) {
+        if !self.members.is_valid(change, ty) {
             // Either the grant is still on its way and the tree is pulled after it, or the change is invalid.
             return Ok(Outcome::NotNeeded);
         }

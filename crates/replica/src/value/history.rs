@@ -172,7 +172,7 @@ impl<'a> History<'a> {
         Ok(match (change.kind, &change.payload) {
             _ if change.id() != item.id => return Err(Error::Damaged),
             (Kind::Tombstone, _) => Step::Tombstone,
-            (Kind::Opaque, _) => Step::Opaque,
+            (Kind::Opaque | Kind::Extension, _) => Step::Opaque,
             (Kind::Patch, _) if is_deleted => patch(Bytes::new()),
             (Kind::Patch, Payload::Inline(bytes)) => patch(bytes.clone()),
             (Kind::Patch, Payload::Large { .. }) => {

@@ -263,7 +263,7 @@ impl<'a> BatchReader<'a> {
         };
         let step = self.times.number()?;
         self.time_ms = self.time_ms.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg());
-        let ((len, kind), signature) = (Body::split_len_and_kind(self.sizes.number()?)?, Signature(self.array()?));
+        let ((len, kind), signature) = (Body::split_len_and_kind(self.sizes.number()?), Signature(self.array()?));
         let payload = match len <= INLINE_PAYLOAD_BYTES as u64 {
             true => Payload::Inline(self.payload(len as usize)?),
             false => Payload::Large { len, hash: PayloadHash(self.array()?) },

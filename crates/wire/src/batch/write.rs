@@ -115,6 +115,8 @@ impl BatchWriter {
     /// Adds a change, and what is `told` of the heads. The tree is named in full if its prefix is `ambiguous`, and if
     /// the payload is large, since fetching that takes the id.
     pub fn fed(&mut self, change: &Change, parents: Parents<'_>, ambiguous: bool, told: &Told) {
+        // A purge has no parent to hint at, and can be hashed whatever the reader knows of its tree.
+        let (parents, ambiguous) = if change.is_purge() { (Parents::Listed, true) } else { (parents, ambiguous) };
         let (start, tree) = (self.begin(), change.tree());
         let previous = self.previous.filter(|(other, _)| *other == tree).map(|(_, id)| id);
         let named = match (parents, previous) {

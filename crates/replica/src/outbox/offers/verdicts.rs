@@ -105,7 +105,8 @@ impl Space {
                     // Another owner may be in touch with the one that this one misses.
                     is_for_another_owner = true;
                 }
-                (Verdict::ParentMissing, _) | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
+                (Verdict::ParentMissing | Verdict::Gone, _)
+                | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
                     offers.forget(last);
                     offers.put_to_rest(core, last);
                 }

@@ -1,0 +1,116 @@
+//! How long a space keeps the objects of one type, and the periods into which that puts new ones.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Extension, TypeName,
+    members::{EditTag, REPLACED},
+};
+
+/// So live objects span at most 1.25 times `keep`.
+const PERIODS_PER_KEEP: u64 = 4;
+
+/// One type's rule of retention.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetentionRule {
+    /// How long an object is kept at least, from its creation.
+    pub keep_ms: u64,
+    /// Since when the type has had a rule without a break. Older objects may be in a period that does not tell their age.
+    pub since_ms: u64,
+    /// Whether a period expires although one of its objects has been edited lately.
+    pub even_if_edited: bool,
+}
+
+impl RetentionRule {
+    /// The length of a period.
+    pub fn period_ms(&self) -> u64 {
+        self.keep_ms.div_ceil(PERIODS_PER_KEEP).max(1)
+    }
+
+    /// The rule that deletes nothing which either would keep.
+    fn safer(self, other: Self) -> Self {
+        Self {
+            keep_ms: self.keep_ms.max(other.keep_ms),
+            since_ms: self.since_ms.max(other.since_ms),
+            even_if_edited: self.even_if_edited && other.even_if_edited,
+        }
+    }
+}
+
+/// What a space's membership tree says about one type's retention. The order of its edits does not matter.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// The edits of the rule that nothing replaces.
+    standing: BTreeSet<(EditTag, Option<RetentionRule>)>,
+    /// Edits may be applied after those that replace them, or twice.
+    replaced: BTreeSet<EditTag>,
+    /// The latest time that an admin has signed.
+    told_ms: u64,
+    cutoff_ms: Option<u64>,
+}
+
+impl Retention {
+    /// That of a type which no edit has named.
+    pub(crate) const NONE: &Self =
+        &Self { standing: BTreeSet::new(), replaced: BTreeSet::new(), told_ms: 0, cutoff_ms: None };
+
+    pub(crate) fn set_rule(&mut self, tag: EditTag, rule: Option<RetentionRule>, replaces: Vec<EditTag>) {
+        self.replaced.extend(replaces);
+        self.standing.insert((tag, rule));
+        self.standing.retain(|(tag, _)| !self.replaced.contains(tag));
+    }
+
+    pub(crate) fn tell_time(&mut self, now_ms: u64) {
+        self.told_ms = self.told_ms.max(now_ms);
+    }
+
+    pub(crate) fn cut_off(&mut self, end_ms: u64) {
+        self.cutoff_ms = self.cutoff_ms.max(Some(end_ms));
+    }
+
+    /// The rule that stands. Where edits have not seen each other, it keeps whatever any of them would.
+    pub fn rule(&self) -> Option<RetentionRule> {
+        let rules: Option<Vec<_>> = self.standing.iter().map(|(_, rule)| *rule).collect();
+        rules?.into_iter().reduce(RetentionRule::safer)
+    }
+
+    /// The periods that end by this time are deleted.
+    pub fn cutoff_ms(&self) -> Option<u64> {
+        self.cutoff_ms
+    }
+
+    /// The type in the root of an object of `ty` that is created when the device's clock shows `clock_ms`.
+    ///
+    /// It is never a period that is known to be deleted. Without a rule it is the first that is not.
+    pub fn period_for(&self, ty: &TypeName, clock_ms: u64) -> TypeName {
+        let end_ms = match self.rule() {
+            Some(rule) => {
+                let now_ms = clock_ms.max(self.told_ms);
+                (now_ms / rule.period_ms()).saturating_add(1).saturating_mul(rule.period_ms())
+            }
+            None => self.cutoff_ms.map_or(0, |cutoff_ms| cutoff_ms + 1),
+        };
+        ty.in_period(end_ms)
+    }
+
+    /// The edit that has `ty` kept for `keep_ms`, or for ever with `None`, in place of all edits seen here.
+    pub fn edit(&self, ty: &TypeName, keep_ms: Option<u64>, even_if_edited: bool, now_ms: u64) -> Extension {
+        let since_ms = self.rule().map_or(now_ms, |rule| rule.since_ms);
+        Extension::Retain {
+            ty: ty.plain(),
+            rule: keep_ms.map(|keep_ms| RetentionRule { keep_ms, since_ms, even_if_edited }),
+            replaces: self.standing.iter().map(|(tag, _)| *tag).take(REPLACED).collect(),
+        }
+    }
+
+    /// The edit that tells the time and deletes what is due then, if there is a rule.
+    ///
+    /// Nothing is due until the rule has stood for `keep`, since the objects from before it are all in the first period.
+    pub fn expire(&self, ty: &TypeName, now_ms: u64) -> Option<Extension> {
+        let rule = self.rule()?;
+        let cutoff_ms = now_ms.checked_sub(rule.keep_ms.max(1)).filter(|cutoff_ms| *cutoff_ms >= rule.since_ms);
+        Some(Extension::Expire { ty: ty.plain(), now_ms, cutoff_ms })
+    }
+}
