@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no room for large payloads. With two such owners a space saves none. Add room or nodes."
 
+      - alert: InstepPayloadsFailing
+        expr: instep_payloads_failing == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot store large payloads. `instep cluster status` shows the error."
+
       - alert: InstepCopyNotCurrent
         expr: instep_spaces_behind + instep_spaces_lacking_payloads > 0
         for: 5m

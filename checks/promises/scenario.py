@@ -246,7 +246,9 @@ class Scenario:
         with deck.starts.only_holder_away("dead", "copy", "dead", 200) as holder:
             replaced = self.cluster.replace(holder, "--accept-loss")
         if replaced:
-            self.cluster.operate("status", "--wait", 100)
+            status = self.rig.command("cluster", "status", self.cluster.folder, "--wait", 100)
+            if status.returncode != 0 and b"\nclosed to devices:" not in status.stdout:
+                raise Stalled(f"more is amiss than that spaces are closed: {status}")
             # What was given up may have been a revocation.
             self.cluster.operate("open")
             self.courier.client.select([RECEIPT])

@@ -18,3 +18,7 @@ The test is `a_space_that_comes_back_after_the_operator_has_looked…` in `crate
 
 **And again.** A model testing the operator's tools ran `status` while too few nodes were up to list anything, and `open` then opened a space at once. With no list in the folder, the command took the operator to know what was closed.
 That exception is gone, so a first `open` with no `status` before it refuses once too. The test is `a_clusters_first_closure_is_not_opened…` in `crates/cli/tests/restoring`.
+
+**A fourth time.** The note had every closed space, including those shown as "cannot be checked", whose members nobody could read or revoke. Once their owners were up, `open` took them for seen.
+So it did with those past the twentieth, which the table only counted. The note now has only spaces that two owners served, under a new field so that no older note is believed, and the table names all of those.
+`open` also waits until every closed space can be checked. The tests are `a_space_that_could_not_be_checked…` and `closed_spaces_are_not_healthy…` in `crates/cli/tests/zones_and_cuts`.

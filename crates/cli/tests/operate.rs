@@ -1,6 +1,7 @@
 //! The operator's commands, run as an operator runs them, against real node processes.
 
 mod restoring;
+mod zones_and_cuts;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -89,6 +90,18 @@ impl Drop for Running {
             self.end_with("TERM");
         }
     }
+}
+
+/// The status once nothing is amiss but, perhaps, that spaces are closed. The cluster is healthy just if none is.
+#[track_caller]
+fn once_recovered(shell: &Shell, folder: &str) -> Value {
+    let output = shell.command(&format!("cluster status {folder} --wait 30 --json")).output().unwrap();
+    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["ready"] == true), "{status}");
+    assert_eq!(json!([status["spaces_lacking_a_copy"], status["moving_to_version"]]), json!([[], null]));
+    let is_open = status["closed"] == false;
+    assert_eq!((output.status.success(), &status["healthy"]), (is_open, &json!(is_open)), "{status}");
+    status
 }
 
 /// Whether the process exists.
@@ -292,7 +305,7 @@ fn init_keeps_keys_private_and_never_overwrites() {
     shell.fails(2, "cluster init c --node a:1 --node b:1", "a cluster needs 3");
     assert!(!shell.path("c").exists());
 
-    let init = "cluster init c --node a:1@east --node [::1]:2 --node c:1";
+    let init = "cluster init c --node a:1@east --node [::1]:2@ --node c:1@";
     shell.run(init);
     let mode = |name: &str| fs::metadata(shell.path("c").join(name)).unwrap().permissions().mode() & 0o777;
     assert_eq!(["admin.key", "node-2.key", "cluster.toml"].map(mode), [0o600, 0o600, 0o644]);
@@ -459,7 +472,7 @@ fn unpinning_an_object_that_a_restore_has_dropped_says_that_there_is_none() {
         let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data node-{node} --recover");
         Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
     });
-    shell.run("cluster status c --wait 30");
+    once_recovered(&shell, "c");
     shell.run("cluster open c");
     shell.run("sync --device tablet");
     shell.fails(3, &format!("pin {order} --remove --device tablet"), "no such object");
@@ -500,11 +513,12 @@ fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_d
         let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data node-{node} --recover");
         Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
     });
-    shell.run("cluster status c --wait 30");
+    once_recovered(&shell, "c");
     assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
     assert!(shell.run("cluster status c").contains("`instep cluster open`"));
     let sync = shell.command("sync --timeout 2 --device office").output().unwrap();
     assert!(!sync.status.success() && sync.status.code() != Some(2), "no device gets in before it is opened");
+    assert!(String::from_utf8_lossy(&sync.stderr).contains("the space is closed"), "{sync:?}");
     shell.run(&format!("space revoke north {late} {ACCESS}"));
     assert!(shell.run("cluster open c").ends_with("spaces that were closed: 1\n"));
     shell.run("sync --device office");

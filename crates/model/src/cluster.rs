@@ -183,6 +183,14 @@ impl ClusterMap {
         a.zone.is_empty() || a.zone != b.zone || firsts.count() < OWNERS
     }
 
+    /// Whether some space may have just these three nodes as owners. They then cover three zones, or all that there are.
+    pub fn may_own_together(&self, owners: [NodeIndex; OWNERS]) -> bool {
+        let [Some(a), Some(b), Some(c)] = owners.map(|owner| self.node(owner)) else { return false };
+        let share_a_zone = |a: &NodeInfo, b: &NodeInfo| a.index == b.index || !a.zone.is_empty() && a.zone == b.zone;
+        let are_apart = !share_a_zone(a, b) && !share_a_zone(a, c) && !share_a_zone(b, c);
+        are_apart || self.nodes.iter().all(|node| [a, b, c].iter().any(|owner| share_a_zone(owner, node)))
+    }
+
     /// The nodes that keep the space: the first of its [`ClusterMap::ranking`]. It hashes once per node, so keep the result.
     pub fn owners(&self, space: &SpaceId) -> [NodeIndex; OWNERS] {
         let ranking = self.ranking(space);

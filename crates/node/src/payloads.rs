@@ -7,6 +7,7 @@
 
 mod absentees;
 mod appeals;
+mod failures;
 mod lacks;
 mod orphans;
 mod patrol;
@@ -24,6 +25,7 @@ use std::{
 };
 
 use appeals::Appeals;
+use failures::Failures;
 use instep_model::{DeviceId, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
 use instep_rules::{Finding, Search};
@@ -67,6 +69,7 @@ pub(crate) struct Payloads {
     pub files: Files,
     pub fetcher: Fetcher,
     pub orphans: Orphans,
+    pub failures: Failures,
     roll: Roll,
     patrol: Patrol,
     stocktaking: Option<Stocktaking>,
@@ -146,6 +149,7 @@ impl Payloads {
             stocktaking: Some(Stocktaking::begin(shared)),
             third_copies: ThirdCopies::default(),
             orphans: Orphans::default(),
+            failures: Failures::default(),
             lacks: Lacks::default(),
             appeals: Appeals::default(),
             witness: Witness::default(),
@@ -340,6 +344,7 @@ impl Payloads {
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         self.missing.remove(key).into_iter().flat_map(|it| it.starts).for_each(|it| self.lacks.remove(key.space, it));
         self.witness.forget(key);
+        self.failures.note_stored(key);
         Self::tell_of_arrival(shared, peers, key);
         let (me, place) = (shared.me(), shared.place(key.space));
         let may_hear = |conn: &ConnId| {
@@ -354,6 +359,8 @@ impl Payloads {
         let is_full = matches!(setback, Setback::Disk(error) if error.kind() == ErrorKind::StorageFull);
         if is_full {
             self.fetcher.give_way(key, shared.now);
+        } else if let Setback::Disk(error) = setback {
+            self.failures.note(key, error, shared.now);
         }
         if is_full || matches!(setback, Setback::NoRoom) {
             self.orphans.is_room_wanted = true;
@@ -433,6 +440,7 @@ impl Payloads {
         idle.iter().for_each(|key| self.search(shared, peers, key));
         self.appeals.advance(shared, peers, &self.lacks, devices);
         self.note_losses(shared, true);
+        self.failures.forget_old(shared.now);
         let known = self.roll.unknown_from().into_iter().fold(shared.ledger.saved, Offset::min);
         shared.ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
         if self.newly_lost > 0 && shared.now >= self.warn_at {

@@ -73,7 +73,7 @@ impl Report<'_> {
             WaitCause::Payloads if lacks_room => Wait { cause: WaitCause::Room, ..wait },
             _ => wait,
         };
-        let (mut waits, mut holders) = (peers.waits(), self.saver.payloads.awaited_holders(shared, peers));
+        let (mut waits, mut holders) = (peers.waits(shared), self.saver.payloads.awaited_holders(shared, peers));
         holders.retain(|peer| waits.iter().all(|wait| wait.peer != *peer));
         waits.splice(..0, holders.into_iter().map(|peer| Wait { peer, cause: WaitCause::Payloads }));
         let (mut can_restart_without, relied_on) =
@@ -85,10 +85,12 @@ impl Report<'_> {
                 && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
         let handing_over = self.saver.handover.spaces_left(shared) as u64;
+        let owes_only_votes = !ledger.layout.is_sealed()
+            && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
         Status {
             index: ledger.index,
-            ready: self.saver.peers.is_all_whole()
-                && !ledger.lossy
+            ready: peers.is_whole_in_all_spaces(shared)
+                && (!ledger.lossy || !ledger.owed.is_empty() && owes_only_votes)
                 && handing_over == 0
                 && serves_all
                 && hears_voter
@@ -99,6 +101,8 @@ impl Report<'_> {
             only_holders: self.saver.payloads.only_holders(shared, peers).into_iter().collect(),
             can_restart_without,
             storage_full: self.saver.timers.is_disk_failing(),
+            storage_error: self.saver.timers.disk_error().map(Into::into),
+            payload_error: self.saver.payloads.failures.first().map(Into::into),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
             confirmed: ledger.confirmed,
@@ -195,6 +199,7 @@ impl Report<'_> {
             () if !peers.is_current(shared, place) => Lack::Changes,
             () => match payloads.lacking().worst(place.space, peers.recent_from(shared))? {
                 Finding::Lost => Lack::LostPayloads,
+                Finding::Owed if payloads.failures.has_any_in(place.space) => Lack::Storage,
                 Finding::Owed if !payloads.fetcher.lacks_room() => Lack::Payloads,
                 Finding::Owed | Finding::Elsewhere(_) => Lack::Room,
             },
@@ -243,11 +248,11 @@ impl Saver {
         let retired: Vec<_> = self.shared.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
         let mut holders = self.payloads.awaited_holders(&self.shared, &self.peers);
         holders.extend(self.payloads.only_holders(&self.shared, &self.peers));
-        let is_needed = |peer: &&NodeIndex| {
-            (self.peers.standing.awaited.contains(peer) || holders.contains(peer))
-                && !self.shared.ledger.pledges.given_up.contains(peer)
-        };
-        let needed = retired.iter().find(is_needed).filter(|_| !accepts_loss);
+        holders.extend(self.peers.awaited_co_owners(&self.shared));
+        let kept =
+            || retired.iter().filter(|peer| !accepts_loss && !self.shared.ledger.pledges.given_up.contains(peer));
+        let needed = kept().find(|peer| holders.contains(peer));
+        let unheard = kept().find(|peer| self.peers.standing.awaited.contains(peer));
         let leavers = self.shared.ledger.layout.target().nodes.iter().filter(|node| map.node(node.index).is_none());
         let giver = leavers.map(|node| node.index).find(|node| self.peers.may_hand_over(&self.shared, *node));
         let ledger = &mut self.shared.ledger;
@@ -259,6 +264,12 @@ impl Saver {
             if let Some(peer) = needed {
                 return Err(format!(
                     "node {peer} may be the only holder of a saved change; --accept-loss goes on without it"
+                ));
+            }
+            if let Some(peer) = unheard {
+                return Err(format!(
+                    "this node has not heard from node {peer} since it started, and cannot vote on a map before that; \
+                     --accept-loss goes on without it"
                 ));
             }
             if let Some(node) = giver.filter(|_| !accepts_loss) {

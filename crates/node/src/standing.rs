@@ -44,6 +44,11 @@ impl Pair {
         !self.0.contains(&me) && (self.is_under(layout.origin(), me) || self.is_under(layout.target(), me))
     }
 
+    /// Whether it can stand for any space. Zones rule out many pairs.
+    pub fn may_have_spaces(self, layout: &Layout, me: NodeIndex) -> bool {
+        [layout.origin(), layout.target()].iter().any(|map| map.may_own_together([me, self.0[0], self.0[1]]))
+    }
+
     pub fn on(self, side: Side) -> NodeIndex {
         self.0[side as usize]
     }

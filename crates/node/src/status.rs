@@ -24,6 +24,10 @@ pub struct Status {
     pub can_restart_without: Vec<NodeIndex>,
     /// Whether it is refusing writes because its disk is full or failing.
     pub storage_full: bool,
+    /// What its disk has answered, if so.
+    pub storage_error: Option<String>,
+    /// Why it cannot store some large payloads, unless that is for lack of room.
+    pub payload_error: Option<String>,
     /// Whether it is refusing writes because its fsyncs do not return.
     pub storage_stalled: bool,
     /// The map in force.
@@ -129,6 +133,8 @@ pub enum WaitCause {
     Acknowledgement,
     /// The end of a pledge to it, before this node may work with the third owner again.
     Pledge,
+    /// Its log, only before this node votes on a change of map. The two share no space.
+    Vote,
 }
 
 /// A node's view of one peer.
@@ -224,6 +230,8 @@ pub enum Lack {
     Changes,
     /// Large payloads that it is fetching, or has yet to look for.
     Payloads,
+    /// Large payloads that it has failed to store, for the [`Status::payload_error`].
+    Storage,
     /// Large payloads for which its disk has no room.
     Room,
     /// Nothing but large payloads that no owner has. Only a device that holds them can bring them back.

@@ -44,6 +44,8 @@ pub(crate) struct Timers {
     log_trouble: Option<(Now, u64)>,
     /// Set while the index cannot be written: when to try again.
     index_trouble: Option<Now>,
+    /// The last error behind either.
+    disk_error: String,
     /// The ledger as it was last written, and that write if it is under way.
     written: Option<Ledger>,
     writing: Option<Ticket<io::Result<()>>>,
@@ -60,6 +62,7 @@ impl Timers {
             audit_at: shared.now + audit::PERIOD,
             log_trouble: None,
             index_trouble: None,
+            disk_error: String::new(),
             written: Some(shared.ledger.clone()),
             writing: None,
         }
@@ -67,6 +70,10 @@ impl Timers {
 
     pub fn is_disk_failing(&self) -> bool {
         self.log_trouble.is_some() || self.index_trouble.is_some()
+    }
+
+    pub fn disk_error(&self) -> Option<&str> {
+        self.is_disk_failing().then_some(&self.disk_error)
     }
 
     /// All else that is timed here is checked on the beat.
@@ -155,10 +162,13 @@ impl Saver {
             Some(instep_store::Error::Io(error)) if error.kind() == GONE => {
                 self.shared.fatal = Some(Error::Gone(error))
             }
-            Some(error) if self.timers.log_trouble.replace((now + DISK_RETRY, log.synced())).is_none() => {
-                tracing::error!(%error, "the disk has refused a write; trying again");
+            Some(error) => {
+                self.timers.disk_error = error.to_string();
+                if self.timers.log_trouble.replace((now + DISK_RETRY, log.synced())).is_none() {
+                    tracing::error!(%error, "the disk has refused a write; trying again");
+                }
             }
-            _ => {}
+            None => {}
         }
         self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
         self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
@@ -213,6 +223,7 @@ impl Saver {
                 self.audit.note_changed(shown);
             }
             Err(error) => {
+                self.timers.disk_error = error.to_string();
                 if self.timers.index_trouble.replace(*now + DISK_RETRY).is_none() {
                     tracing::error!(%error, "cannot write the index; trying again");
                 }

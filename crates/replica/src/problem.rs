@@ -23,6 +23,8 @@ pub enum Problem {
     NoLink(String),
     /// Nodes answer, but none serves the space.
     NotServed,
+    /// The space admits no device until an operator opens it.
+    Closed,
     /// The device's store fails, for this reason.
     Storage(String),
     /// The device's disk is too full for what it lacks.
@@ -61,6 +63,10 @@ impl fmt::Display for Problem {
             Self::NotServed => {
                 f.write_str("nodes answer, but none can serve the space: it needs two of its owners ready")
             }
+            Self::Closed => f.write_str(
+                "the space is closed since its nodes were restored or lost data: an operator has to check its members \
+                 and run `instep cluster open`",
+            ),
             Self::Storage(why) => write!(f, "the device's store fails: {why}"),
             Self::DiskFull => f.write_str("the disk is full, so fetching has paused: select less, or free some room"),
             Self::SlowLink { is_upward, kbit_per_s, round_trip, is_gaining } => {
@@ -231,6 +237,9 @@ impl Space {
             return full.or(held).or(awaited).or(slowness);
         }
         if core.links.is_up() {
+            if self.route.is_told_closed {
+                return Some(Problem::Closed);
+            }
             let is_not_served = self.route.has_tried_all() && self.route.has_asked_in_vain;
             return awaited.or(is_not_served.then_some(Problem::NotServed));
         }

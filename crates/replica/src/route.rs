@@ -59,6 +59,8 @@ pub(crate) struct Route {
     attempts: usize,
     /// Whether any of those got as far as a subscription. Dials that are only slow say nothing of the nodes.
     pub has_asked_in_vain: bool,
+    /// Whether a node has answered one of those that the space is closed.
+    pub is_told_closed: bool,
     pub backoff: Backoff,
     pub stall: StallWatch,
     positions: Positions,
@@ -90,6 +92,7 @@ impl Route {
             host: None,
             attempts: 0,
             has_asked_in_vain: false,
+            is_told_closed: false,
             backoff: Backoff::default(),
             stall: StallWatch::default(),
             positions: Positions::default(),
@@ -259,6 +262,7 @@ impl Route {
     pub fn worked(&mut self) {
         (self.attempts, self.backoff, self.rivals) = (0, Backoff::default(), Vec::new());
         (self.has_redialled, self.has_asked_in_vain, self.detour_rival) = (false, false, None);
+        self.is_told_closed = false;
     }
 
     /// Moves on from `node`, unless the route has moved on already.

@@ -101,6 +101,7 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
             status.spaces_lacking_payloads,
         ),
         ("lacks_room", "1 while a large payload waits for room on the disk.", status.lacks_room.into()),
+        ("payloads_failing", "1 while errors keep large payloads off the disk.", status.payload_error.is_some().into()),
         ("device_connections", "Connected devices.", status.devices),
         ("subscriptions", "Open streams, one for each device and space.", status.subscriptions),
         ("subscriptions_catching_up", "Streams that are catching up.", status.catching_up),

@@ -86,6 +86,11 @@ fn log_differences(old: &Status, new: &Status) {
     if new.lacks_room && !old.lacks_room {
         warn!("the disk has no room for a large payload");
     }
+    match (&old.payload_error, &new.payload_error) {
+        (None, Some(error)) => tracing::error!(error, "cannot store a large payload"),
+        (Some(_), None) => info!("no large payload fails to be stored any more"),
+        _ => {}
+    }
     if new.damaged_trees > old.damaged_trees {
         warn!(trees = new.damaged_trees, "saved changes follow from one that no owner has; their log is kept");
     }

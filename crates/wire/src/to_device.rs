@@ -285,6 +285,8 @@ pub enum End {
     Unavailable,
     /// Subscribe at one of these nodes.
     Redirect(Vec<NodeIndex>),
+    /// Like `Unavailable`, but because the space is closed until an operator opens it.
+    Closed,
 }
 
 /// What became of one offered change.

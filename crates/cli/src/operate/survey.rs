@@ -36,6 +36,15 @@ pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Re
     }
 }
 
+/// The same request to many nodes at once, so that none that is silent holds up another. The replies are in their order.
+pub async fn ask_each<'a>(
+    client: &Client,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
+    request: &AdminRequest,
+) -> Vec<(&'a NodeInfo, Result<AdminReply>)> {
+    futures_util::future::join_all(nodes.map(async |node| (node, ask(client, node, request).await))).await
+}
+
 /// What one node said.
 pub struct Answer {
     pub status: Status,
@@ -77,6 +86,11 @@ fn is_zero(count: &u64) -> bool {
 }
 
 impl SpaceSummary {
+    /// Whether enough owners serve it for its members to be read and revoked.
+    pub fn can_be_checked(&self) -> bool {
+        self.servers >= OWNERS - 1
+    }
+
     /// Its name, or else its id.
     pub fn label(&self) -> String {
         self.name.as_ref().map_or(self.id.to_string(), |name| format!("{name:?}"))
@@ -117,6 +131,11 @@ impl Survey {
 
     pub fn answer(&self, index: NodeIndex) -> Option<&Answer> {
         self.nodes.get(&index)?.1.as_ref().ok()
+    }
+
+    /// The nodes that have answered.
+    pub fn answering(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.nodes.values().filter(|(_, answer)| answer.is_ok()).map(|(node, _)| node)
     }
 
     pub fn answers(&self) -> impl Iterator<Item = &Answer> {

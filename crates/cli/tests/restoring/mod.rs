@@ -12,7 +12,7 @@ use instep_wire::{Record, ToDevice, ToNode};
 use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 
-use crate::{ACCESS, Running, Shell, signal, three_nodes};
+use crate::{ACCESS, Running, Shell, once_recovered, signal, three_nodes};
 
 /// A thread ends the call that it is in before it stops.
 const UNTIL_STOPPED: &str = "while grep -h ^State /proc/$node/task/*/status | grep -qv stopped; do sleep 0.01; done";
@@ -46,7 +46,7 @@ fn require_birth_times(shell: &Shell) {
     fs::metadata(shell.path("d0")).unwrap().created().expect("set TMPDIR to a file system that keeps birth times");
 }
 
-fn in_shell(shell: &Shell, script: &str) {
+pub fn in_shell(shell: &Shell, script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).current_dir(shell.path("")).status().unwrap().success());
 }
 
@@ -69,7 +69,7 @@ fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened(
     wait_for("the space to be listed", || is_closed().then_some(()));
     shell.fails(1, "cluster open c", "nodes [2] do not answer");
     let _last = start(2);
-    assert_eq!(shell.json("cluster status c --wait 30")["closed_spaces"][0]["name"], "old");
+    assert_eq!(once_recovered(&shell, "c")["closed_spaces"][0]["name"], "old");
     shell.run(&format!("space revoke new {stolen} {ACCESS}"));
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 2\n");
 
@@ -80,7 +80,7 @@ fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened(
 }
 
 fn former_nodes(shell: &Shell) -> serde_json::Value {
-    shell.json("cluster status c --wait 30")["former_nodes"].clone()
+    once_recovered(shell, "c")["former_nodes"].clone()
 }
 
 /// Restores six nodes. Only the first three have backups, of the space "old", and they have been removed since.
@@ -113,7 +113,7 @@ fn spaces_that_removed_nodes_hand_over_after_open_has_given_up_are_not_opened_un
     shell.fails(1, "cluster open c", "still handing over");
     in_shell(&shell, &format!("kill -CONT {removed}; cp -a c elsewhere"));
     // A status from the operator's own folder would list the space.
-    let former = || shell.json("cluster status elsewhere --wait 30")["former_nodes"].clone();
+    let former = || once_recovered(&shell, "elsewhere")["former_nodes"].clone();
     wait_for("the handover to end", || (former() == json!([])).then_some(()));
     shell.fails(1, "cluster open c", "\"old\"");
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
@@ -229,7 +229,7 @@ fn a_space_that_comes_back_after_the_operator_has_looked_is_not_opened_unseen() 
         });
     };
     bring_back("north");
-    assert_eq!(shell.json("cluster status c --wait 30")["closed_spaces"][0]["name"], "north");
+    assert_eq!(once_recovered(&shell, "c")["closed_spaces"][0]["name"], "north");
     bring_back("south");
     shell.fails(1, "cluster open c", "\"south\" had not been listed");
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 2\n");
@@ -244,7 +244,7 @@ fn a_clusters_first_closure_is_not_opened_before_it_has_been_listed() {
     let (_, _ports) = stopped_with_a_space(&shell);
     let _nodes = [0, 1, 2].map(|node| restore(&shell, node));
     in_shell(&shell, "cp -a c elsewhere");
-    shell.run("cluster status elsewhere --wait 30");
+    once_recovered(&shell, "elsewhere");
     shell.fails(1, "cluster open c", "\"old\" had not been listed");
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
 }
@@ -254,13 +254,13 @@ fn a_second_restore_is_not_opened_on_a_list_that_was_made_while_a_node_was_down(
     let shell = Shell::new();
     let (start, _ports) = stopped_with_a_space(&shell);
     let [restored @ .., down] = [0, 1, 2].map(|node| restore(&shell, node));
-    shell.run("cluster status c --wait 30");
+    once_recovered(&shell, "c");
     drop(down);
     shell.run("cluster status c");
     drop(restored);
     let _nodes = [restore(&shell, 0), restore(&shell, 1), start(2)];
     in_shell(&shell, "cp -a c elsewhere");
-    shell.run("cluster status elsewhere --wait 30");
+    once_recovered(&shell, "elsewhere");
     shell.fails(1, "cluster open c", "more has been lost");
 }
 
@@ -276,7 +276,7 @@ fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
     drop(stopped);
     for _ in 0..2 {
         assert_eq!(
-            shell.run(&format!("cluster add-node c {second} --no-wait")),
+            shell.run(&format!("cluster add-node c {second}@ --no-wait")),
             "map version 3 is proposed, with 5 nodes\n"
         );
     }
@@ -604,7 +604,7 @@ fn snapshots_that_are_copied_over_the_folders_close_the_spaces_if_they_lack_a_re
     drop(nodes);
     in_shell(&shell, "cp -a backup/. .");
     let _nodes = [0, 1, 2].map(&start);
-    assert_eq!(shell.json("cluster status c --wait 30")["closed"], true, "the restore is taken for a restart");
+    assert_eq!(once_recovered(&shell, "c")["closed"], true, "the restore is taken for a restart");
 }
 
 #[test]
@@ -624,7 +624,7 @@ fn a_revocation_that_is_gone_from_the_end_of_a_log_counts_as_a_loss_before_the_l
     // So the files are if a start cuts the last record off, and the node died before its next checkpoint.
     in_shell(&shell, "rm -r d0 d1/store; cp -a before/. d1");
     let _nodes = [0, 1, 2].map(&start);
-    assert_eq!(shell.json("cluster status c --wait 30")["closed"], true, "the loss is taken for a torn write");
+    assert_eq!(once_recovered(&shell, "c")["closed"], true, "the loss is taken for a torn write");
 }
 
 #[test]
@@ -634,7 +634,7 @@ fn backups_of_a_release_that_left_no_mark_close_the_spaces_and_its_own_folders_d
     let is_closed_after = |script: &str| {
         in_shell(&shell, script);
         let _nodes = [0, 1, 2].map(&start);
-        shell.json("cluster status c --wait 30")["closed"] == true
+        once_recovered(&shell, "c")["closed"] == true
     };
     assert!(!is_closed_after("true") && !is_closed_after("rm -f d?/born-*"));
     require_birth_times(&shell);
@@ -656,7 +656,7 @@ fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
 
     in_shell(&shell, "rm -r d0 d1 d2 d3; cp -a backup/. .");
     let _nodes = [0, 1, 2].map(|node| restore(&shell, node));
-    shell.run("cluster status c --wait 30");
+    once_recovered(&shell, "c");
     shell.fails(1, "cluster open c", "node 1 had been replaced");
     // The first successor's key is on its machine alone, which may be in other hands.
     in_shell(&shell, "rm c/node-3.key");

@@ -51,6 +51,7 @@ struct State {
     crashed: bool,
     syncs_to_fail: u32,
     refuses_truncation: bool,
+    denied_prefix: Option<&'static str>,
     makes_holes: bool,
     capacity_bytes: Option<u64>,
     /// Whether the capacity does not show in [`Disk::room`].
@@ -74,6 +75,7 @@ impl SimDisk {
             crashed: false,
             syncs_to_fail: 0,
             refuses_truncation: false,
+            denied_prefix: None,
             makes_holes: true,
             capacity_bytes: None,
             is_quota: false,
@@ -158,6 +160,11 @@ impl SimDisk {
     /// Has every truncation find the disk full, as btrfs does at a quota, or ends that.
     pub fn refuse_truncation(&self, refuses: bool) {
         locked(&self.0).refuses_truncation = refuses;
+    }
+
+    /// Lets no file be made or moved under this prefix, as in a folder of another user, or ends that.
+    pub fn deny_new_names(&self, prefix: Option<&'static str>) {
+        locked(&self.0).denied_prefix = prefix;
     }
 
     /// Has [`File::free_start`] free nothing from now on, as on exFAT.
@@ -286,6 +293,13 @@ fn not_found(path: &str) -> io::Error {
 }
 
 impl State {
+    fn check_new_name(&self, path: &str) -> io::Result<()> {
+        match self.denied_prefix {
+            Some(prefix) if path.starts_with(prefix) => Err(io::ErrorKind::PermissionDenied.into()),
+            _ => Ok(()),
+        }
+    }
+
     fn check_alive(&self) -> io::Result<()> {
         if self.crashed { Err(io::Error::other("the simulated machine has crashed")) } else { Ok(()) }
     }
@@ -322,6 +336,7 @@ impl Disk for SimDisk {
             locked(inode).truncate(0);
             return Ok(self.handle(&state, inode.clone()));
         }
+        state.check_new_name(path)?;
         let inode = Inode::default();
         state.change_names(vec![(path.to_owned(), Some(inode.clone()))]);
         Ok(self.handle(&state, inode))
@@ -330,6 +345,7 @@ impl Disk for SimDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = locked(&self.0);
         state.count_write()?;
+        state.check_new_name(to)?;
         let inode = state.names.get(from).ok_or_else(|| not_found(from))?.clone();
         state.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(inode))]);
         Ok(())

@@ -57,7 +57,7 @@ impl Feed {
         let mut is_closed = |space| origin.node.is_closed_to(space, &device);
         let request = match message {
             ToNode::Subscribe { channel, space, .. } if is_closed(space) => {
-                connection.push(&ToDevice::Ended { channel, why: End::Unavailable });
+                connection.push(&ToDevice::Ended { channel, why: End::Closed });
                 return Ok(());
             }
             ToNode::Payload(PayloadMessage::Want { request, key, .. }) if is_closed(key.space) => {

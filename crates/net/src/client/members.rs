@@ -116,6 +116,7 @@ async fn ask_about(
         match session.receive_within(STEP).await? {
             ToDevice::Started { .. } => {}
             ToDevice::Ended { why: End::NotAMember, .. } => return Err(ClientError::NoSuchSpace),
+            ToDevice::Ended { why: End::Closed, .. } => return Err(ClientError::Closed),
             ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
             ToDevice::Members { members: more, .. } if more.name().is_none() => return Err(ClientError::NoSuchSpace),
             ToDevice::Members { members: more, heads } => {
@@ -145,6 +146,7 @@ async fn pull_membership(
             ToDevice::Started { types, .. } if !types.iter().any(|(listed, _)| *listed == ty) => break,
             ToDevice::Started { .. } => {}
             ToDevice::Ended { why: End::NotAMember, .. } => break,
+            ToDevice::Ended { why: End::Closed, .. } => return Err(ClientError::Closed),
             ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
             ToDevice::Later { after_ms, .. } => {
                 tokio::time::sleep(STEP.min(Duration::from_millis(after_ms.into()))).await

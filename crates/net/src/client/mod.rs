@@ -29,6 +29,9 @@ pub enum ClientError {
     /// One node cannot do it now.
     #[error("it is not ready: it is catching up, cannot reach a second owner of the space, or has a full disk")]
     Unavailable,
+    /// One node has closed the space.
+    #[error("the space is closed to all but the cluster's admin key, until `instep cluster open`")]
+    Closed,
     /// One node lacks a parent of a change.
     #[error("it does not have a parent of the change {0}")]
     ParentMissing(ChangeId),

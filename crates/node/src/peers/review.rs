@@ -317,10 +317,32 @@ impl Peers {
         };
     }
 
-    /// For whom the node waits before it votes in all its spaces, and why.
-    pub fn waits(&self) -> Vec<Wait> {
-        let mut waits = BTreeMap::from_iter(self.standing.awaited.iter().map(|peer| (*peer, WaitCause::Log)));
-        for (pair, pact) in &self.votes.pacts {
+    /// The pacts that can bear on a space. The others only keep the node from voting on a change of map.
+    fn pacts_with_spaces(&self, shared: &Shared) -> impl Iterator<Item = (&Pair, &Pact)> {
+        self.votes.pacts.iter().filter(|(pair, _)| pair.may_have_spaces(&shared.ledger.layout, shared.me()))
+    }
+
+    /// Whether the node is whole in every space that it can own.
+    pub fn is_whole_in_all_spaces(&self, shared: &Shared) -> bool {
+        self.is_all_whole()
+            || !self.has_late_spaces() && self.pacts_with_spaces(shared).all(|(_, pact)| pact.vote() == Vote::Whole)
+    }
+
+    /// Those of the awaited peers whose logs may have a saved change that the node lacks.
+    pub fn awaited_co_owners(&self, shared: &Shared) -> BTreeSet<NodeIndex> {
+        let mut needed = BTreeSet::new();
+        for (pair, pact) in self.pacts_with_spaces(shared) {
+            needed.extend(Side::BOTH.into_iter().filter(|side| pact.needs_log_of(*side)).map(|side| pair.on(side)));
+        }
+        // One that has been read and is still awaited has withheld spaces.
+        let awaited = self.standing.awaited.iter().copied();
+        awaited.filter(|peer| needed.contains(peer) || self.votes.has_read(*peer)).collect()
+    }
+
+    /// For whom the node waits before it votes in all its spaces and on a change of map, and why.
+    pub fn waits(&self, shared: &Shared) -> Vec<Wait> {
+        let mut waits = BTreeMap::from_iter(self.awaited_co_owners(shared).into_iter().map(|it| (it, WaitCause::Log)));
+        for (pair, pact) in self.pacts_with_spaces(shared) {
             for (_, partner, third) in pair.sides().into_iter().filter(|(side, ..)| pact.is_bound_to(*side)) {
                 if !self.is_linked(partner) && self.is_linked(third) {
                     waits.entry(partner).or_insert(WaitCause::Pledge);
@@ -332,12 +354,14 @@ impl Peers {
         // A peer that has read all that it needs, and still leaves this node out, is bound to the third.
         let linked =
             self.followers.values().filter(|follower| follower.lane == Lane::Kept && follower.conn().is_some());
-        for theirs in linked.filter_map(|follower| Some(&follower.pong.as_ref()?.standing)) {
+        for (peer, theirs) in linked.filter_map(|follower| Some((follower.peer, &follower.pong.as_ref()?.standing))) {
             for third in theirs.abstains.iter().filter(|it| !self.is_linked(**it) && !theirs.awaited.contains(it)) {
-                waits.entry(*third).or_insert(WaitCause::Pledge);
+                if Pair::new(peer, *third).may_have_spaces(&shared.ledger.layout, shared.me()) {
+                    waits.entry(*third).or_insert(WaitCause::Pledge);
+                }
             }
         }
-        let pacts = self.votes.pacts.iter().map(|(pair, pact)| (*pair, pact.vote()));
+        let pacts = self.pacts_with_spaces(shared).map(|(pair, pact)| (*pair, pact.vote()));
         for (pair, vote) in pacts.filter(|(_, vote)| *vote != Vote::Whole).chain(self.votes.late.values().copied()) {
             let cause =
                 if matches!(vote, Vote::Fetching(_)) { WaitCause::Payloads } else { WaitCause::Acknowledgement };
@@ -345,6 +369,9 @@ impl Peers {
             for (_, peer, _) in pair.sides().into_iter().filter(|(side, ..)| is_awaited(*side)) {
                 waits.entry(peer).or_insert(cause);
             }
+        }
+        for peer in &self.standing.awaited {
+            waits.entry(*peer).or_insert(WaitCause::Vote);
         }
         waits.into_iter().map(|(peer, cause)| Wait { peer, cause }).collect()
     }

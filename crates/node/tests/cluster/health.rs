@@ -1,9 +1,10 @@
 //! What a node says of its copies while they are not current.
 
 use instep_model::SpaceId;
-use instep_node::Lack;
+use instep_node::{Lack, Wait, WaitCause};
 
 use crate::network::{Cluster, STEP, seconds};
+use crate::recovery::closures::with_two_in_one_zone;
 
 fn lack(cluster: &Cluster, node: usize, space: SpaceId) -> Option<Lack> {
     cluster.node(node).space(space).unwrap().lack
@@ -111,4 +112,36 @@ fn an_idle_node_is_not_ready_beside_a_full_co_owner_and_a_dead_one() {
     assert!(cluster.status(0).peers.iter().any(|peer| peer.index == 1 && peer.storage_full));
     disk.set_capacity(None);
     cluster.until("it is ready", seconds(20), |it| it.status(0).ready);
+}
+
+#[test]
+fn a_node_that_cannot_store_a_payload_names_the_error_until_it_can() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let disk = cluster.machines[2].disk.clone();
+    disk.deny_new_names(Some("payloads/"));
+    cluster.write(0, space, 1, 900_000);
+    cluster.run(seconds(90));
+    let error = cluster.status(2).payload_error;
+    assert_eq!((lack(&cluster, 2, space), error.as_deref()), (Some(Lack::Storage), Some("permission denied")));
+    disk.deny_new_names(None);
+    cluster.until("it is current", seconds(60), |it| lack(it, 2, space).is_none());
+    assert_eq!(cluster.status(2).payload_error, None);
+}
+
+#[test]
+fn a_wiped_node_is_ready_beside_a_dead_one_with_which_it_shares_no_space() {
+    let mut cluster = with_two_in_one_zone();
+    let mut spaces = cluster.fill(8, 2);
+    cluster.stop(0);
+    cluster.stop(1);
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.until("it is ready", seconds(30), |it| it.status(1).ready);
+    assert_eq!(cluster.status(1).waits, [Wait { peer: 0, cause: WaitCause::Vote }]);
+    spaces.retain(|space| cluster.owners(*space).contains(&1));
+    assert!(!spaces.is_empty());
+    for space in spaces {
+        assert_eq!(cluster.read(1, space), Ok(2));
+    }
 }

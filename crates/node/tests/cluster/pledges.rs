@@ -128,7 +128,7 @@ fn a_wiped_node_does_not_recover_from_a_peer_that_has_just_failed_to_read_a_chan
     cluster.start(1);
     cluster.thaw(2);
     cluster.run(seconds(3));
-    assert_eq!(cluster.read(1, space), Err(End::Unavailable));
+    assert_eq!(cluster.read(1, space), Err(End::Closed));
     undo();
     cluster.until("it is ready", seconds(30), |it| it.status(1).ready);
     cluster.open();

@@ -1,6 +1,6 @@
 //! Starting on sound, empty and rewound disks.
 
-mod closures;
+pub mod closures;
 mod former_nodes;
 mod lost_payloads;
 mod moved_spaces;
@@ -201,7 +201,7 @@ fn a_whole_cluster_restored_from_backups_of_different_ages_takes_their_union() {
     cluster.until_ready();
     for node in 0..3 {
         assert_eq!(cluster.decide(node, space, &lost[..1]), [Verdict::Unavailable]);
-        assert_eq!((cluster.read(node, space), cluster.status(node).closed_spaces), (Err(End::Unavailable), 1));
+        assert_eq!((cluster.read(node, space), cluster.status(node).closed_spaces), (Err(End::Closed), 1));
     }
     cluster.open();
     cluster.save(1, space, &lost);

@@ -424,6 +424,10 @@ impl Space {
         let Some(conn) = self.session.as_ref().map(|session| session.conn) else { return Ok(()) };
         match why {
             End::Unavailable => self.fail_session(core, "the node cannot serve the space"),
+            End::Closed => {
+                self.route.is_told_closed = true;
+                self.fail_session(core, "the space is closed");
+            }
             End::Redirect(nodes) => {
                 if let Some(node) = self.end_session(core) {
                     self.route.redirected(core, node, &nodes);

@@ -105,7 +105,7 @@ pub fn condition(status: &Status) -> String {
     let state = match status {
         Status { removed: true, .. } => return "removed".into(),
         Status { storage_stalled: true, .. } => return STALLED.into(),
-        Status { storage_full: true, .. } => return "disk full".into(),
+        Status { storage_error: Some(error), .. } => return format!("disk full or failing: {error}"),
         Status { ready: true, closed_spaces: 1.., .. } => {
             return "restored, and closed to devices until `instep cluster open`".into();
         }
@@ -124,11 +124,12 @@ pub fn condition(status: &Status) -> String {
         let peers: Vec<_> = status.waits.iter().filter(|wait| wait.cause == cause).map(|wait| wait.peer).collect();
         (!peers.is_empty()).then(|| format!("waiting for {}, {why}", named(&peers)))
     });
+    let waits = Vec::from_iter(waits);
     let is_level = status.peers.iter().all(|peer| !peer.connected || peer.behind_bytes == 0);
     let full = Vec::from_iter(status.peers.iter().filter(|it| it.connected && it.storage_full).map(|it| it.index));
     let away = if lost.is_empty() { String::new() } else { format!("cannot reach {}; ", named(&lost)) };
-    if !status.waits.is_empty() {
-        format!("{state}: {}", waits.collect::<Vec<_>>().join("; "))
+    if !waits.is_empty() {
+        format!("{state}: {}", waits.join("; "))
     } else if !full.is_empty() && is_level {
         format!("{away}waiting for {}, whose disk refuses writes", named(&full))
     } else if status.unsaved > 0 && is_level && lost.len() < status.peers.len() {

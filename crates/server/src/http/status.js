@@ -59,6 +59,7 @@ function showSummary({ node, condition }) {
     moving && `Moving to map version ${moving.target.version}: ${bytes(moving.done_bytes)} of ${bytes(moving.total_bytes)}`,
     node.lacks_bbr && "This node cannot use BBR, so devices on lossy links catch up slowly. Its log says why",
     node.lacks_room && "The disk has no room for large payloads",
+    node.payload_error && `Large payloads cannot be stored: ${node.payload_error}`,
     node.peers.some((peer) => peer.has_twin) && "A second process has run with a peer's key",
     node.set_apart_bytes && "A damaged log is set apart",
     node.damaged_trees && `Trees that lack a change which no owner has: ${count(node.damaged_trees)}`,

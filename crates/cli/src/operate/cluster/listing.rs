@@ -17,7 +17,8 @@ const FILE: &str = "closed-spaces.json";
 #[derive(Default, Serialize, Deserialize)]
 pub struct Listing {
     losses: BTreeSet<LossId>,
-    spaces: BTreeSet<SpaceId>,
+    /// Only those whose members could be checked. Up to 0.8.0, a field `spaces` had the others too.
+    checkable_spaces: BTreeSet<SpaceId>,
     /// Whether these were all the spaces that those losses had closed.
     is_complete: bool,
     unfinished: BTreeSet<(NodeIndex, bool)>,
@@ -30,10 +31,16 @@ fn unfinished(survey: &Survey) -> BTreeSet<(NodeIndex, bool)> {
 
 impl Listing {
     pub fn of(survey: &Survey) -> Self {
-        let (closure, spaces) = (survey.closure(), BTreeSet::from_iter(survey.closed_spaces().map(|space| space.id)));
+        let closure = survey.closure();
+        let spaces = BTreeSet::from_iter(survey.closed_spaces().filter(SpaceSummary::can_be_checked).map(|it| it.id));
         let is_settled = why_unsettled(survey).is_none() && survey.former_nodes().next().is_none();
         let is_complete = is_settled && closure.returned().all(|space| spaces.contains(&space));
-        Self { losses: closure.losses().collect(), spaces, is_complete, unfinished: unfinished(survey) }
+        Self {
+            losses: closure.losses().collect(),
+            checkable_spaces: spaces,
+            is_complete,
+            unfinished: unfinished(survey),
+        }
     }
 
     /// Notes that it has been shown. Whoever cannot write the folder cannot open the cluster from it either.
@@ -55,7 +62,7 @@ impl Listing {
     pub fn news(&self, survey: &Survey) -> Option<String> {
         let (closure, is_new) = (survey.closure(), |loss| !self.losses.contains(&loss));
         let (has_new_loss, is_same_closure) = (closure.losses().any(is_new), !closure.losses().all(is_new));
-        let is_listed = |space: &SpaceSummary| is_same_closure && self.spaces.contains(&space.id);
+        let is_listed = |space: &SpaceSummary| is_same_closure && self.checkable_spaces.contains(&space.id);
         let (listed, unlisted): (Vec<_>, Vec<_>) = survey.closed_spaces().partition(is_listed);
         // With no further loss, only the operator can have added to a complete list.
         let unlisted = unlisted.iter().filter(|_| has_new_loss || !self.is_complete);

@@ -8,6 +8,7 @@ mod reshape;
 mod status;
 mod up;
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -31,7 +32,8 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
         /// A node's address, as devices and peers reach it; give at least three. Nodes that can fail together
-        /// share a ZONE, and each space's three copies go to different zones where possible
+        /// share a ZONE, and each space's three copies go to different zones where possible. If one names a zone,
+        /// all must; `@` alone is a zone of its own
         #[arg(long = "node", value_name = "HOST:PORT[@ZONE]", required = true, num_args = 1..)]
         nodes: Vec<String>,
     },
@@ -56,7 +58,7 @@ pub enum Command {
     AddNode {
         #[command(flatten)]
         folder: Folder,
-        /// The new node's address, and its zone if it shares one
+        /// The new node's address and zone. In a cluster with zones it has to name one; `@` alone is a zone of its own
         #[arg(value_name = "HOST:PORT[@ZONE]")]
         address: String,
         #[command(flatten)]
@@ -144,6 +146,9 @@ pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
         (0..=NodeIndex::MAX).zip(places.iter().zip(&keys)).map(|(index, (place, key))| node_at(place, index, key.id()));
     let admin = generate_key();
     let map = ClusterMap::new(&admin, nodes.collect::<Result<_>>()?)?;
+    for place in places {
+        ensure_zone_is_meant(place, &map.nodes)?;
+    }
     let key_files = map.nodes.iter().map(|node| folder.node_key(node.index));
     for path in [folder.cluster_file(), folder.admin_key()].into_iter().chain(key_files) {
         ensure!(
@@ -166,6 +171,27 @@ pub fn admin_client(folder: &ClusterFolder) -> Result<Client> {
     );
     let map = read_cluster(&folder.cluster_file())?;
     Ok(Client::new(read_admin_key(&folder.admin_key(), &map)?, map))
+}
+
+/// A node whose zone is left out or misspelt counts as a zone by itself, so spaces would get two copies in its real one.
+fn ensure_zone_is_meant(place: &str, others: &[NodeInfo]) -> Result<()> {
+    let zones = BTreeSet::from_iter(others.iter().map(|node| node.zone.as_str()).filter(|zone| !zone.is_empty()));
+    let Some((_, zone)) = place.split_once('@') else {
+        ensure!(
+            zones.is_empty(),
+            bad_input(format!(
+                "the cluster has the zones {zones:?}, and {place} names none; give {place}@ZONE, or {place}@ if the node \
+                 shares a zone with no other"
+            ))
+        );
+        return Ok(());
+    };
+    let is_alike = |other: &&&str| other.trim().to_lowercase() == zone.trim().to_lowercase();
+    let is_settled = others.iter().any(|node| node.zone == zone && !place.starts_with(&format!("{}@", node.address)));
+    match zones.iter().filter(|other| **other != zone && !is_settled).find(is_alike) {
+        Some(other) => Err(bad_input(format!("{zone:?} and {other:?} would be two zones; spell them alike"))),
+        None => Ok(()),
+    }
 }
 
 fn node_at(place: &str, index: NodeIndex, id: instep_model::DeviceId) -> Result<NodeInfo> {

@@ -5,14 +5,15 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, DeviceId, NodeInfo, OWNERS};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::admin_client;
 use super::listing::Listing;
 use super::proposing::{LOOK_EVERY, Retirement, propose, watch};
-use crate::operate::survey::{Depth, Survey, ask};
+use super::reshape::numbers_in;
+use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::note;
 
 /// How long nodes get for the last steps of a start, or of a change of map.
@@ -30,11 +31,12 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     }
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
+        ensure_no_stray_node(folder, survey.require_newest()?)?;
         let map = begin_era(folder, &client, &survey).await?;
         let request = AdminRequest::Open(closure.losses().collect());
         let mut is_open = false;
-        for node in &map.nodes {
-            match ask(&client, node, &request).await {
+        for (node, reply) in ask_each(&client, map.nodes.iter(), &request).await {
+            match reply {
                 Ok(AdminReply::Status(status)) if status.closure.is_empty() => is_open = true,
                 Ok(AdminReply::Refused(why)) => bail!("node {} stays closed: {why}", node.index),
                 Ok(_) => bail!("more has been closed meanwhile; look at `instep cluster status`, and run this again"),
@@ -48,6 +50,22 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         }
     }
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
+}
+
+/// Nodes that were added after the backups know nothing of the restore. Cut off from it, they go on saving under their
+/// own map, and the opened cluster would lack what they confirm.
+fn ensure_no_stray_node(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> {
+    let mut known = numbers_in(folder)?;
+    known.extend(read_cluster(&folder.cluster_file())?.nodes.iter().map(|node| node.index));
+    let is_stray = |index: &NodeIndex| map.node(*index).is_none() && Retirement::of(folder, *index).is_none();
+    let strays = Vec::from_iter(known.into_iter().filter(is_stray));
+    ensure!(
+        strays.is_empty(),
+        "nothing was opened: this folder knows nodes {strays:?}, which are neither in the map nor retired. If they were \
+         added after the backups and still run, they save apart from the cluster. Let them reach the other nodes, or \
+         switch them off and run `instep cluster remove-node` for each"
+    );
+    Ok(())
 }
 
 /// A node is replaced if its key has leaked, and that key reads all that is saved while the map has it.
@@ -112,10 +130,8 @@ async fn settled(folder: &ClusterFolder, client: &Client, accept_loss: bool) -> 
 
 /// Has the nodes take what these former nodes offer. The next survey shows any that has not heard.
 async fn trust(client: &Client, survey: &Survey, former: BTreeSet<DeviceId>) {
-    for (node, _) in survey.nodes.values().filter(|(_, answer)| answer.is_ok()) {
-        for id in &former {
-            _ = ask(client, node, &AdminRequest::Trust(*id)).await;
-        }
+    for id in former {
+        ask_each(client, survey.answering(), &AdminRequest::Trust(id)).await;
     }
 }
 
@@ -137,8 +153,11 @@ pub fn why_unsettled(survey: &Survey) -> Option<String> {
         Some(format!("nodes {nodes:?} are still recovering"))
     } else if let Some(nodes) = those(|status| status.handing_over > 0) {
         Some(format!("nodes {nodes:?} are still handing over spaces that have moved since their backups"))
+    } else if survey.is_changing() {
+        Some("the map is still changing".into())
     } else {
-        survey.is_changing().then(|| "the map is still changing".into())
+        let space = survey.closed_spaces().find(|space| !space.can_be_checked())?;
+        Some(format!("{} cannot be checked until two of nodes {:?} serve it", space.label(), space.owners))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Handing the next map to the nodes, and watching them move to it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
 use instep_net::{Client, ClusterFolder, write_key};
 use instep_node::{AdminReply, AdminRequest, Status, Wait, WaitCause};
 
-use crate::operate::survey::{Depth, Survey, ask};
+use crate::operate::survey::{Depth, Survey, ask, ask_each};
 use crate::output::note;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -33,7 +34,8 @@ pub async fn take_turn(folder: &ClusterFolder) -> Result<fs::File> {
 }
 
 pub fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
-    let needs_it = |wait: &Wait| wait.peer == leaver && wait.cause != WaitCause::Acknowledgement;
+    let needs_it =
+        |wait: &Wait| wait.peer == leaver && !matches!(wait.cause, WaitCause::Acknowledgement | WaitCause::Vote);
     let is_waiting = |status: &&Status| status.waits.iter().any(needs_it) || status.only_holders.contains(&leaver);
     let waiting = survey.answers().map(|answer| &answer.status).filter(is_waiting);
     let waiting: Vec<_> = waiting.map(|status| status.index).collect();
@@ -42,9 +44,17 @@ pub fn ensure_spare(survey: &Survey, leaver: NodeIndex) -> Result<()> {
         "node {leaver} may be the only holder of a saved change, and nodes {waiting:?} wait for it; \
          bring it back until they are ready, or give --accept-loss to go on without it"
     );
+    let has_no_vote = |status: &&Status| status.waits.contains(&Wait { peer: leaver, cause: WaitCause::Vote });
+    let unheard = Vec::from_iter(survey.answers().map(|it| &it.status).filter(has_no_vote).map(|it| it.index));
+    ensure!(
+        unheard.is_empty(),
+        "nodes {unheard:?} have not heard from node {leaver} since they started, and cannot vote on a map before that; \
+         bring it back, or give --accept-loss to go on without it. They need none of its changes"
+    );
     Ok(())
 }
 
+/// Hands the proposal to every node that stays, since any one of them may be cut off from the rest, or lose its disk.
 /// The new node's key is on disk before any node hears of it, and is kept if any node may have.
 pub async fn propose(
     folder: &ClusterFolder,
@@ -57,18 +67,20 @@ pub async fn propose(
     if let Some((index, key)) = &newcomer {
         write_key(&folder.node_key(*index), key)?;
     }
-    let (mut refusal, mut all_refused) = (String::new(), true);
-    let is_staying =
-        |node: &&NodeInfo| leaver.is_none_or(|(index, _)| index != node.index) && survey.answer(node.index).is_some();
-    for node in survey.nodes.values().map(|(node, _)| node).filter(is_staying) {
-        match ask(client, node, request).await {
+    let (mut refusal, mut all_refused, mut is_taken) = (String::new(), true, false);
+    let is_staying = |node: &&NodeInfo| leaver.is_none_or(|(index, _)| index != node.index);
+    for (node, reply) in ask_each(client, survey.answering().filter(is_staying), request).await {
+        match reply {
             Ok(AdminReply::Refused(why)) => refusal += &format!("\n  node {}: {why}", node.index),
-            Ok(_) => return leaver.map_or(Ok(()), |(index, how)| how.note(folder, index)),
+            Ok(_) => is_taken = true,
             Err(error) => {
                 refusal += &format!("\n  node {}: {error}", node.index);
                 all_refused = false;
             }
         }
+    }
+    if is_taken {
+        return leaver.map_or(Ok(()), |(index, how)| how.note(folder, index));
     }
     if let Some((index, _)) = newcomer.filter(|_| all_refused) {
         fs::remove_file(folder.node_key(index))?;
@@ -103,7 +115,7 @@ impl Retirement {
         }
     }
 
-    fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
+    pub fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
         // A removal does not make a key safe that an earlier command may have replaced.
         if self == Self::Removed && Self::of(folder, index).is_some() {
             return Ok(());
@@ -121,6 +133,7 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
     let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let mut went_well_at = Instant::now();
+    let mut last_linked = BTreeMap::new();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
         let mut absent = leavers.iter().filter(|node| !accept_loss && survey.answer(node.index).is_none());
@@ -130,8 +143,18 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
             Ok(()) => went_well_at = Instant::now(),
         }
         let statuses = || survey.answers().map(|answer| &answer.status);
-        // One that is leaving may be cut off, and report an earlier stage for good.
-        let staying = statuses().filter(|status| leavers.iter().all(|leaver| leaver.index != status.index));
+        // One that is cut off reports an earlier stage for good, and the others go on without it.
+        let mut cut_off = Vec::new();
+        for status in statuses().filter(|status| target.node(status.index).is_some()) {
+            let linked_at = last_linked.entry(status.index).or_insert_with(Instant::now);
+            if status.peers.iter().any(|peer| peer.connected) {
+                *linked_at = Instant::now();
+            } else if linked_at.elapsed() >= STARTING {
+                cut_off.push(status.index);
+            }
+        }
+        let is_leaving = |status: &Status| leavers.iter().any(|leaver| leaver.index == status.index);
+        let staying = statuses().filter(|status| !is_leaving(status) && !cut_off.contains(&status.index));
         let moving: Vec<_> = staying.filter_map(|status| status.transition.as_ref()).collect();
         let arrived = statuses()
             .filter(|status| status.confirmed && status.map.version >= target.version && status.transition.is_none());
@@ -147,12 +170,21 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
                     "warning: nodes {down:?} do not answer, and their spaces lack a copy until they run"
                 ));
             }
+            if !cut_off.is_empty() {
+                note(format_args!("warning: nodes {cut_off:?} reach no other node, and take the map once they do"));
+            }
             return Ok(());
         }
         bar.set_length(moving.iter().map(|step| step.total_bytes).sum());
         bar.set_position(moving.iter().map(|step| step.done_bytes).sum());
         let step = if moving.iter().any(|step| step.sealed) { "finishing" } else { "copying" };
-        let message = if down.is_empty() { step.into() } else { format!("{step}; no answer from nodes {down:?}") };
+        let mut message = step.to_owned();
+        if !down.is_empty() {
+            message += &format!("; no answer from nodes {down:?}");
+        }
+        if !cut_off.is_empty() {
+            message += &format!("; nodes {cut_off:?} reach no other node");
+        }
         if bar.is_hidden() && bar.message() != message {
             note(format_args!("{message}"));
         }

@@ -3,22 +3,23 @@
 //! A command only proposes the next map; the nodes move the data by themselves. It keeps no record of its own progress:
 //! run again, it finds a map that does what was asked, chosen or only proposed, and goes back to watching.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use instep_api::Code;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
 use instep_node::AdminRequest;
 
 use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_spare, propose, take_turn, watch};
-use super::{admin_client, node_at};
+use super::{admin_client, ensure_zone_is_meant, node_at};
 use crate::exit::{bad_input, failure};
 use crate::operate::node::last_cluster_file;
 use crate::operate::signals::StopSignals;
-use crate::operate::survey::{Depth, Survey, ask};
+use crate::operate::survey::{Answer, Depth, Survey, ask_each};
 use crate::output::note;
 
 /// How long a proposal has to be the only one before `--no-wait` leaves it to the nodes. Later commands wait behind it.
@@ -141,6 +142,7 @@ impl Command<'_> {
             return Ok(Some(newest.clone()));
         }
         let proposals = survey.proposals();
+        self.pass_on(survey, &proposals).await;
         let is_announced = |map: &ClusterMap| self.announced.as_ref().is_some_and(|(it, _)| it == map);
         let (target, newcomer) = match proposals.iter().copied().find(|map| self.reshape.is_done_in(map)) {
             Some(own) if is_announced(own) => {
@@ -166,12 +168,23 @@ impl Command<'_> {
         Ok(None)
     }
 
+    /// Hands proposals to the nodes that lack them. Those that have one may be cut off, and all later ones wait behind it.
+    async fn pass_on(&self, survey: &Survey, proposals: &[&ClusterMap]) {
+        for map in proposals {
+            let lacks_it = |node: &&NodeInfo| {
+                let is_behind = |answer: &Answer| !answer.status.proposals.contains(map);
+                map.node(node.index).is_some() && survey.answer(node.index).is_some_and(is_behind)
+            };
+            let is_own = self.reshape.is_done_in(map);
+            let request = if is_own { self.request(map) } else { AdminRequest::Propose((*map).clone()) };
+            ask_each(self.client, survey.answering().filter(lacks_it), &request).await;
+        }
+    }
+
     /// Accepts the loss of the node that was named, and of no other. It is enough that one node hears.
     async fn give_up_if_asked(&self, survey: &Survey) {
         if let Some(leaver) = self.reshape.leaver().filter(|_| self.accept_loss) {
-            for (node, _) in survey.nodes.values().filter(|(_, answer)| answer.is_ok()) {
-                _ = ask(self.client, node, &AdminRequest::GiveUp(leaver)).await;
-            }
+            ask_each(self.client, survey.answering(), &AdminRequest::GiveUp(leaver)).await;
         }
     }
 
@@ -185,8 +198,9 @@ impl Command<'_> {
             note("That address is already in the map.");
             return Ok(());
         };
+        let file = read_cluster(&self.folder.cluster_file())?;
         ensure!(
-            index < unused_index(self.folder, newest)?,
+            index < unused_index(self.folder, newest)?.max(unused_index(self.folder, &file)?),
             failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
         );
         // With an address, the map shows whether a node has taken its place.
@@ -201,6 +215,14 @@ impl Command<'_> {
             note(format_args!("warning: {state}"));
         } else {
             note(format_args!("Node {index} is already out of the map."));
+        }
+        // A restore has undone its addition. One that has called with a backup may instead have been replaced.
+        if !survey.closure().is_empty()
+            && let Some((index, how)) = self.reshape.retires().filter(|_| !lacks_successor)
+            && Retirement::of(self.folder, index).is_none()
+            && survey.former_nodes().all(|node| node.index != index)
+        {
+            how.note(self.folder, index)?;
         }
         if survey.is_changing() {
             let retires = self.reshape.retires().filter(|_| !lacks_successor);
@@ -228,6 +250,7 @@ impl Command<'_> {
             let (key, file) = (generate_key(), read_cluster(&self.folder.cluster_file())?);
             let index = unused_index(self.folder, newest)?.max(unused_index(self.folder, &file)?);
             let node = node_at(&place, index, key.id())?;
+            ensure_zone_is_meant(&place, &nodes).context("nothing was changed")?;
             if let Some(there) = nodes.iter().find(|other| other.address == node.address) {
                 return Err(bad_input(format!("{} is the address of node {}", there.address, there.index)));
             }
@@ -300,26 +323,42 @@ async fn survey_if_spare(client: &Client, leaver: NodeIndex, mut survey: Survey)
     }
 }
 
-/// A node that is down may come back without a change that it shared with `leaver` alone.
+/// A node that is down may come back without a change that it shared with `leaver` alone. And whatever two nodes share,
+/// a change of map does not end without both.
 fn ensure_others_answer(survey: &Survey, leaver: NodeIndex) -> Result<()> {
     let in_force = survey.in_force().into_iter().flat_map(|map| &map.nodes);
     let (leavers, others): (Vec<_>, Vec<_>) =
         in_force.map(|node| node.index).filter(|node| survey.answer(*node).is_none()).partition(|node| *node == leaver);
+    if leavers.is_empty() || others.is_empty() {
+        return Ok(());
+    }
+    let may_share = |node: &NodeIndex| {
+        survey.is_changing() || survey.in_force().is_some_and(|map| map.may_share_a_space(leaver, *node))
+    };
+    let co_owners = Vec::from_iter(others.iter().copied().filter(may_share));
     ensure!(
-        leavers.is_empty() || others.is_empty(),
-        "node {leaver} may be the only holder of a saved change, since nodes {others:?} do not answer either; \
+        co_owners.is_empty(),
+        "node {leaver} may be the only holder of a saved change, since nodes {co_owners:?} do not answer either; \
          start them first, or give --accept-loss to go on without it"
     );
-    Ok(())
+    bail!(
+        "a change of map goes on without one node at most, and nodes {others:?} do not answer either; they share no \
+         space with node {leaver}, so start them first, on empty folders if need be"
+    )
 }
 
 /// One more than any number in the map, or in the name of a key file or a removal mark.
 pub fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
-    let mut highest = map.nodes.iter().map(|node| node.index).max();
-    for entry in fs::read_dir(&folder.0)? {
-        let name = entry?.file_name();
-        highest =
-            highest.max(name.to_str().and_then(|name| name.strip_prefix("node-")?.split_once('.')?.0.parse().ok()));
-    }
+    let highest = map.nodes.iter().map(|node| node.index).chain(numbers_in(folder)?).max();
     highest.and_then(|index| index.checked_add(1)).context("no node number is left")
+}
+
+/// The nodes that have a file in the folder.
+pub fn numbers_in(folder: &ClusterFolder) -> Result<BTreeSet<NodeIndex>> {
+    let number = |name: &str| name.strip_prefix("node-")?.split_once('.')?.0.parse::<NodeIndex>().ok();
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(&folder.0)? {
+        numbers.extend(entry?.file_name().to_str().and_then(number));
+    }
+    Ok(numbers)
 }

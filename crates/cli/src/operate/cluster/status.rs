@@ -13,16 +13,18 @@ use serde::Serialize;
 
 use super::{Folder, admin_client, listing::Listing, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::survey::{Depth, SpaceSummary, Survey};
+use crate::output::plain;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// The table lists this many spaces; JSON has all.
+/// The table lists this many spaces of each kind, but for the closed ones; JSON has all.
 const LISTED_SPACES: usize = 20;
 
 #[derive(Args)]
 pub struct Show {
     #[command(flatten)]
     folder: Folder,
-    /// Wait this long for the cluster to be healthy, and fail if it is not (0 checks once)
+    /// Wait this long for the cluster to be healthy, and fail if it is not (0 checks once). It fails as soon as all
+    /// that is left to do is `instep cluster open`
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     /// Stop counting the large payloads that no owner has now against the cluster's health. That is kept in the
@@ -36,8 +38,11 @@ pub struct Show {
 
 #[derive(Serialize)]
 struct Report {
-    /// Every node is ready and has room, every space has three current copies, payloads included, and the map is not changing.
+    /// The cluster is sound, and nothing is closed.
     healthy: bool,
+    /// Every node is ready and can store payloads, every space has three current copies, and the map is not changing.
+    #[serde(skip)]
+    is_sound: bool,
     map_version: u64,
     moving_to_version: Option<u64>,
     nodes: Vec<NodeRow>,
@@ -65,6 +70,8 @@ struct NodeRow {
     ready: bool,
     /// A large payload waits for room on its disk.
     lacks_room: bool,
+    /// Why else it cannot store some.
+    payload_error: Option<String>,
     state: String,
     /// The absent nodes that it has no need of at its next start.
     can_restart_without: Vec<NodeIndex>,
@@ -92,7 +99,7 @@ pub async fn run(show: Show) -> Result<()> {
     let (report, listing) = loop {
         // The folder is read afresh, because `cluster up` may still be writing it.
         let report = look().await;
-        if report.as_ref().is_ok_and(|(report, _)| report.healthy) || Instant::now() >= deadline {
+        if report.as_ref().is_ok_and(|(report, _)| report.is_sound) || Instant::now() >= deadline {
             break report?;
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -103,7 +110,8 @@ pub async fn run(show: Show) -> Result<()> {
         report.print(&mut io::stdout().lock())?;
     }
     listing.keep(&show.folder.files());
-    ensure!(report.healthy || show.wait.is_none(), "the cluster is not healthy");
+    let cause = if report.closed { ": spaces are closed to devices until `instep cluster open`" } else { "" };
+    ensure!(report.healthy || show.wait.is_none(), "the cluster is not healthy{cause}");
     Ok(())
 }
 
@@ -126,11 +134,12 @@ impl Report {
         spaces_lacking_a_copy.iter_mut().for_each(|space| accepted.excuse(space));
         spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
         let (closed, closed_spaces) = (!survey.closure().is_empty(), survey.closed_spaces());
-        let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(|space| space.servers >= OWNERS - 1);
-        let healthy = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(NodeRow::is_sound);
+        let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(SpaceSummary::can_be_checked);
+        let is_sound = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(NodeRow::is_sound);
         let moving_to_version = changing.then_some(newest.version);
         Ok(Self {
-            healthy,
+            healthy: is_sound && !closed,
+            is_sound,
             map_version: map.version,
             moving_to_version,
             nodes,
@@ -159,7 +168,7 @@ impl Report {
         table.flush()?;
         let moving = self.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
         let short = &self.spaces_lacking_a_copy;
-        let verdict = match self.healthy {
+        let verdict = match self.is_sound {
             true if !self.closed => "healthy",
             true => "closed to devices",
             false => "not healthy",
@@ -190,7 +199,10 @@ impl Report {
                 out,
                 "\nTwo or more nodes were restored or have lost data together. These spaces admit no device:"
             )?;
-            list(out, &self.closed_spaces, |space| format!("has {} objects", space.objects))?;
+            // `open` takes each of them as seen.
+            for space in &self.closed_spaces {
+                writeln!(out, "  {} has {} objects", space.label(), space.objects)?;
+            }
             list(out, &self.closed_spaces_recovering, |_| "cannot be checked until its owners have recovered".into())?;
             if let Some(why) = &self.cannot_open {
                 writeln!(out, "There may be more, and none can be opened yet: {why}.")?;
@@ -219,6 +231,7 @@ fn describe(lack: Lack) -> &'static str {
         Lack::Confirmation => "has yet to catch up with its co-owners",
         Lack::Changes => "is behind",
         Lack::Payloads => "is fetching large payloads",
+        Lack::Storage => "cannot store large payloads",
         Lack::Room => "has no room for large payloads",
         Lack::LostPayloads => "lacks large payloads that no owner has, until a device brings them",
     }
@@ -236,7 +249,7 @@ fn list(out: &mut impl Write, spaces: &[SpaceSummary], state: impl Fn(&SpaceSumm
 
 impl NodeRow {
     fn is_sound(&self) -> bool {
-        self.ready && !self.lacks_room && self.damaged_trees == Some(0)
+        self.ready && !self.lacks_room && self.payload_error.is_none() && self.damaged_trees == Some(0)
     }
 
     fn answered(self, status: &Status) -> Self {
@@ -252,6 +265,9 @@ impl NodeRow {
         }
         if status.lacks_room {
             state += ", no room for large payloads";
+        }
+        if let Some(error) = &status.payload_error {
+            state += &format!(", cannot store large payloads: {}", plain(error));
         }
         for twin in status.peers.iter().filter(|peer| peer.has_twin) {
             state += &format!(", has turned away a second process with the key of node {}", twin.index);
@@ -274,6 +290,7 @@ impl NodeRow {
         Self {
             up: true,
             lacks_room: status.lacks_room,
+            payload_error: status.payload_error.clone(),
             ready: status.ready && !status.storage_full,
             state,
             can_restart_without: status.can_restart_without.clone(),

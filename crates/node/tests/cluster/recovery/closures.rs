@@ -47,7 +47,7 @@ impl Cluster {
     pub(super) fn assert_closed(&mut self, space: SpaceId) {
         let change = [self.client.create(&writer(), space, 10)];
         for node in self.owners(space) {
-            assert_eq!(self.read(node, space), Err(End::Unavailable));
+            assert_eq!(self.read(node, space), Err(End::Closed));
             assert_eq!(self.decide(node, space, &change), [Verdict::Unavailable]);
         }
     }
@@ -640,7 +640,7 @@ fn the_nodes_of_a_lost_map_leave_a_restored_cluster_that_has_begun_an_era() {
 }
 
 /// Four nodes, of which the first two share a zone, and so no space.
-pub(super) fn with_two_in_one_zone() -> Cluster {
+pub(crate) fn with_two_in_one_zone() -> Cluster {
     let mut cluster = Cluster::cold(4, 0);
     let zoned = |node: usize| NodeInfo { zone: ["east", "east", "west", ""][node].into(), ..info(node) };
     cluster.map = ClusterMap::new(&admin(), (0..4).map(zoned).collect()).unwrap();
