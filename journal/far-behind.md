@@ -19,8 +19,8 @@ In the second run the one writer offered more than was saved, and the median sav
 `targets/owner-away.toml`, the full size, has not been run. Its digest costs at most one pass over the giver's stubs, whatever the absence. A wiped
 owner's [took 1.2 s](copying.md#under-writes-and-over-a-network) for 3M objects on one machine, and 4.6 s between three, with the roots, which are left out here.
 
-What the digest stands for: the node has the changed entries in a file, and the rest in its index. But it takes the sums from the giver, as a wiped owner does, and does not add
-them up again. Nothing reads that file yet. It is the input that the merge below needs.
+What the digest stands for: the node has the changed entries in a file, and the rest in its index. But it took the sums from the giver, as a wiped owner did, and did not add
+them up again. Both now [compute the digest](bugs/far-behind-node-reports-a-copied-digest.md), and the file is gone.
 
 | option | why not |
 |---|---|

@@ -36,7 +36,7 @@ mod verify;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use copy::{Build, Built, Export, Import, Installed, Mark, Pace, Records, Shown, Taken};
+pub use copy::{Baseline, Build, Built, Export, Import, Installed, Mark, Pace, Records, Shown, Taken, Tally};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout};

@@ -1,8 +1,8 @@
 //! An owner that is far behind takes the heads that it has missed first, while its streams bring the records.
 //!
 //! Replaying a long absence takes as long as the absence was busy, and the promise of identical digests cannot wait for
-//! that. So the node begins a copy that never proceeds past the index, and reports that digest until its own index has
-//! caught up. It is only reported: no vote, acknowledgement or answer looks at it, and none of it enters the store.
+//! that. So the node begins a copy that never proceeds past the index, and computes the digest of its own heads with those
+//! that come. Until its index has caught up, that digest is only reported: no vote, acknowledgement or answer looks at it, and none of it enters the store.
 //!
 //! The giver offers the spaces in which it is current, and the taker asks for each of one giver. So it also learns of
 //! spaces that were made while it was away.
@@ -27,6 +27,9 @@ use crate::{
 /// The pause before a giver is tried again. It doubles each time, up to the second.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+
+/// How many spaces one turn asks for, since it notes what the index has of each of their types.
+const ASKED_AT_ONCE: usize = 32;
 
 /// A stream whose answers take this long counts as far behind, however few bytes it has left.
 const LONGEST_LAG: Duration = Duration::from_secs(5);
@@ -110,6 +113,8 @@ pub(super) struct HeadsFirst {
     givers: BTreeMap<u64, Giver>,
     /// For each far peer whose transfer has ended: when to begin the next, and the pause until then.
     pauses: BTreeMap<NodeIndex, (Now, Duration)>,
+    /// The far peers whose changed heads have not added up with the own. They are asked for all of theirs.
+    in_full: BTreeSet<NodeIndex>,
     asked: BTreeMap<SpaceId, Asked>,
     has_news: bool,
 }
@@ -158,7 +163,9 @@ impl HeadsFirst {
     }
 
     pub fn began(&mut self, shared: &Shared, peers: &Peers, peer: NodeIndex, number: u64) {
-        let since = peers.followers.get(&(peer, Lane::Kept)).and_then(|follower| follower.marks.latest());
+        // What the disk has yet to take may never reach the index.
+        let follower = peers.followers.get(&(peer, Lane::Kept)).filter(|_| !self.in_full.contains(&peer));
+        let since = follower.and_then(|follower| follower.marks.at(shared.log.synced()));
         self.givers.insert(number, Giver { peer, since, own_end: shared.log.end(), offered: Vec::new() });
     }
 
@@ -171,6 +178,11 @@ impl HeadsFirst {
         if let Some(asked) = self.asked.get_mut(&shown.space).filter(|asked| asked.number == number) {
             asked.shown = Some(shown);
         }
+    }
+
+    /// Has the next transfer from the same giver rely on nothing that is here.
+    pub fn want_every_head(&mut self, number: u64) {
+        self.in_full.extend(self.givers.get(&number).map(|giver| giver.peer));
     }
 
     pub fn ended(&mut self, number: u64, now: Now) {
@@ -188,6 +200,7 @@ impl HeadsFirst {
         let far: BTreeSet<_> =
             peers.followers.values().filter(|it| is_far(shared, peers, it)).map(|it| it.peer).collect();
         self.pauses.retain(|peer, _| far.contains(peer));
+        self.in_full.retain(|peer| far.contains(peer));
         self.hand_over(shared, peers);
         let mut steps = self.ask(shared, peers, &far);
         let is_due = |peer: &NodeIndex| {
@@ -222,7 +235,9 @@ impl HeadsFirst {
                     && is_behind(shared, peers, &place)
                     && !peers.sources(shared.me(), &place).any(is_withheld)
             };
-            let spaces: Vec<_> = giver.offered.iter().copied().filter(|_| has_own).filter(is_wanted).collect();
+            let spaces: Vec<_> =
+                giver.offered.iter().copied().filter(|_| has_own).filter(is_wanted).take(ASKED_AT_ONCE).collect();
+            self.has_news |= spaces.len() == ASKED_AT_ONCE;
             self.asked.extend(spaces.iter().map(|space| (*space, Asked { number, ..Asked::default() })));
             let is_in_use = self.asked.values().any(|asked| asked.number == number && !asked.is_handed_over);
             if !spaces.is_empty() {

@@ -9,7 +9,7 @@ use std::{
 use instep_disk::{Disk, Job};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
-use instep_store::{Error, Shown};
+use instep_store::{Error, Shown, Tally};
 use instep_wire::ConnId;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     heads_first::{HeadsFirst, Step},
     last_shown::LastShown,
     sources::{Class, Sources},
-    transfer::{Transfer, Work},
+    transfer::{Sink, Transfer, Work},
 };
 use crate::{
     Output,
@@ -57,7 +57,7 @@ pub(crate) struct Taking {
 enum Failure {
     /// The link or the own disk failed.
     Broken,
-    /// The giver cannot read all of it.
+    /// The giver cannot read all of it, or what came does not add up.
     Refused,
 }
 
@@ -167,6 +167,9 @@ impl Taking {
         for space in &transfer.spaces {
             self.sources.failed(*space, transfer.source, failure == Failure::Refused, shared.now);
         }
+        if failure == Failure::Refused {
+            self.heads_first.want_every_head(number);
+        }
         self.end(shared, number);
     }
 
@@ -240,13 +243,25 @@ impl Taking {
         for step in self.heads_first.plan(shared, peers, beat) {
             match step {
                 Step::Begin(giver) => self.begin_heads(shared, peers, giver),
-                Step::Ask(number, spaces) => {
-                    let conn = self.transfers.get(&number).and_then(|transfer| transfer.conn);
-                    conn.into_iter().for_each(|conn| shared.send(conn, &Message::Copy(Note::Asks(spaces.clone()))));
-                }
+                Step::Ask(number, spaces) => self.ask_for_heads(shared, number, spaces),
                 Step::End(number) => self.end(shared, number),
             }
         }
+    }
+
+    fn ask_for_heads(&mut self, shared: &mut Shared, number: u64, spaces: Vec<SpaceId>) {
+        let Some(transfer) = self.transfers.get_mut(&number) else { return };
+        let Some(conn) = transfer.conn else { return };
+        // Without a cursor the giver lists every tree, and nothing of the own index counts.
+        if self.heads_first.since(number).flatten().is_some() {
+            for &space in &spaces {
+                match shared.log.store.baseline(space) {
+                    Ok(baseline) => transfer.baselines.push(baseline),
+                    Err(_) => return self.fail(shared, number, Failure::Refused),
+                }
+            }
+        }
+        shared.send(conn, &Message::Copy(Note::Asks(spaces)));
     }
 
     fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Peers, giver: NodeIndex) {
@@ -254,7 +269,7 @@ impl Taking {
         let (number, now) = (self.last_number, shared.now);
         self.heads_first.began(shared, peers, giver, number);
         tracing::info!(giver, "far behind; taking heads ahead of the records");
-        self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), shared.log.store.import_heads(number), now));
+        self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), Sink::Heads(Tally::default()), now));
         peers.dial_for(shared, giver, Dial::Copy(number));
     }
 
@@ -280,7 +295,7 @@ impl Taking {
         match shared.log.store.import(number, spaces.iter().copied().collect()) {
             Ok(import) => {
                 tracing::info!(source, spaces = spaces.len(), "copying spaces");
-                self.transfers.insert(number, Transfer::new(source, class, spaces, import, now));
+                self.transfers.insert(number, Transfer::new(source, class, spaces, Sink::Copy(import.into()), now));
                 peers.dial_for(shared, source, Dial::Copy(number));
             }
             Err(error) => {

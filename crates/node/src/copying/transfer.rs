@@ -6,7 +6,7 @@ use bytes::Bytes;
 use instep_disk::{Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Files;
-use instep_store::{Build, Built, Import, Records, Result, Shown, Taken};
+use instep_store::{Baseline, Build, Built, Import, Records, Result, Shown, Taken, Tally};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
@@ -30,6 +30,8 @@ pub(super) struct Transfer {
     /// When the giver was told to send the records.
     pub proceeds_since: Option<Now>,
     pub work: Work,
+    /// For heads alone: what the own index had of the spaces that were asked for since the last job began.
+    pub baselines: Vec<Baseline>,
     pieces: Queue<Bytes>,
     records: Writes<Records>,
     payloads: Writes<Bytes>,
@@ -41,12 +43,27 @@ pub(super) struct Transfer {
 
 #[derive(Default)]
 pub(super) enum Work {
-    Waiting(Box<Import>),
-    Taking(Ticket<(Box<Import>, Result<AllTaken>)>),
+    Waiting(Sink),
+    Taking(Ticket<(Sink, Result<AllTaken>)>),
     Building(Build),
     Built(Built),
     #[default]
     Over,
+}
+
+/// What the pieces go into.
+pub(super) enum Sink {
+    Copy(Box<Import>),
+    Heads(Tally),
+}
+
+impl Sink {
+    fn take(&mut self, piece: &Bytes) -> Result<Taken> {
+        match self {
+            Self::Copy(import) => import.take(piece),
+            Self::Heads(tally) => Ok(Taken { shown: tally.take(piece)?, records: None }),
+        }
+    }
 }
 
 /// Something, and the length of the piece that it came in.
@@ -99,7 +116,7 @@ impl<T: Send + 'static> Writes<T> {
 }
 
 impl Transfer {
-    pub fn new(source: NodeIndex, class: Class, spaces: Vec<SpaceId>, import: Import, now: Now) -> Self {
+    pub fn new(source: NodeIndex, class: Class, spaces: Vec<SpaceId>, sink: Sink, now: Now) -> Self {
         Self {
             source,
             class,
@@ -108,7 +125,8 @@ impl Transfer {
             heard: now,
             proceeds_since: None,
             covers: None,
-            work: Work::Waiting(import.into()),
+            work: Work::Waiting(sink),
+            baselines: Vec::new(),
             pieces: Queue(VecDeque::new()),
             records: Writes::new(),
             payloads: Writes::new(),
@@ -149,7 +167,7 @@ impl Transfer {
     ) -> Result<()> {
         let written_before = self.written_bytes;
         if let Work::Taking(ticket) = &self.work
-            && let Some((import, all)) = ticket.take()
+            && let Some((sink, all)) = ticket.take()
         {
             for (taken, bytes) in all? {
                 taken.shown.into_iter().for_each(&mut *shown);
@@ -158,7 +176,7 @@ impl Transfer {
                     None => self.written_bytes += bytes,
                 }
             }
-            self.work = Work::Waiting(import);
+            self.work = Work::Waiting(sink);
         }
         let files = files.clone();
         self.written_bytes += self.records.advance(shared, |all| all.into_iter().try_for_each(Records::write))?;
@@ -167,8 +185,8 @@ impl Transfer {
             shared.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
         }
         self.work = match std::mem::take(&mut self.work) {
-            Work::Waiting(import) if !self.pieces.0.is_empty() => self.take_pieces(shared, import),
-            Work::Waiting(import) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
+            Work::Waiting(sink) if !self.pieces.0.is_empty() => self.take_pieces(shared, sink),
+            Work::Waiting(Sink::Copy(import)) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
                 let (build, jobs) = shared.log.store.build(*import)?;
                 shared.outputs.extend(jobs.into_iter().map(Output::Job));
                 Work::Building(build)
@@ -179,11 +197,16 @@ impl Transfer {
         Ok(())
     }
 
-    fn take_pieces(&mut self, shared: &mut Shared, mut import: Box<Import>) -> Work {
+    fn take_pieces(&mut self, shared: &mut Shared, mut sink: Sink) -> Work {
+        if let Sink::Heads(tally) = &mut sink {
+            for baseline in self.baselines.drain(..) {
+                tally.start_from(baseline);
+            }
+        }
         let pieces = self.pieces.take(TAKEN_BYTES);
         let (job, ticket) = Job::new("take a copy", move || {
-            let taken = pieces.into_iter().map(|(piece, bytes)| Ok((import.take(&piece)?, bytes))).collect();
-            (import, taken)
+            let taken = pieces.into_iter().map(|(piece, bytes)| Ok((sink.take(&piece)?, bytes))).collect();
+            (sink, taken)
         });
         shared.outputs.push_back(Output::Job(job));
         Work::Taking(ticket)

@@ -213,3 +213,24 @@ fn on_a_full_disk_its_digest_follows_the_space_and_outlasts_a_restart() {
     assert_eq!(reported(&world, c, space), reported(&world, a, space));
     world.settle();
 }
+
+/// The giver's sums only check the result. If it were wrong, the node would go on to ask for every head, 66 bytes each.
+#[test]
+fn it_computes_its_digest_from_its_own_heads_and_only_those_that_have_changed() {
+    let (mut world, space, [a, b, c], writer) = space_with_writer(9);
+    let objects = fill(&mut world, writer, "order", 1500, None);
+    world.settle();
+    // Its ledger gets the cursors.
+    world.run_for(secs(2));
+    world.crash(c, Crash::Kill);
+    for &object in &objects[..20] {
+        world.edit(writer, object);
+    }
+    write_much(&mut world, writer, [a, b]);
+    let before = world.wire_bytes(c);
+    world.start(c);
+    wait_for_digest(&mut world, space, c, a);
+    let moved = world.wire_bytes(c) - before;
+    assert!(moved < 60_000 && !is_serving(&world, c, space), "{moved} bytes");
+    let_it_catch_up(&mut world, space, [a, b, c]);
+}

@@ -11,13 +11,13 @@ use std::{
 use bytes::Bytes;
 use instep_disk::File;
 use instep_model::{
-    Digest, SetHash, SpaceId, TreeId, TypeName,
+    SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
 
 use super::{
-    CHANGED, DRAFTS, ENTRIES, Item, LONG, Label, RECORDS, SHOWN, SUMMARY,
-    draft::{Draft, Expendable, Span},
+    DRAFTS, Item, Label, Part, Shown, Tally,
+    draft::{Draft, Span},
     histories::{Histories, Moved},
     long::{LongHistories, TypeKey},
     varint_bytes,
@@ -25,10 +25,9 @@ use super::{
 use crate::{
     Error, Offset, Result, Store,
     folder::Folder,
-    index::{TableId, counted},
+    index::TableId,
     log::{HEADER_BYTES, put_record},
     plausible,
-    record::read_type,
 };
 
 /// The records are synced each time that they have grown by this much, or one fsync would hold up the log's.
@@ -41,8 +40,8 @@ const LANDMARK_BYTES: u64 = 128 << 10;
 pub struct Import {
     pub(super) folder: Folder,
     pub(super) dir: String,
-    /// `None` if it is of heads alone, whose spaces are named as it goes.
-    spaces: Option<BTreeSet<SpaceId>>,
+    spaces: BTreeSet<SpaceId>,
+    pub(super) tally: Tally,
     pub(super) types: BTreeMap<SpaceId, BTreeMap<TypeName, Staged>>,
     type_count: usize,
     pub(super) entries: Draft,
@@ -65,19 +64,6 @@ pub(super) struct Staged {
     pub key: TypeKey,
     pub entries: Vec<Span>,
     pub changed: Vec<Span>,
-    pub trees: u64,
-    pub hash: SetHash,
-}
-
-/// A space whose heads have all arrived, as they were at one instant on the exporter.
-#[derive(Debug, Clone, Copy)]
-pub struct Shown {
-    /// The space.
-    pub space: SpaceId,
-    /// The digest of those heads.
-    pub digest: Digest,
-    /// Its trees, without that of its members.
-    pub objects: u64,
 }
 
 /// What a piece came to.
@@ -141,44 +127,22 @@ impl Store {
     pub fn import(&self, number: u64, spaces: BTreeSet<SpaceId>) -> Result<Import> {
         let create = |name: &str| self.index.folder.disk.create(&format!("{DRAFTS}/{number}/{name}"));
         let runs = TableId::ALL.iter().map(|table| create(&format!("run-{}", *table as u8)));
-        let (runs, entries, records) = (runs.collect::<io::Result<_>>()?, create("entries")?, create("records")?);
-        Ok(self.import_into(number, Some(spaces), [entries, records], runs))
-    }
-
-    /// [`Store::import`] for what [`Store::export_heads`] gives. It is never built. A digest must not wait for room, so
-    /// the entries that the disk does not take are left out.
-    pub fn import_heads(&self, number: u64) -> Import {
-        let disk = &self.index.folder.disk;
-        let entries = (disk.room().spare_bytes() > 0).then(|| disk.create(&format!("{DRAFTS}/{number}/entries")));
-        let files = [entries.and_then(io::Result::ok), None].map(|file| Arc::new(Expendable(file)) as _);
-        self.import_into(number, None, files, Vec::new())
-    }
-
-    fn import_into(
-        &self,
-        number: u64,
-        spaces: Option<BTreeSet<SpaceId>>,
-        files: [Arc<dyn File>; 2],
-        runs: Vec<Arc<dyn File>>,
-    ) -> Import {
-        let (folder, dir) = (self.index.folder.clone(), format!("{DRAFTS}/{number}"));
-        let [entries, records] = files.map(|file| Draft { file, len: 0 });
-        let (types, type_count, histories, long, next_from, payloads, landmarks) = Default::default();
-        Import {
-            folder,
-            dir,
+        Ok(Import {
+            folder: self.index.folder.clone(),
+            dir: format!("{DRAFTS}/{number}"),
             spaces,
-            types,
-            type_count,
-            entries,
-            records,
-            runs,
-            histories,
-            long,
-            next_from,
-            payloads,
-            landmarks,
-        }
+            tally: Tally::default(),
+            types: BTreeMap::new(),
+            type_count: 0,
+            runs: runs.collect::<io::Result<_>>()?,
+            entries: Draft { file: create("entries")?, len: 0 },
+            records: Draft { file: create("records")?, len: 0 },
+            histories: Histories::default(),
+            long: LongHistories::default(),
+            next_from: 0,
+            payloads: Vec::new(),
+            landmarks: Vec::new(),
+        })
     }
 
     /// Deletes what is left of a copy. Its bytes are freed once no job has its files open.
@@ -191,39 +155,41 @@ impl Store {
 impl Import {
     /// Takes the next piece, without its mark. After an error the copy is of no use.
     pub fn take(&mut self, piece: &Bytes) -> Result<Taken> {
-        let (input, mut taken) = (&mut Reader::new(piece), Taken::default());
-        while !input.is_empty() {
-            match input.byte()? {
-                RECORDS => {
-                    taken.records = Some(self.place_records(piece.slice_ref(input.rest()))?);
-                    break;
+        let mut taken = Taken::default();
+        for part in Part::all_in(piece) {
+            let part = part?;
+            taken.shown.extend(self.tally.add(&part)?);
+            match part {
+                Part::Records(sent) => taken.records = Some(self.place_records(piece.slice_ref(sent))?),
+                Part::Entries { space, ty, items } => {
+                    let span = self.entries.append(items)?;
+                    self.staged_mut(space, ty)?.entries.push(span);
                 }
-                SHOWN => taken.shown.push(self.shown(SpaceId(input.array()?))),
-                kind @ (ENTRIES | CHANGED | SUMMARY | LONG) => self.take_of_type(kind, input)?,
-                _ => return Err(Error::Invalid("a copy has an item of an unknown kind")),
+                Part::Changed { space, ty, items } => {
+                    let span = self.entries.append(items)?;
+                    self.staged_mut(space, ty)?.changed.push(span);
+                }
+                Part::Long { space, ty, ids } => {
+                    let key = self.staged_mut(space, ty)?.key;
+                    for id in ids.as_chunks().0 {
+                        self.long.expect(key, TreeId(*id));
+                    }
+                }
+                Part::Summary { space, ty, .. } => _ = self.staged_mut(space, ty)?,
+                Part::Shown(_) => {}
             }
         }
         Ok(taken)
     }
 
-    fn take_of_type(&mut self, kind: u8, input: &mut Reader<'_>) -> Result<()> {
-        let (space, ty) = read_type(input)?;
-        if self.spaces.as_ref().is_some_and(|spaces| !spaces.contains(&space)) {
+    fn staged_mut(&mut self, space: SpaceId, ty: TypeName) -> Result<&mut Staged> {
+        if !self.spaces.contains(&space) {
             return Err(Error::Invalid("a copy has a space that was not asked for"));
         }
-        let staged = self.types.entry(space).or_default().entry(ty).or_insert_with(|| {
+        Ok(self.types.entry(space).or_default().entry(ty).or_insert_with(|| {
             self.type_count += 1;
             Staged { key: self.type_count, ..Staged::default() }
-        });
-        match kind {
-            SUMMARY => {
-                (staged.trees, staged.hash) = (plausible(input.varint()?)?, SetHash::from_bytes(&input.array()?))
-            }
-            LONG => counted(input)?.as_chunks().0.iter().for_each(|id| self.long.expect(staged.key, TreeId(*id))),
-            ENTRIES => staged.entries.push(self.entries.append(counted(input)?)?),
-            _ => staged.changed.push(self.entries.append(counted(input)?)?),
-        }
-        Ok(())
+        }))
     }
 
     fn place_records(&mut self, sent: Bytes) -> Result<Records> {
@@ -258,12 +224,6 @@ impl Import {
         Ok(link)
     }
 
-    fn shown(&self, space: SpaceId) -> Shown {
-        let types = || self.types.get(&space).into_iter().flatten();
-        let digest = instep_model::space_digest(types().map(|(ty, staged)| (ty.clone(), staged.hash.digest())));
-        Shown { space, digest, objects: types().filter(|(ty, _)| !ty.is_members()).map(|(_, it)| it.trees).sum() }
-    }
-
     /// Passes a type's entries to `each`, as they were last sent, in order of id.
     pub(super) fn for_each_entry(&self, staged: &Staged, mut each: impl FnMut(Item) -> Result<()>) -> Result<()> {
         let mut changed = BTreeMap::new();
@@ -288,9 +248,8 @@ impl Import {
         for span in spans {
             bytes.clear();
             self.entries.read(span, &mut bytes)?;
-            let input = &mut Reader::new(&bytes);
-            while !input.is_empty() {
-                each(Item::decode(input)?)?;
+            for item in Item::all_in(&bytes)? {
+                each(item)?;
             }
         }
         Ok(())

@@ -74,7 +74,7 @@ impl Import {
     /// The stubs' offsets count from the start of the records, whose place in the log is not yet known.
     fn write_stubs(&self, first_number: u64, run: &mut RunWriter) -> Result<Vec<Written>> {
         let (mut types, mut all_trees, mut value) = (Vec::new(), 0, Vec::new());
-        for (number, (.., staged)) in (first_number..).zip(self.staged()) {
+        for (number, (space, ty, staged)) in (first_number..).zip(self.staged()) {
             let (mut written, mut trees, mut before) = (Written::default(), 0, None::<TreeId>);
             self.for_each_history(staged, |item, Moved { created, last, last_bytes, length }| {
                 if before.is_some_and(|before| before >= item.id) || item.heads.is_empty() {
@@ -95,7 +95,7 @@ impl Import {
                     .encode_relative(&mut value);
                 Ok(run.push(&tree_key(number, item.id), Some(&value))?)
             })?;
-            if trees != staged.trees {
+            if trees != self.tally.sum(space, ty).ok_or(MISMATCH)?.trees {
                 return Err(MISMATCH);
             }
             all_trees += trees;
@@ -170,11 +170,11 @@ impl Store {
         self.index.ingest(|table| format!("{}/run-{}", import.dir, table as u8), numbers.clone())?;
         self.pad_log_to_a_page();
         let extent = self.side.log.splice(&format!("{}/records", import.dir), import.records.len)?;
-        for ((number, (space, ty, staged)), written) in numbers.zip(import.staged()).zip(types) {
+        for ((number, (space, ty, _)), written) in numbers.zip(import.staged()).zip(types) {
+            let sum = import.tally.sum(space, ty).ok_or(MISMATCH)?;
             let mut state = TypeState::new(space, ty.clone());
-            state.summary =
-                Summary { trees: staged.trees, present: staged.trees, changed: extent.start + written.changed };
-            (state.hash, state.has_twins) = (Some(staged.hash.clone().into()), written.has_twins);
+            state.summary = Summary { trees: sum.trees, present: sum.trees, changed: extent.start + written.changed };
+            (state.hash, state.has_twins) = (Some(sum.hash.clone().into()), written.has_twins);
             (state.content.start, state.content.end) = (extent.start, extent.end);
             self.index.add_ingested_type(number, state);
             self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));

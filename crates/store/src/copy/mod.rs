@@ -5,7 +5,7 @@
 //! sees nothing of either until [`crate::Store::install`] makes the file an extent of its log, and the runs part of its index.
 //!
 //! The exporter passes over whatever it cannot read. The importer accepts the copy only if the records are exactly the
-//! histories that the entries name.
+//! histories that the entries name, and if the entries add up to the exporter's sums: see [`Tally`].
 
 mod draft;
 mod export;
@@ -14,17 +14,19 @@ mod import;
 mod install;
 mod long;
 mod reading;
+mod tally;
 
 pub use export::{Export, Pace};
-pub use import::{Import, Records, Shown, Taken};
+pub use import::{Import, Records, Taken};
 pub use install::{Build, Built, Installed};
 use instep_model::{
-    DeviceId, Heads, Nonce, TreeId,
+    DeviceId, Heads, Nonce, SetHash, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
 pub use reading::has_large_payload;
+pub use tally::{Baseline, Shown, Tally};
 
-use crate::Offset;
+use crate::{Error, Offset, Result, index::counted, plausible, record::read_type};
 
 /// What each piece begins with, so that its frame can be told from others.
 pub type Mark = [u8; 2];
@@ -45,6 +47,44 @@ const SUMMARY: u8 = 3;
 const SHOWN: u8 = 4;
 /// A type, and the ids of some trees whose histories are long. They come before any record.
 const LONG: u8 = 5;
+
+/// One item of a piece.
+enum Part<'a> {
+    Entries { space: SpaceId, ty: TypeName, items: &'a [u8] },
+    Changed { space: SpaceId, ty: TypeName, items: &'a [u8] },
+    Summary { space: SpaceId, ty: TypeName, trees: u64, hash: SetHash },
+    Long { space: SpaceId, ty: TypeName, ids: &'a [u8] },
+    Shown(SpaceId),
+    Records(&'a [u8]),
+}
+
+impl<'a> Part<'a> {
+    /// Stop at the first error.
+    fn all_in(piece: &'a [u8]) -> impl Iterator<Item = Result<Self>> {
+        let mut input = Reader::new(piece);
+        std::iter::from_fn(move || (!input.is_empty()).then(|| Self::read(&mut input)))
+    }
+
+    fn read(input: &mut Reader<'a>) -> Result<Self> {
+        let kind = input.byte()?;
+        match kind {
+            RECORDS => return Ok(Self::Records(input.slice(input.rest().len())?)),
+            SHOWN => return Ok(Self::Shown(SpaceId(input.array()?))),
+            _ => {}
+        }
+        let (space, ty) = read_type(input)?;
+        match kind {
+            ENTRIES => Ok(Self::Entries { space, ty, items: counted(input)? }),
+            CHANGED => Ok(Self::Changed { space, ty, items: counted(input)? }),
+            LONG => Ok(Self::Long { space, ty, ids: counted(input)? }),
+            SUMMARY => {
+                let trees = plausible(input.varint()?)?;
+                Ok(Self::Summary { space, ty, trees, hash: SetHash::from_bytes(&input.array()?) })
+            }
+            _ => Err(Error::Invalid("a copy has an item of an unknown kind")),
+        }
+    }
+}
 
 /// How many bytes a varint takes.
 fn varint_bytes(number: u64) -> usize {
@@ -106,6 +146,11 @@ impl Item {
         let (id, heads, last) = (TreeId(input.array()?), Heads::decode(input)?, input.varint()?);
         let root = if last & 1 == 1 { Some((DeviceId(input.array()?), input.array()?)) } else { None };
         Ok(Self { id, heads, last: last >> 1, root })
+    }
+
+    fn all_in(bytes: &[u8]) -> Result<Vec<Self>, Malformed> {
+        let mut input = Reader::new(bytes);
+        std::iter::from_fn(|| (!input.is_empty()).then(|| Self::decode(&mut input))).collect()
     }
 
     /// This item, after an `earlier` one of its tree.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use instep_disk::SimDisk;
-use instep_model::{Change, Prefix, Root, SpaceId};
-use instep_store::{Built, Error, Export, Logged, Pace, Records, Result, Store, verify};
+use instep_model::{Change, Digest, Prefix, Root, SpaceId};
+use instep_store::{Built, Error, Export, Logged, Pace, Records, Result, Store, Tally, verify};
 
 use crate::{node::catch_up, world::*};
 
@@ -191,4 +191,89 @@ fn a_power_cut_at_any_write_leaves_none_of_a_copy_or_all_its_records() {
         assert_eq!(to.scan(SPACE, &ty("a"), Prefix::MIN).count(), 10);
     }
     assert!(!outcomes.contains(&0), "{outcomes:?}");
+}
+
+/// Takes the heads of the space that have changed after `since`, and gives each digest with the one that the giver had then.
+fn tally_heads(from: &mut Store, to: &Store, since: u64, harm: impl Fn(&mut Vec<u8>)) -> Result<Vec<[Digest; 2]>> {
+    let (mut export, mut tally, mut digests) = (from.export_heads(since, [0; 2]), Tally::default(), Vec::new());
+    tally.start_from(to.baseline(SPACE)?);
+    export.add_heads_of(from, SPACE);
+    for step in 0..12 {
+        let (mut jobs, end, digest) = (Vec::new(), from.log_end(), from.space_digest(SPACE));
+        export.begin_round();
+        export.advance(from, |_| end, Pace { job_bytes: 4 << 20, reads_records: false }, &mut jobs)?;
+        while let Some(piece) = export.next_piece(false) {
+            let mut piece = piece[2..].to_vec();
+            harm(&mut piece);
+            digests.extend(tally.take(&piece)?.iter().map(|shown| [shown.digest, digest]));
+        }
+        // A tree that only the own index has, one of the listing, one that changes again and again, and a new one.
+        for root in [root(&ty("a"), 20 + 2 * step), root(&ty("b"), 1), root(&ty("c"), 0), root(&ty("b"), 201 + step)] {
+            export.note(&save(from, &root, 10).0);
+        }
+        for job in jobs {
+            job.run();
+        }
+    }
+    Ok(digests)
+}
+
+/// Two stores that were alike at the offset, and the last change that only the first has.
+fn parted() -> (Store, Store, u64, Change) {
+    let (mut from, to) = (filled(&SimDisk::new(0), 50, 10), filled(&SimDisk::new(1), 50, 10));
+    let since = from.log_end();
+    save(&mut from, &root(&ty("b"), 1), 10);
+    save(&mut from, &root(&ty("a"), 100), 10);
+    let (_, change) = save(&mut from, &root(&ty("a"), 4), 10);
+    (from, to, since, change)
+}
+
+fn flip_first(piece: &mut [u8], bytes: &[u8]) {
+    if let Some(at) = piece.windows(bytes.len()).position(|window| window == bytes) {
+        piece[at] ^= 1;
+    }
+}
+
+#[test]
+fn the_own_heads_and_those_that_have_changed_add_up_to_the_givers_digest() {
+    let (mut from, to, since, _) = parted();
+    let digests = tally_heads(&mut from, &to, since, |_| {}).unwrap();
+    assert!(digests.len() > 5 && digests.iter().all(|[computed, givers]| computed == givers), "{digests:?}");
+}
+
+#[test]
+fn no_digest_is_shown_of_heads_that_have_come_wrong_or_are_not_here() {
+    let (mut from, to, since, change) = parted();
+    let outcome = tally_heads(&mut from, &to, since, |piece| flip_first(piece, &change.id().0));
+    assert!(matches!(outcome, Err(Error::Damaged(_))), "{outcome:?}");
+
+    let (mut from, to, ..) = parted();
+    let beyond_the_taker = from.log_end();
+    let outcome = tally_heads(&mut from, &to, beyond_the_taker, |_| {});
+    assert!(matches!(outcome, Err(Error::Damaged(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_copy_with_a_wrong_head_shows_no_digest() {
+    let (from, _, _, change) = parted();
+    let mut export = from.export(BTreeMap::from([(SPACE, 0)]), from.log_end(), [0; 2], 9);
+    let mut import = node(&SimDisk::new(2), 16 << 10).import(1, [SPACE].into()).unwrap();
+    let outcome = 'copy: loop {
+        let mut jobs = Vec::new();
+        export
+            .advance(&from, |_| from.log_end(), Pace { job_bytes: 4 << 20, reads_records: false }, &mut jobs)
+            .unwrap();
+        while let Some(piece) = export.next_piece(false) {
+            let mut piece = piece[2..].to_vec();
+            flip_first(&mut piece, &change.id().0);
+            match import.take(&piece.into()) {
+                Ok(taken) if taken.shown.is_empty() => {}
+                outcome => break 'copy outcome,
+            }
+        }
+        for job in jobs {
+            job.run();
+        }
+    };
+    assert!(matches!(outcome, Err(Error::Damaged(_))), "{outcome:?}");
 }
