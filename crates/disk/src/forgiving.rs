@@ -72,6 +72,10 @@ impl Disk for ForgivingDisk {
         self.0.sync_if_copied(witness)
     }
 
+    fn keep_in_place(&self, path: &str) -> io::Result<()> {
+        self.0.keep_in_place(path)
+    }
+
     fn room(&self) -> Room {
         self.0.room()
     }

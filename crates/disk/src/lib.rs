@@ -84,6 +84,12 @@ pub trait Disk: Debug + Send + Sync {
         Ok(())
     }
 
+    /// Has a small file overwritten where it lies, so that a full disk still takes that. It may make the file, empty, or replace
+    /// it with a copy, so call it before the file is opened.
+    fn keep_in_place(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Opens a file, creating it empty if it is missing.
     fn open_or_create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         match self.open(path) {

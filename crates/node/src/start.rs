@@ -31,6 +31,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);
     let store = Store::open(disk.clone(), settings)?;
     let is_index_foreign = !is_index_of_this_log(&store);
+    keep_ledger_in_place(&**disk);
     let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
     let mut lost = config.recover || found.is_none();
     let may_be_new = !config.recover && found.is_none() && store.log_end() == 0;
@@ -133,6 +134,18 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     catch_up_index(&mut shared, damaged || is_index_foreign)?;
     shared.imprint_ledger();
     Ok(shared)
+}
+
+/// A node stops if it cannot write its ledger, so that must work on a full disk too.
+fn keep_ledger_in_place(disk: &dyn Disk) {
+    for path in crate::ledger::COPIES {
+        // Its times may be the only sign that the folder is a copy. The next start finds them renewed.
+        if !disk.is_backdated(path).unwrap_or(false)
+            && let Err(error) = disk.keep_in_place(path)
+        {
+            tracing::warn!(%error, path, "cannot have the ledger overwritten in place");
+        }
+    }
 }
 
 /// An index that was built again leaves out the spaces that had moved away, so a ledger with no note of those has to get

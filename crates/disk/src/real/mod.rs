@@ -1,14 +1,18 @@
 //! A directory of the operating system's file system.
 
+mod birth;
 mod copied;
 pub(crate) mod descriptors;
 mod identity;
+#[cfg(target_os = "linux")]
+mod in_place;
 mod moved;
 
 use std::{
     collections::BTreeSet,
     fs,
     io::{self, ErrorKind},
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, Weak},
@@ -231,15 +235,17 @@ impl Disk for RealDisk {
     }
 
     fn born(&self, path: &str) -> io::Result<Option<u64>> {
-        let born = fs::metadata(self.root.join(path))?.created().ok();
         // exFAT keeps no finer time, so that is all that is sure to outlast the system's cache.
-        Ok(born
-            .and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
-            .map(|born| (born.as_millis() / 10) as u64))
+        Ok(birth::time_of(&self.root.join(path))?.map(|born| (born.as_millis() / 10) as u64))
     }
 
     fn is_backdated(&self, path: &str) -> io::Result<bool> {
-        Ok(copied::is_backdated(&fs::metadata(self.root.join(path))?))
+        birth::is_backdated(&self.root.join(path))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn keep_in_place(&self, path: &str) -> io::Result<()> {
+        if in_place::mark(&self.place(path)?)? { self.sync_dir(folder_of(path)) } else { Ok(()) }
     }
 
     fn sync_if_copied(&self, witness: &str) -> io::Result<()> {
@@ -278,9 +284,31 @@ struct RealFile {
     claim: Arc<Claim>,
 }
 
+/// Linux caches a file that is read in order in folios of up to 2 MiB, and one bad sector fails all of its folio. This drops
+/// the folios around `bytes`, and has the file read page by page from now on, so that only the bad page fails.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn read_by_pages(file: &fs::File, bytes: Range<u64>) {
+    use rustix::fs::{Advice, fadvise};
+    const FOLIO_BYTES: u64 = 2 << 20;
+    let start = bytes.start - bytes.start % FOLIO_BYTES;
+    let len = std::num::NonZero::new(bytes.end.next_multiple_of(FOLIO_BYTES) - start);
+    // Without this advice the read only fails again.
+    fadvise(file, 0, None, Advice::Random).ok();
+    fadvise(file, start, len, Advice::DontNeed).ok();
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn read_by_pages(_: &fs::File, _: Range<u64>) {}
+
 impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.handle.file()?.read_exact_at(buffer, offset)
+        let file = self.handle.file()?;
+        let outcome = file.read_exact_at(buffer, offset);
+        if !crate::is_bad_sector(&outcome) {
+            return outcome;
+        }
+        read_by_pages(&file, offset..offset + buffer.len() as u64);
+        file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -51,13 +51,16 @@ impl Birthmark {
                 Ok(true)
             }
             [] => Ok(false),
-            marks => Ok(is_old || marks.iter().any(|(_, born)| born.is_none())),
+            marks => Ok(is_old || marks.iter().any(|mark| mark.born.is_some() && !mark.is_right())),
         }
     }
 
     /// Leaves one mark, under a new name. Call it once the ledger has noted a copy durably.
     pub fn renew(&self, boot: BootId) {
-        leave_one(&*self.disk, boot, 0);
+        // The first rename of a file in a lower layer of overlayfs gives it another time, so a new file goes first.
+        if leave_one(&*self.disk, boot, 0, Reuse::No).is_err() {
+            leave_one(&*self.disk, boot, 0, Reuse::Yes).unwrap_or_else(warn_of_failure);
+        }
     }
 
     /// What is to follow a successful fsync of the log: the mark moves if members have been `edited` at a later offset than before.
@@ -65,46 +68,78 @@ impl Birthmark {
         let (disk, moved_for) = (self.disk.clone(), self.moved_for.clone());
         move || {
             if moved_for.fetch_max(edited, Ordering::Relaxed) < edited {
-                leave_one(&*disk, boot, edited);
+                leave_one(&*disk, boot, edited, Reuse::Yes).unwrap_or_else(warn_of_failure);
             }
         }
     }
 
     /// How much of the log was durable when the mark last moved.
     pub fn durable_log(&self) -> io::Result<Offset> {
-        let offsets = marks(&*self.disk)?.into_iter().filter_map(|(name, _)| name.rsplit_once('-')?.1.parse().ok());
+        let offsets = marks(&*self.disk)?.into_iter().filter_map(|mark| mark.name.rsplit_once('-')?.1.parse().ok());
         Ok(offsets.max().unwrap_or(0))
     }
 }
 
-/// Each mark, with its time of birth if its name is right about that.
-fn marks(disk: &dyn Disk) -> io::Result<Vec<(String, Option<u64>)>> {
-    let check = |name: String| {
-        let born = disk.born(&name)?.filter(|born| name.starts_with(&format!("{PREFIX}{born}-")));
-        Ok((name, born))
+struct Mark {
+    name: String,
+    /// A time that the file system does not keep, or has lost, is no evidence either way.
+    born: Option<u64>,
+}
+
+impl Mark {
+    fn is_right(&self) -> bool {
+        self.born.is_some_and(|born| self.name.starts_with(&format!("{PREFIX}{born}-")))
+    }
+}
+
+fn marks(disk: &dyn Disk) -> io::Result<Vec<Mark>> {
+    let names = disk.list("")?.into_iter().filter(|name| name.starts_with(PREFIX));
+    names.map(|name| Ok(Mark { born: disk.born(&name)?, name })).collect()
+}
+
+/// Whether a mark that is right is renamed, which needs no room and no fsync of a file.
+#[derive(PartialEq)]
+enum Reuse {
+    Yes,
+    No,
+}
+
+fn leave_one(disk: &dyn Disk, boot: BootId, edited: Offset, reuse: Reuse) -> io::Result<()> {
+    let (mut right, wrong): (Vec<_>, Vec<_>) = marks(disk)?.into_iter().partition(Mark::is_right);
+    for mark in &wrong {
+        disk.remove(&mark.name)?;
+    }
+    if right.is_empty() && wrong.is_empty() && disk.born("")?.is_none() {
+        return Ok(());
+    }
+    let own = match right.pop_if(|_| reuse == Reuse::Yes) {
+        Some(own) => own,
+        None => {
+            disk.remove(DRAFT)?;
+            disk.create(DRAFT)?.sync()?;
+            Mark { name: DRAFT.into(), born: disk.born(DRAFT)? }
+        }
     };
-    disk.list("")?.into_iter().filter(|name| name.starts_with(PREFIX)).map(check).collect()
+    match own.born {
+        Some(born) => disk.rename(&own.name, &format!("{PREFIX}{born}-{:016x}-{edited}", boot.0))?,
+        None => disk.remove(&own.name)?,
+    }
+    for mark in right {
+        disk.remove(&mark.name)?;
+    }
+    disk.sync_dir("")
 }
 
 /// A full disk must not stop a start, so a failure is only logged.
-fn leave_one(disk: &dyn Disk, boot: BootId, edited: Offset) {
-    let attempt = || {
-        if disk.born("")?.is_none() {
-            return marks(disk)?.iter().try_for_each(|(name, _)| disk.remove(name));
-        }
-        let mut all = marks(disk)?;
-        let own = all.iter().position(|(_, born)| born.is_some()).map(|at| all.swap_remove(at));
-        all.iter().try_for_each(|(name, _)| disk.remove(name))?;
-        let (name, born) = match own {
-            Some(own) => own,
-            None => disk.create(DRAFT)?.sync().and_then(|()| Ok((DRAFT.into(), disk.born(DRAFT)?)))?,
-        };
-        born.map_or(Ok(()), |born| disk.rename(&name, &format!("{PREFIX}{born}-{:016x}-{edited}", boot.0)))?;
-        disk.sync_dir("")
-    };
-    if let Err(error) = attempt() {
-        tracing::warn!(%error, "cannot renew the mark by which a copy of this folder is known");
-    }
+fn warn_of_failure(error: io::Error) {
+    tracing::warn!(%error, "cannot renew the mark by which a copy of this folder is known");
+}
+
+#[test]
+fn a_mark_whose_time_the_file_system_does_not_give_shows_no_copy() {
+    let disk = instep_disk::SimDisk::new(0).shared();
+    disk.create("born-179941372407-00000000000000aa-0").unwrap();
+    assert!(!Birthmark::new(disk).shows_a_copy(false).unwrap());
 }
 
 #[test]

@@ -1,0 +1,89 @@
+"""What a node meets only on some file systems."""
+
+import contextlib
+import time
+
+from catalogue import Seen, case
+from disks import Btrfs, FaultyDisk
+from rig import Rig
+from waits import NEVER, after, need, shell, waited
+
+
+@case(60)
+def one_bad_sector_fails_a_whole_folio(rig: Rig) -> Seen:
+    """A co-owner catches up, so the log is read in order. In the control the page is sound."""
+    node, behind, third = rig.init()
+    disk = rig.disk(FaultyDisk, 300, node)
+    rig.start()
+    writer = rig.device("writer")
+    behind.stop()
+    writer.fill("note", 3000, 10_000)
+    writer.flush()
+    time.sleep(6)
+    node.stop()
+    log = max((node.data / "store/log").iterdir(), key=lambda file: file.stat().st_size)
+    if not rig.is_control:
+        disk.spoil(log, log.stat().st_size * 2 // 3)
+    # As a backup program might. It leaves large folios in the cache, and one of them unread.
+    with contextlib.suppress(OSError), log.open("rb", buffering=0) as file:
+        while file.read(1 << 20):
+            pass
+    node.start()
+    behind.start()
+    third.pause()
+    took = waited(lambda: node.has_logged("is set apart") or behind.digest(rig.space) == node.digest(rig.space), 15)
+    third.resume()
+    time.sleep(5)
+    is_apart = node.has_logged("is set apart")
+    need(is_apart or rig.is_control or node.metric("mended_blocks_total"), f"the page is read ({after(took)})")
+    return is_apart, "the log was set apart" if is_apart else "parity was enough"
+
+
+@case(60)
+def full_btrfs_ends_a_node_when_another_restarts(rig: Rig) -> Seen:
+    """The third owner is dead, so the two have to write their ledgers. In the control the disk has room."""
+    full, other, dead = rig.init()
+    disk = rig.disk(Btrfs, 256, full)
+    shell("btrfs", "quota", "disable", disk.path)
+    rig.start()
+    writer = rig.device("writer")
+    writer.save("note", {"n": 0})
+    time.sleep(3)
+    dead.kill()
+    for _ in range(0 if rig.is_control else 3):
+        disk.fill()
+        shell("sync", "--file-system", disk.path)
+    need(rig.is_control or disk.free() == 0, "the disk is full")
+    time.sleep(4)
+    other.restart()
+    took = waited(lambda: not full.is_running(), 8)
+    if took < NEVER:
+        return True, f"the full node stopped {after(took)}"
+    if not rig.is_control:
+        disk.unfill()
+    took = writer.time_to_save("note", {"n": 1}, 30)
+    return took == NEVER, f"a small write was saved {after(took)}"
+
+
+@case(40)
+def restarts_on_overlayfs_close_a_space(rig: Rig) -> Seen:
+    """The folders become a lower layer, as when a container is committed. In the control they stay as they are."""
+    nodes = rig.start()
+    writer = rig.device("writer")
+    writer.save("note", {"n": 0})
+    for node in nodes:
+        node.stop()
+    for node in [] if rig.is_control else nodes:
+        upper, work, merged = (rig.folder / f"{node.name}-{layer}" for layer in ("upper", "work", "merged"))
+        for folder in (upper, work, merged):
+            folder.mkdir()
+        shell("mount", "-t", "overlay", "overlay", f"-olowerdir={node.data},upperdir={upper},workdir={work}", merged)
+        node.data = merged
+    for _ in range(2):
+        for node in nodes:
+            node.stop()
+        for node in nodes:
+            node.start()
+        rig.ready()
+    took = writer.time_to_save("note", {"n": 1}, 15)
+    return took == NEVER, f"a small write was saved {after(took)}"
