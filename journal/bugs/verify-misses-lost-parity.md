@@ -18,8 +18,8 @@ An index that was built again had no note until the next write, so `verify` miss
 
 `verify` once missed deleted parity in 24 runs of a case that stops the node seconds after its start. That was not repeated. Most likely the first parity was written and not yet noted, and the folder is then that of a node that was stopped a moment earlier.
 
-**No fix** for whole stripes that are cut off the end of the parity in a folder of 0.7.0. That folder is, bit for bit, the one of a sound node that was stopped before its parity had followed its log. Reporting it would fail the backups of sound nodes. The next start makes the parity.
+**Only a note** for whole stripes that are cut off the end of the parity in a folder of 0.7.0. That folder is, bit for bit, the one of a sound node that was stopped before its parity had followed its log. Failing would stop the backups of sound nodes, so `verify` says what it sees, does not call the folder sound, and fails only with `--strict`. The next start makes the parity.
 
 **Cost.** `verify` reads the log once more. The job that adds parity makes one more small fsync, at most every 2 s.
 
-**Test.** `parity::verify_…` in `crates/node/tests/cluster`, of which `…is_gone_from_a_folder_of_0_7_0` is expected to fail.
+**Test.** `parity::verify_…` in `crates/node/tests/cluster`.

@@ -8,6 +8,7 @@
 
 **Found in the fix,** by a model testing it. `--repair` set such a payload aside, even for a passing read error, and nothing fetched it again. It now stays where it is.
 
-**Open.** A missing payload of a space that has moved away is not reported, since nothing says whether the node ever had it. Nor is a damaged one on a node that stays in the map: nothing would mend it, so `verify && tar` would make no backup until the next change of map.
+**What it cannot judge.** Nothing says whether the node ever had a missing payload of a space that has moved away. And nothing would mend a damaged one on a node that stays in the map, so failing would stop `verify && tar` from making any backup until the next change of map.
+Both were first passed over, and the folder called sound. They are now a *note*: `verify` prints it, does not say "sound", and exits with 0 unless `--strict` is given. Payloads that the node has dropped on purpose get no note.
 
-**Test.** `moved_spaces::verify_finds_a_damaged_payload…` in `crates/node/tests`, and `verify_finds_a_missing_payload…`, which is expected to fail.
+**Test.** `moved_spaces::verify_…` in `crates/node/tests`.

@@ -18,7 +18,8 @@ use crate::{
 
 /// Check a stopped device's or node's store against its hashes, signatures and digests
 ///
-/// Exits with 0 only if the store is sound. It writes nothing without --repair, so the folder can be read-only.
+/// Exits with 0 only if it finds no damage. What it cannot judge it lists as notes, and it then does not call the store sound.
+/// It writes nothing without --repair, so the folder can be read-only.
 #[derive(Args)]
 #[command(after_help = "Example:\n  instep verify tablet")]
 pub struct Verify {
@@ -28,6 +29,9 @@ pub struct Verify {
     /// Drop whatever cannot be trusted, so that the next start fetches it again
     #[arg(long)]
     repair: bool,
+    /// Fail also if there are notes
+    #[arg(long)]
+    strict: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -37,20 +41,29 @@ impl Verify {
     pub fn run(self) -> Result<()> {
         let spinner = ProgressBar::new_spinner().with_message("verifying").with_finish(ProgressFinish::AndClear);
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let Verified { objects, changes, problems } = self.check()?;
+        let (Verified { objects, changes, problems }, notes) = self.check()?;
         drop(spinner);
-        let sound = problems.is_empty();
+        let sound = problems.is_empty() && notes.is_empty();
         let mut lines: Vec<_> = problems.iter().map(|problem| plain(problem).into_owned()).collect();
-        let verdict = if sound { "sound" } else { "damaged" };
+        lines.extend(notes.iter().map(|note| format!("note: {}", plain(note))));
+        let verdict = match (problems.is_empty(), notes.is_empty()) {
+            (true, true) => "sound",
+            (true, false) => "no certain damage",
+            (false, _) => "damaged",
+        };
         lines.push(format!("{verdict}: {}, {}", count(objects, "object"), count(changes, "change")));
-        let report = json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems});
+        let report =
+            json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems, "notes": notes});
         let printed = self.format.print(&report, lines.join("\n"));
         let advice = if self.repair { "it" } else { "after `instep verify --repair`, it" };
-        ensure!(sound, "{} is damaged; {advice} fetches what it lacks at its next start", self.dir.display());
+        let dir = self.dir.display();
+        ensure!(problems.is_empty(), "{dir} is damaged; {advice} fetches what it lacks at its next start");
+        ensure!(sound || !self.strict, "{dir} may be damaged: see the notes");
         printed
     }
 
-    fn check(&self) -> Result<Verified> {
+    /// The outcome, and the notes.
+    fn check(&self) -> Result<(Verified, Vec<String>)> {
         let dir = self.dir.display();
         if !self.dir.is_dir() {
             return Err(failure(Code::Invalid, format!("{dir} is not a folder")));
@@ -62,15 +75,16 @@ impl Verify {
             if self.repair { Arc::new(RealDisk::open(&self.dir)?) } else { Arc::new(ShadowDisk::over(&self.dir)?) };
         if instep_node::is_node_folder(&*disk) {
             let report = instep_node::verify(disk);
-            let report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
-            return Ok(report.into());
+            let mut report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
+            let notes = std::mem::take(&mut report.notes);
+            return Ok((report.into(), notes));
         }
         match if self.repair { instep_device::repair(&self.dir) } else { instep_device::verify(&self.dir) } {
             Err(Error::Locked(_)) => bail!("{dir} is in use; stop the device first"),
             Err(Error::NotADevice(_)) => {
                 Err(failure(Code::Invalid, format!("{dir} is neither a device's folder nor a node's data folder")))
             }
-            verified => verified.with_context(|| format!("cannot verify {dir}")),
+            verified => Ok((verified.with_context(|| format!("cannot verify {dir}"))?, Vec::new())),
         }
     }
 }

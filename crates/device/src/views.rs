@@ -151,7 +151,7 @@ pub struct Verified {
 }
 
 impl From<Report> for Verified {
-    fn from(Report { trees, changes, problem_count, mut problems }: Report) -> Self {
+    fn from(Report { trees, changes, problem_count, mut problems, .. }: Report) -> Self {
         let unlisted = problem_count.saturating_sub(problems.len() as u64);
         if unlisted > 0 {
             problems.push(format!("and {unlisted} more"));

@@ -289,6 +289,8 @@ pub(crate) struct LedgerFile {
     pub was_old: bool,
     /// Whether a copy that had been written was gone or empty then. One that fails its checksum may only be torn.
     pub has_lost_a_copy: bool,
+    /// Whether a copy failed its checksum then.
+    pub has_a_torn_copy: bool,
 }
 
 #[derive(Debug)]
@@ -308,6 +310,7 @@ impl LedgerFile {
         disk.sync_dir("")?;
         let mut stored = [disk.read(COPIES[0])?.unwrap_or_default(), disk.read(COPIES[1])?.unwrap_or_default()];
         let found = [parse(&stored[0])?, parse(&stored[1])?];
+        let has_a_torn_copy = found.iter().zip(&stored).any(|(copy, bytes)| copy.is_none() && !bytes.is_empty());
         let generations = found.each_ref().map(|copy| copy.as_ref().map_or(0, |(generation, _)| *generation));
         if generations[0] > generations[1] {
             files.swap(0, 1);
@@ -319,7 +322,7 @@ impl LedgerFile {
         let unproven = newest.is_some().then(|| std::mem::take(&mut stored[1]));
         let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) != Some(&FORMAT));
         let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
-        Ok((Self { copies, generation, was_old, has_lost_a_copy }, newest.map(|(_, ledger)| ledger)))
+        Ok((Self { copies, generation, was_old, has_lost_a_copy, has_a_torn_copy }, newest.map(|(_, ledger)| ledger)))
     }
 
     /// Counts the writes of either copy.

@@ -1,10 +1,11 @@
 //! Checking a stopped node's folder.
 
-use std::{io::ErrorKind, sync::Arc};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
 
 use instep_disk::{Disk, ForgivingDisk};
+use instep_model::SpaceId;
 use instep_payload::Files;
-use instep_store::{Entry, Record, Report, Store};
+use instep_store::{Entry, Offset, Record, Report, Store};
 
 use crate::{
     Error, damage,
@@ -52,6 +53,11 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     if file.has_lost_a_copy {
         report.add("one copy of the ledger cannot be read; the node will write it again".into());
     }
+    if file.has_a_torn_copy {
+        let note =
+            "one copy of the ledger fails its checksum, from damage or a power cut; the node will write it again";
+        report.notes.push(note.into());
+    }
     if store.log_end() < ledger.synced {
         report.add("the log has lost its end; the node will recover from its peers".into());
     }
@@ -68,22 +74,26 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
     let (mut places, mut first_unsound, mut is_damaged) = (Placements::default(), None, false);
     let ((counted_to, known_absent), mut absent) = (ledger.payloads_lacked, 0);
+    let mut unread_after_moving = BTreeMap::new();
     for record in store.read_log(0) {
         let Record { offset, end, entry } = record?;
         if entry == Entry::Damaged {
             report.add(format!("bytes {offset} to {end} of the log fail their checksum"));
             is_damaged = true;
         }
-        // A removed node's folder serves as a backup. Nothing says which payloads it had yet to fetch when it left.
-        if ledger.is_removed()
-            && let Some((key, _)) = large_payload(&entry)
+        if let Some((key, _)) = large_payload(&entry)
+            && is_kept_after_moving(&ledger, &mut places, key.space, end)
             && let Err(error) = files.inspect(&key)
-            && error.kind() != ErrorKind::NotFound
         {
-            report.add(format!(
-                "a payload of object {} cannot be read, and a removed node fetches none, even after a repair: {error}",
-                key.tree
-            ));
+            // A removed node's folder serves as a backup. Nothing says which payloads it had yet to fetch when it left.
+            if ledger.is_removed() && error.kind() != ErrorKind::NotFound {
+                report.add(format!(
+                    "a payload of object {} cannot be read, and a removed node fetches none, even after a repair: {error}",
+                    key.tree
+                ));
+            } else {
+                *unread_after_moving.entry(key.space).or_insert(0) += 1;
+            }
         }
         let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(&mut places, key.space, end));
         let Some((key, Err(error))) = live.map(|(key, _)| (key.clone(), files.verify(&key))) else { continue };
@@ -95,6 +105,12 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
             absent += 1;
         }
     }
+    for (space, count) in unread_after_moving {
+        report.notes.push(format!(
+            "{count} large payloads of space {space}, which has moved to other nodes, are missing or damaged; \
+             this node may never have had them, and does not fetch them"
+        ));
+    }
     if absent > known_absent {
         report.add(format!("{absent} large payloads are missing, and the node has known of only {known_absent}"));
         first_unsound.get_or_insert(ledger.payloads_held);
@@ -102,6 +118,10 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     report.add_mended(&store);
     if !is_damaged && let stripes @ 1.. = store.check_parity(is_of_0_7_0)? {
         report.add(format!("{stripes} MiB of the log have lost their parity; the node will make it again"));
+    }
+    if is_of_0_7_0 && store.is_parity_short() {
+        let note = "the end of the log has no parity, which was cut off or never made; the node will make it";
+        report.notes.push(note.into());
     }
     if let Some(offset) = first_unsound {
         (ledger.payloads_held, ledger.payloads_lacked) = (ledger.payloads_held.min(offset), (0, 0));
@@ -111,4 +131,10 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         damage::set_apart(&store, &ledger)?;
     }
     Ok(report)
+}
+
+/// Whether a record is of a space that the node no longer owns, and whose payloads it has not given up.
+fn is_kept_after_moving(ledger: &ledger::Ledger, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
+    let is_leftover = ledger.leftovers.get(&space).is_some_and(|records| records.start < end && end <= records.end);
+    !ledger.is_live(places, space, end) && (is_leftover || !ledger.is_dropped(space, end))
 }

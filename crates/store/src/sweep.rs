@@ -120,6 +120,11 @@ impl Store {
         Ok(count)
     }
 
+    /// Whether the parity did not reach the log's end at opening.
+    pub fn is_parity_short(&self) -> bool {
+        self.side.covered_at_opening < self.log_end()
+    }
+
     /// How many blocks of the log have been mended from parity since opening.
     pub fn mended_blocks(&self) -> u64 {
         self.side.log.segments().parity().map_or(0, |parity| parity.mended_blocks())

@@ -27,6 +27,8 @@ pub struct Report {
     pub problem_count: u64,
     /// The first hundred, in words.
     pub problems: Vec<String>,
+    /// What looks the same whether or not it is damage. A store with such notes is not known to be sound.
+    pub notes: Vec<String>,
 }
 
 impl Report {

@@ -111,14 +111,15 @@ fn verify_tells_of_damaged_parity_in_a_folder_of_0_7_0() {
     assert!(misses_parity(&disk));
 }
 
-/// A known issue with no fix: the folder is then, bit for bit, a sound one whose parity had yet to follow the log.
+/// The folder is then, bit for bit, a sound one whose parity had yet to follow the log. So it is a note, and no problem.
 #[test]
-#[should_panic(expected = "it passes for parity that was never made")]
 fn verify_tells_if_the_last_stripe_of_parity_is_gone_from_a_folder_of_0_7_0() {
     let disk = folder_of_0_7_0();
+    let notes = || instep_node::verify(disk.shared()).unwrap().notes;
+    assert_eq!(notes(), [""; 0]);
     let file = disk.open(PARITY).unwrap();
     file.truncate(file.len().unwrap() / 3 * 2).unwrap();
-    assert!(misses_parity(&disk), "it passes for parity that was never made");
+    assert!(notes().iter().any(|note| note.contains("has no parity")), "it passes for parity that was never made");
 }
 
 #[test]

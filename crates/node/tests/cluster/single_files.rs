@@ -154,9 +154,16 @@ fn verify_tells_of_one_copy_of_the_ledger_that_is_gone_until_a_start_has_written
 }
 
 #[test]
-#[should_panic(expected = "verify overlooks it")]
-fn verify_tells_of_one_copy_of_the_ledger_that_is_damaged() {
-    assert_verify_tells_of_one_copy_of_the_ledger(|disk| disk.flip_byte("ledger-1", 20));
+fn verify_notes_one_copy_of_the_ledger_that_is_damaged_until_a_start_has_written_it_again() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(seconds(2));
+    cluster.stop(NODE);
+    let notes = |cluster: &Cluster| instep_node::verify(cluster.machines[NODE].disk.snapshot().shared()).unwrap().notes;
+    assert_eq!(notes(&cluster), [""; 0]);
+    cluster.machines[NODE].disk.flip_byte("ledger-1", 20);
+    assert!(notes(&cluster).iter().any(|note| note.contains("one copy of the ledger")), "verify overlooks it");
+    cluster.start(NODE);
+    assert_eq!(notes(&cluster), [""; 0]);
 }
 
 #[test]

@@ -83,7 +83,8 @@ fn a_space_that_a_new_index_has_left_out_and_that_comes_back_is_indexed_once() {
     assert_eq!(instep_node::verify(cluster.machines[1].disk.snapshot().shared()).unwrap().problems, [""; 0]);
 }
 
-fn verify_a_removed_node_after(harm: impl FnOnce(&SimDisk, &str)) {
+/// Gives how many problems and notes there are after the harm.
+fn verify_a_removed_node_after(harm: impl FnOnce(&SimDisk, &str)) -> [usize; 2] {
     let mut cluster = Cluster::new(4);
     let space = cluster.create_space("depot");
     let node = cluster.owners(space)[0];
@@ -94,20 +95,42 @@ fn verify_a_removed_node_after(harm: impl FnOnce(&SimDisk, &str)) {
     cluster.until_changed();
     let file = cluster.payload_file(node, &photo).unwrap();
     let backup = cluster.back_up().remove(node);
-    let problems = || instep_node::verify(backup.shared()).unwrap().problem_count;
-    assert!(cluster.status(node).removed && problems() == 0);
+    assert!(cluster.status(node).removed && findings(&backup) == [0, 0]);
     harm(&backup, &file);
-    assert_eq!(problems(), 1, "the folder is called sound");
-    assert_eq!(problems(), 1, "the repair has taken the payload away");
+    let found = findings(&backup);
+    assert_eq!(findings(&backup), found, "the repair has taken the payload away");
+    found
+}
+
+fn findings(disk: &SimDisk) -> [usize; 2] {
+    let report = instep_node::verify(disk.shared()).unwrap();
+    [report.problems.len(), report.notes.len()]
+}
+
+fn damage(disk: &SimDisk, file: &str) {
+    disk.shared().open(file).unwrap().write_at(50_000, b"damage").unwrap();
 }
 
 #[test]
 fn verify_finds_a_damaged_payload_in_the_folder_of_a_removed_node() {
-    verify_a_removed_node_after(|disk, file| disk.shared().open(file).unwrap().write_at(50_000, b"damage").unwrap());
+    assert_eq!(verify_a_removed_node_after(damage), [1, 0]);
 }
 
 #[test]
-#[should_panic(expected = "the folder is called sound")]
-fn verify_finds_a_missing_payload_in_the_folder_of_a_removed_node() {
-    verify_a_removed_node_after(|disk, file| disk.shared().remove(file).unwrap());
+fn verify_notes_a_missing_payload_in_the_folder_of_a_removed_node() {
+    assert_eq!(verify_a_removed_node_after(|disk, file| disk.shared().remove(file).unwrap()), [0, 1]);
+}
+
+#[test]
+fn verify_notes_a_damaged_payload_of_a_space_that_has_moved_until_that_is_dropped() {
+    let (mut cluster, spaces) = with_moved_spaces();
+    let disk = cluster.machines[1].disk.clone();
+    assert_eq!(findings(&disk.snapshot()), [0, 0]);
+    let moved = spaces.iter().find(|space| !cluster.owners(**space).contains(&1)).unwrap();
+    let (file, _) = disk.files().into_iter().find(|(path, _)| path.starts_with(&format!("payloads/{moved}"))).unwrap();
+    disk.flip_byte(&file, 10);
+    assert_eq!(findings(&disk.snapshot()), [0, 1]);
+    cluster.grow_to(5);
+    cluster.run(seconds(2));
+    assert_eq!(findings(&disk.snapshot()), [0, 0]);
 }
