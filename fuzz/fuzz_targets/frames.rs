@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use instep_model::{Heads, MemberEdit, Prefix, SpaceId, TreeId, TypeName, codec::Reader};
-use instep_wire::{BatchReader, Fragments, Record, ToDevice, ToNode, TreeRef, decode, encode};
+use instep_wire::{BatchReader, Fragments, Record, ToDevice, ToNode, TreeRef, decode, encode, read};
 
 fn read_batch(batch: &Bytes, space: SpaceId, ty: &TypeName) {
     let Ok(mut items) = BatchReader::new(batch, space, ty) else { return };
@@ -34,9 +34,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Ok(message) = decode::<ToDevice>(data) {
         assert_eq!(decode(&encode(&message)), Ok(message));
     }
-    if !matches!(decode(data), Ok(ToDevice::Fragment { .. })) {
+    if !matches!(read(data), Ok(Some(ToDevice::Fragment { .. }))) {
         let shared = Fragments::default().read(&bytes).ok().flatten().map(|(message, _)| message);
-        assert_eq!(shared, decode(data).ok());
+        assert_eq!(shared, read(data).ok().flatten());
     }
     // Few inputs are batches. Most of those that stand in for one's sections or stubs get further.
     for start in [&[][..], &[0, 0, 0], &[0], &[0, 2, 0]] {

@@ -1,9 +1,12 @@
 //! The cluster map: which nodes there are, and which of them own a space.
 
+mod form;
+
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::form::Section;
 use crate::{
     DeviceId, Digest, SecretKey, Signature, SpaceId,
     ids::{Domain, hash},
@@ -34,6 +37,12 @@ pub enum MapError {
     /// An address lacks its host or port.
     #[error("the address {0:?} is not HOST:PORT")]
     Address(String),
+    /// The sections are out of order, or one is repeated.
+    #[error("the sections are not in the order of their tags")]
+    SectionOrder,
+    /// A later release has added something that nodes must know.
+    #[error("the cluster map has a section, number {0}, that takes a newer instep: upgrade this one")]
+    UnknownSection(u16),
 }
 
 /// One node.
@@ -53,7 +62,7 @@ pub struct NodeInfo {
 
 /// The nodes of a cluster at one version. A map from a local file is trusted; one from the network must be signed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct ClusterMap {
     /// The key that creates spaces and signs maps.
     pub admin: DeviceId,
@@ -66,17 +75,21 @@ pub struct ClusterMap {
     /// The nodes.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeInfo>,
+    /// What later releases have added, in the order of its tags.
+    #[serde(rename = "section", default, skip_serializing_if = "Vec::is_empty")]
+    pub sections: Vec<Section>,
 }
 
 impl ClusterMap {
     /// The first map of a cluster.
     pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        Self::signed(admin, 1, Digest::default(), nodes)
+        let (previous, signature, sections) = Default::default();
+        Self { admin: admin.id(), version: 1, previous, signature, nodes, sections }.signed(admin)
     }
 
     /// The map that follows this one.
     pub fn successor(&self, admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        Self::signed(admin, self.version + 1, self.hash(), nodes)
+        Self { version: self.version + 1, previous: self.hash(), nodes, ..self.clone() }.signed(admin)
     }
 
     /// A successor with the same nodes, for a cluster that has been restored and may have forgotten later maps. Devices
@@ -87,7 +100,7 @@ impl ClusterMap {
     pub fn begin_era(&self, admin: &SecretKey, known: u64, clock: u32) -> Result<Self, MapError> {
         let era = u64::from(clock).max(known.max(self.version) / ERA_VERSIONS + 1);
         let version = era.saturating_mul(ERA_VERSIONS).saturating_add(self.version % ERA_VERSIONS + 1);
-        Self::signed(admin, version, self.hash(), self.nodes.clone())
+        Self { version, previous: self.hash(), ..self.clone() }.signed(admin)
     }
 
     /// Which era it is of: 0 until the cluster has been restored.
@@ -95,11 +108,21 @@ impl ClusterMap {
         self.version / ERA_VERSIONS
     }
 
-    fn signed(admin: &SecretKey, version: u64, previous: Digest, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        let mut map = Self { admin: admin.id(), version, previous, signature: String::new(), nodes };
-        map.check()?;
-        map.signature = hex::encode(admin.sign_hash(&map.hash().0).0);
-        Ok(map)
+    /// The same map, checked and signed by `admin`.
+    pub fn signed(mut self, admin: &SecretKey) -> Result<Self, MapError> {
+        self.admin = admin.id();
+        self.check()?;
+        self.check_known()?;
+        self.signature = hex::encode(admin.sign_hash(&self.hash().0).0);
+        Ok(self)
+    }
+
+    /// Fails if a node of this release must not use the map. A device may: at worst it asks a wrong node, and is sent on.
+    pub fn check_known(&self) -> Result<(), MapError> {
+        match self.sections.iter().find(|section| section.tag.is_multiple_of(2)) {
+            Some(section) => Err(MapError::UnknownSection(section.tag)),
+            None => Ok(()),
+        }
     }
 
     /// Reads a cluster file.
@@ -117,6 +140,9 @@ impl ClusterMap {
     fn check(&self) -> Result<(), MapError> {
         if !(OWNERS..=limits::NODES).contains(&self.nodes.len()) {
             return Err(MapError::NodeCount(self.nodes.len()));
+        }
+        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag) {
+            return Err(MapError::SectionOrder);
         }
         let (mut indexes, mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for node in &self.nodes {
@@ -136,8 +162,7 @@ impl ClusterMap {
 
     /// The hash of everything but the signature.
     pub fn hash(&self) -> Digest {
-        let fields = (&self.admin, self.version, &self.previous, &self.nodes);
-        Digest(Domain::Map.hash(&postcard::to_stdvec(&fields).expect("a map has no part that fails to encode")))
+        Digest(Domain::Map.hash(&self.signed_bytes()))
     }
 
     /// Whether the map is well-formed and signed by `admin`.

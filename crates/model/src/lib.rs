@@ -21,7 +21,7 @@ mod type_name;
 mod value;
 
 pub use change::{Body, Change, InvalidChange, Kind};
-pub use cluster::{ClusterMap, MapError, NodeIndex, NodeInfo, OWNERS};
+pub use cluster::{ClusterMap, MapError, NodeIndex, NodeInfo, OWNERS, Section};
 pub use deletion::Deletion;
 pub use digest::{SetHash, space_digest};
 pub use extension::{Extension, UnknownExtension};

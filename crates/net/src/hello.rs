@@ -1,54 +1,57 @@
-//! Agreeing on a version of the protocol. The caller lists those that it speaks as TLS application protocols, `instep/N`,
-//! and the node takes the newest that it speaks too. If there is none, the node's alert says which end is behind.
+//! Agreeing on a protocol and its version. The caller lists the versions that it speaks of one protocol as TLS application
+//! protocols, and the node takes the newest that it speaks too. If there is none, the node's alert says which end is behind.
 
 use std::io;
 use std::ops::RangeInclusive;
 
+use instep_wire::Protocol;
 use rustls::AlertDescription;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::LinkError;
 
-/// The versions that this program speaks, to devices and nodes alike. Version 3 was that of 0.7.0.
-pub const VERSIONS: RangeInclusive<u16> = 4..=4;
+/// A node answers in both.
+pub(crate) const PROTOCOLS: [Protocol; 2] = [Protocol::Device, Protocol::Node];
 /// How far ahead a node may be, and still be known for one.
 const LATER_VERSIONS: u16 = 32;
-const PREFIX: &str = "instep/";
 
 /// The other end has no version of the protocol in common with this one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
     /// It speaks only earlier ones.
-    #[error(
-        "it runs an older instep, which does not speak protocol version {} as instep {} does: upgrade it",
-        VERSIONS.start(),
-        env!("CARGO_PKG_VERSION")
-    )]
+    #[error("it runs an older instep, which is too old to talk to instep {}: upgrade it", env!("CARGO_PKG_VERSION"))]
     Older,
     /// It speaks only later ones.
-    #[error(
-        "it runs a newer instep, which no longer speaks protocol version {}: upgrade this one from {}",
-        VERSIONS.end(),
-        env!("CARGO_PKG_VERSION")
-    )]
+    #[error("it runs a newer instep, for which this one is too old: upgrade this one from {}", env!("CARGO_PKG_VERSION"))]
     Newer,
 }
 
-/// The application protocols of [`VERSIONS`], newest first.
-pub(crate) fn protocols() -> Vec<Vec<u8>> {
-    names(VERSIONS)
-}
-
-/// Those of which a node with this `mismatch` speaks one.
-pub(crate) fn protocols_of(mismatch: Mismatch) -> Vec<Vec<u8>> {
-    match mismatch {
-        Mismatch::Older => names(1..=VERSIONS.start() - 1),
-        Mismatch::Newer => names(VERSIONS.end() + 1..=VERSIONS.end() + LATER_VERSIONS),
+fn prefix(protocol: Protocol) -> &'static str {
+    match protocol {
+        // Releases up to 0.8.0 believe a node's "too old" only if it then takes a later version of this name.
+        Protocol::Device => "instep/",
+        Protocol::Node => "instep-node/",
     }
 }
 
-fn names(versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
-    versions.rev().map(|version| format!("{PREFIX}{version}").into()).collect()
+/// The application protocols for the versions that this release speaks, newest first.
+pub(crate) fn names(protocol: Protocol) -> Vec<Vec<u8>> {
+    names_of(protocol, protocol.versions())
+}
+
+/// Application protocols of which a node of any release takes one.
+pub(crate) fn names_of_any_release() -> Vec<Vec<u8>> {
+    names_of(Protocol::Device, 1..=Protocol::Device.versions().end() + LATER_VERSIONS)
+}
+
+fn names_of(protocol: Protocol, versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
+    versions.rev().map(|version| format!("{}{version}", prefix(protocol)).into()).collect()
+}
+
+/// The protocol and the version that an application protocol names.
+pub(crate) fn parse(name: &[u8]) -> Option<(Protocol, u16)> {
+    let name = str::from_utf8(name).ok()?;
+    PROTOCOLS.into_iter().find_map(|protocol| Some((protocol, name.strip_prefix(prefix(protocol))?.parse().ok()?)))
 }
 
 /// The error for a TLS server that speaks no version at all.
@@ -59,10 +62,12 @@ pub(crate) fn stranger() -> LinkError {
 
 /// What stands between this node and a caller that has `offered` these protocols, if it is an instep and anything does.
 pub(crate) fn mismatch<'a>(offered: impl Iterator<Item = &'a [u8]>) -> Option<Mismatch> {
-    let versions: Vec<u16> =
-        offered.filter_map(|name| str::from_utf8(name).ok()?.strip_prefix(PREFIX)?.parse().ok()).collect();
-    let newest = versions.iter().max().filter(|_| !versions.iter().any(|version| VERSIONS.contains(version)))?;
-    Some(if newest < VERSIONS.start() { Mismatch::Older } else { Mismatch::Newer })
+    let offered: Vec<_> = offered.filter_map(parse).collect();
+    if offered.is_empty() || offered.iter().any(|(protocol, version)| protocol.versions().contains(version)) {
+        return None;
+    }
+    let is_newer = offered.iter().any(|(protocol, version)| version > protocol.versions().end());
+    Some(if is_newer { Mismatch::Newer } else { Mismatch::Older })
 }
 
 /// Answers a caller's hello with a fatal alert. A newer caller gets the one that 0.5.0 gives it too. An older one gets

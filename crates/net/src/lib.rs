@@ -30,7 +30,7 @@ pub use files::{
     ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, write_cluster,
     write_key, write_token,
 };
-pub use hello::{Mismatch, VERSIONS};
+pub use hello::Mismatch;
 pub use instep_wire::Approach;
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_model::DeviceId;
-use instep_wire::{Frame, limits::ARRIVING_EVERY};
+use instep_wire::limits::{ARRIVING_EVERY, HELLO_BYTES};
+use instep_wire::{Frame, Hello, Protocol};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -35,6 +36,8 @@ const LINGER: Duration = Duration::from_secs(2);
 pub enum LinkEvent {
     /// The handshake is done, and the other end holds this key. It comes first, unless connecting fails.
     Connected(DeviceId),
+    /// The other end has said what it can do. It comes once, before any frame.
+    Hello(Hello),
     /// A frame arrived. The next one is not read until the report of this one has finished.
     Frame(Bytes),
     /// This many more bytes have come, TLS included, but no whole frame for a while.
@@ -133,6 +136,9 @@ impl Link {
 pub struct Connection {
     pub(crate) stream: SharedStream,
     pub(crate) peer: DeviceId,
+    pub(crate) protocol: Protocol,
+    /// The other end's, once it has been read.
+    pub(crate) hello: Option<Hello>,
     pub(crate) frame_bytes_max: usize,
     pub(crate) turnstile: Option<Turnstile>,
 }
@@ -141,6 +147,20 @@ impl Connection {
     /// The key that the other end proved it holds.
     pub fn peer(&self) -> DeviceId {
         self.peer
+    }
+
+    /// The protocol that the caller has chosen.
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
+    }
+
+    /// What the other end can do. Unless a frame has come, it waits, and if that is cancelled the connection must be dropped.
+    pub async fn hello(&mut self) -> Result<&Hello, LinkError> {
+        let hello = match self.hello.take() {
+            Some(hello) => hello,
+            None => read_hello(&mut self.stream).await?,
+        };
+        Ok(self.hello.insert(hello))
     }
 
     /// Sets the length of the longest frame that this end accepts.
@@ -165,6 +185,7 @@ impl Connection {
 
     /// Waits for the next frame. If the wait is cancelled, the connection must be dropped.
     pub async fn receive(&mut self) -> Result<Bytes, LinkError> {
+        self.hello().await?;
         frame::read(&mut self.stream, self.frame_bytes_max).await
     }
 
@@ -187,9 +208,17 @@ impl Connection {
         let Outgoing { frames, queued, stop } = outgoing;
         report(LinkEvent::Connected(self.peer)).await;
         let given = self.stream.lock().get_ref().0.given.clone();
-        let (reader, writer) = (self.stream.clone(), self.stream);
+        let (mut reader, writer) = (self.stream.clone(), self.stream);
+        let reading = async {
+            let hello = match self.hello {
+                Some(hello) => hello,
+                None => read_hello(&mut reader).await?,
+            };
+            report(LinkEvent::Hello(hello)).await;
+            read_frames(reader, &given, self.frame_bytes_max, &report, &room).await
+        };
         let cause = tokio::select! {
-            Err(cause) = read_frames(reader, &given, self.frame_bytes_max, &report, &room) => cause,
+            Err(cause) = reading => cause,
             Err(cause) = write_frames(writer, frames, &queued, self.turnstile, &report) => cause,
             cause = stopped(stop) => cause,
         };
@@ -235,6 +264,11 @@ async fn stopped(stop: oneshot::Receiver<LinkError>) -> LinkError {
             LinkError::ClosedLocally
         }
     }
+}
+
+async fn read_hello(stream: &mut SharedStream) -> Result<Hello, LinkError> {
+    let hello = instep_wire::read(&frame::read(stream, HELLO_BYTES).await?).ok().flatten();
+    hello.ok_or_else(|| LinkError::Handshake(std::io::Error::other("the other end began with no hello")))
 }
 
 /// Progress is counted in the bytes `given` to TLS, since one record of that takes seconds on a thin link.

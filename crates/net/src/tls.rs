@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use instep_model::{DeviceId, SecretKey};
-use instep_wire::Approach;
 use instep_wire::limits::{FRAME_BYTES, LONGEST_DIAL};
+use instep_wire::{Approach, Hello, Protocol};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
@@ -35,11 +35,18 @@ pub struct Endpoint {
     server: Arc<ServerConfig>,
     traffic: Arc<Traffic>,
     approach: Approach,
+    /// Sent in place of this release's.
+    hello: Option<bytes::Bytes>,
 }
 
 impl Endpoint {
-    /// An endpoint that proves it holds `key`.
+    /// An endpoint that proves it holds `key`, and dials as a device.
     pub fn new(key: &SecretKey) -> Self {
+        Self::dialling_in(Protocol::Device, key)
+    }
+
+    /// The same, for dials in this protocol. It answers in either.
+    pub fn dialling_in(protocol: Protocol, key: &SecretKey) -> Self {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds for tablets with only cc")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![
@@ -62,7 +69,7 @@ impl Endpoint {
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
         client.resumption = Resumption::disabled();
-        client.alpn_protocols = hello::protocols();
+        client.alpn_protocols = hello::names(protocol);
 
         let mut server = ServerConfig::builder_with_details(provider, Arc::new(NoClock))
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -71,10 +78,15 @@ impl Endpoint {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = hello::protocols();
+        server.alpn_protocols = hello::PROTOCOLS.map(hello::names).concat();
 
         let (traffic, approach) = Default::default();
-        Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic, approach }
+        Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic, approach, hello: None }
+    }
+
+    /// A clone that sends this frame in place of its [`Hello`], for tests that play a later release.
+    pub fn with_hello(&self, frame: bytes::Bytes) -> Self {
+        Self { hello: Some(frame), ..self.clone() }
     }
 
     /// A clone that makes its dials in this manner.
@@ -101,10 +113,10 @@ impl Endpoint {
         is_answered: &AtomicBool,
     ) -> Result<Connection, LinkError> {
         let outcome = self.connect_with(&self.connector, dialer, address, peer, is_answered).await;
-        let Err(LinkError::Version(mismatch)) = outcome else { return outcome };
-        // Any TLS server may have sent that alert. Only a node takes one of the other versions, and has the key.
+        let Err(LinkError::Version(mismatch)) = outcome else { return in_time(self.say_hello(outcome?)).await };
+        // Any TLS server may have sent that alert. Only a node takes some version, and has the key.
         let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols = hello::protocols_of(mismatch);
+        config.alpn_protocols = hello::names_of_any_release();
         Err(match self.connect_with(&Arc::new(config).into(), dialer, address, peer, is_answered).await {
             Ok(_) => LinkError::Version(mismatch),
             Err(LinkError::Version(_)) => hello::stranger(),
@@ -146,9 +158,16 @@ impl Endpoint {
             if let Some(mismatch) = begun.client_hello().alpn().and_then(hello::mismatch) {
                 return Err(hello::refuse(begun.io, mismatch).await);
             }
-            established(begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?.into())
+            let stream = begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?;
+            self.say_hello(established(stream.into())?).await
         })
         .await
+    }
+
+    async fn say_hello(&self, mut connection: Connection) -> Result<Connection, LinkError> {
+        let hello = self.hello.clone().unwrap_or_else(|| instep_wire::encode(&Hello::of(connection.protocol)));
+        connection.send(&[hello]).await?;
+        Ok(connection)
     }
 }
 
@@ -158,12 +177,13 @@ async fn in_time(handshake: impl Future<Output = Result<Connection, LinkError>>)
 }
 
 fn established(stream: TlsStream<Metered>) -> Result<Connection, LinkError> {
-    if stream.get_ref().1.alpn_protocol().is_none() {
+    let Some((protocol, _)) = stream.get_ref().1.alpn_protocol().and_then(hello::parse) else {
         return Err(LinkError::Handshake(io::Error::other("the other end names no version of instep's protocol")));
-    }
+    };
     let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
-    Ok(Connection { stream: SharedStream::new(stream), peer, frame_bytes_max: FRAME_BYTES, turnstile: None })
+    let stream = SharedStream::new(stream);
+    Ok(Connection { stream, peer, protocol, hello: None, frame_bytes_max: FRAME_BYTES, turnstile: None })
 }
 
 fn public_key(presented: &CertificateDer<'_>) -> Option<DeviceId> {
@@ -280,10 +300,13 @@ mod tests {
     #[tokio::test]
     async fn two_ends_take_a_version_that_both_speak_or_learn_which_is_behind() {
         use {LinkError::Version, Mismatch::*};
-        assert!(matches!(meet(Some(&["instep/5", "instep/4"]), None).await, [Ok(()), Ok(())]));
-        assert!(matches!(meet(Some(&["instep/3"]), None).await, [Err(Version(Newer)), Err(Version(Older))]));
-        assert!(matches!(meet(Some(&["instep/5"]), None).await, [Err(Version(Older)), Err(Version(Newer))]));
-        assert!(matches!(meet(None, Some(&["instep/3"])).await, [Err(Version(Older)), Err(_)]));
+        assert!(matches!(meet(Some(&["instep/6", "instep/5"]), None).await, [Ok(()), Ok(())]));
+        assert!(matches!(meet(Some(&["instep-node/2", "instep-node/1"]), None).await, [Ok(()), Ok(())]));
+        assert!(matches!(meet(Some(&["instep/4"]), None).await, [Err(Version(Newer)), Err(Version(Older))]));
+        for later in ["instep/6", "instep-node/2"] {
+            assert!(matches!(meet(Some(&[later]), None).await, [Err(Version(Older)), Err(Version(Newer))]));
+        }
+        assert!(matches!(meet(None, Some(&["instep/4"])).await, [Err(Version(Older)), Err(_)]));
         for stranger in [&[][..], &["h2"]] {
             assert!(matches!(meet(Some(stranger), None).await, [_, Err(LinkError::Handshake(_))]));
         }
@@ -303,11 +326,12 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_node_is_taken_for_another_version_of_instep() {
-        let (caller, key) = (Endpoint::new(&generate_key()), generate_key());
-        for (protocol, cause) in [("instep/2", "older instep"), ("instep/1", "older instep"), ("h2", "no instep node")]
-        {
-            let error = caller.connect(&Speaking(Endpoint::new(&key), protocol), "a:1", key.id()).await.err().unwrap();
-            assert!(error.to_string().contains(cause), "{protocol}: {error}");
+        let key = generate_key();
+        for caller in hello::PROTOCOLS.map(|protocol| Endpoint::dialling_in(protocol, &generate_key())) {
+            for (name, cause) in [("instep/4", "too old"), ("instep/1", "too old"), ("h2", "no instep node")] {
+                let error = caller.connect(&Speaking(Endpoint::new(&key), name), "a:1", key.id()).await.err().unwrap();
+                assert!(error.to_string().contains(cause), "{name}: {error}");
+            }
         }
     }
 }

@@ -106,6 +106,7 @@ async fn nothing_counts_as_flushed_while_the_other_end_does_not_read() {
     link.send(Bytes::from(vec![0; 20_000]));
     tokio::time::sleep(Duration::from_secs(60)).await;
     assert!(matches!(events.try_recv(), Ok(LinkEvent::Connected(_))));
+    assert!(matches!(events.try_recv(), Ok(LinkEvent::Hello(_))));
     assert!(events.try_recv().is_err());
     assert_eq!(link.queued_bytes(), 20_000);
     drop(link);

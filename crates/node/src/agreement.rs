@@ -32,6 +32,7 @@ impl Agreement {
         let renumbered = |node: &&instep_model::NodeInfo| {
             newest.nodes.iter().any(|old| (old.index == node.index) != (old.id == node.id))
         };
+        map.check_known().map_err(|error| error.to_string())?;
         if !map.succeeds(newest) {
             Err(format!("the map is not a signed successor of version {}, the cluster's newest", newest.version))
         } else if let Some(node) = map.nodes.iter().find(renumbered) {

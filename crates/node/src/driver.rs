@@ -120,6 +120,9 @@ pub enum Error {
     /// The map does not list the node's key.
     #[error("this node's key is not in the cluster file")]
     NotInMap,
+    /// This release cannot use the map.
+    #[error(transparent)]
+    Map(Box<instep_model::MapError>),
     /// The data folder was written under another key or cluster.
     #[error("the data folder belongs to another node or cluster; give each node a folder of its own")]
     ForeignDisk,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use instep_model::{SpaceId, verify_changes};
-use instep_wire::{BatchName, Malformed, Offered, PayloadMessage, Record, Standing, ToNode, limits};
+use instep_wire::{BatchName, Malformed, Offered, PayloadMessage, Protocol, Record, Standing, ToNode, limits};
 
 use crate::message::{Batch, MARK, Message, PIECE_MARK};
 
@@ -106,49 +106,59 @@ pub fn is_piece(frame: &[u8]) -> bool {
     frame.first() == Some(&PIECE_MARK)
 }
 
-/// Parses a frame from a device or a node, empty ones included. On an error, close the connection.
-pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
-    let parsed = match frame.split_first() {
-        None => Frame::Heartbeat,
-        Some((&PIECE_MARK, _)) => Frame::Piece(frame),
-        Some((&MARK, message)) => {
-            let message = instep_wire::decode(message)?;
-            let batches: &[Batch] = match &message {
-                Message::Ship { batches, .. } => batches,
-                Message::History { batch, .. } => batch.as_slice(),
-                _ => &[],
-            };
-            let records = batches.iter().map(|batch| Offered::decode(&batch.records, batch.space, usize::MAX));
-            let records = records.map(|run| run.map(|run| run.records)).collect::<Result<_, _>>()?;
-            Frame::Peer(message, records)
-        }
-        Some(_) => match ToNode::read(&frame)? {
-            ToNode::Offer { space, standing, records } => Frame::Offer(verify_offer(space, standing, &records)?),
-            ToNode::OfferPart { space, standing, batch, after, records } => {
-                let records = Offered::decode(&records, space, limits::OFFER_CHANGES)?.records;
-                Frame::Part(Part {
-                    space,
-                    standing,
-                    batch,
-                    after,
-                    is_signed: are_signed(&records),
-                    records,
-                    piece: None,
-                })
-            }
-            ToNode::OfferPiece { space, standing, batch, after, from, bytes, is_last } => {
-                let piece = Some(RecordPiece { from: from as usize, bytes, is_last });
-                Frame::Part(Part { space, standing, batch, after, is_signed: true, records: Vec::new(), piece })
-            }
-            ToNode::Recall { changes, .. }
-                if changes.iter().map(|(_, names)| names.len().max(1)).sum::<usize>() > limits::OFFER_CHANGES =>
-            {
-                return Err(Malformed("too many changes in one recall"));
-            }
-            message => Frame::Device(message),
-        },
+/// Parses a frame of a connection in `protocol`, empty ones included. On an error, close the connection.
+///
+/// A message that only a later release knows counts as a heartbeat.
+pub fn decode_in(protocol: Protocol, frame: Bytes) -> Result<Incoming, Malformed> {
+    let parsed = match protocol {
+        _ if frame.is_empty() => Frame::Heartbeat,
+        Protocol::Device => decode_from_device(&frame)?,
+        Protocol::Node => decode_from_node(frame)?,
     };
     Ok(Incoming(parsed))
+}
+
+/// [`decode_in`] for a driver that has no handshake, and so goes by the mark that a node's frames begin with.
+pub fn decode(frame: Bytes) -> Result<Incoming, Malformed> {
+    let is_marked = matches!(frame.first(), Some(&(MARK | PIECE_MARK)));
+    decode_in(if is_marked { Protocol::Node } else { Protocol::Device }, frame)
+}
+
+fn decode_from_node(frame: Bytes) -> Result<Frame, Malformed> {
+    if is_piece(&frame) {
+        return Ok(Frame::Piece(frame));
+    }
+    let message = frame.strip_prefix(&[MARK]).ok_or(Malformed("not a frame of the nodes' protocol"))?;
+    let Some(message) = instep_wire::read(message)? else { return Ok(Frame::Heartbeat) };
+    let batches: &[Batch] = match &message {
+        Message::Ship { batches, .. } => batches,
+        Message::History { batch, .. } => batch.as_slice(),
+        _ => &[],
+    };
+    let records = batches.iter().map(|batch| Offered::decode(&batch.records, batch.space, usize::MAX));
+    let records = records.map(|run| run.map(|run| run.records)).collect::<Result<_, _>>()?;
+    Ok(Frame::Peer(message, records))
+}
+
+fn decode_from_device(frame: &[u8]) -> Result<Frame, Malformed> {
+    let Some(message) = ToNode::read(frame)? else { return Ok(Frame::Heartbeat) };
+    Ok(match message {
+        ToNode::Offer { space, standing, records } => Frame::Offer(verify_offer(space, standing, &records)?),
+        ToNode::OfferPart { space, standing, batch, after, records } => {
+            let records = Offered::decode(&records, space, limits::OFFER_CHANGES)?.records;
+            Frame::Part(Part { space, standing, batch, after, is_signed: are_signed(&records), records, piece: None })
+        }
+        ToNode::OfferPiece { space, standing, batch, after, from, bytes, is_last } => {
+            let piece = Some(RecordPiece { from: from as usize, bytes, is_last });
+            Frame::Part(Part { space, standing, batch, after, is_signed: true, records: Vec::new(), piece })
+        }
+        ToNode::Recall { changes, .. }
+            if changes.iter().map(|(_, names)| names.len().max(1)).sum::<usize>() > limits::OFFER_CHANGES =>
+        {
+            return Err(Malformed("too many changes in one recall"));
+        }
+        message => Frame::Device(message),
+    })
 }
 
 fn are_signed(records: &[Record]) -> bool {

@@ -112,10 +112,11 @@ impl Layout {
         self.nodes().find(|node| node.id == *id).map(|node| node.index)
     }
 
-    /// Whether `admin` signed the maps, and one follows the other.
+    /// Whether `admin` signed the maps, one follows the other, and this release can use both.
     pub fn is_signed_by(&self, admin: &DeviceId) -> bool {
         let (origin, target) = (self.origin(), self.target());
-        origin.is_signed_by(admin) && (self.extra_lane().is_none() || target.succeeds(origin))
+        let is_known = origin.check_known().is_ok() && target.check_known().is_ok();
+        is_known && origin.is_signed_by(admin) && (self.extra_lane().is_none() || target.succeeds(origin))
     }
 
     pub fn place(&self, space: &SpaceId) -> Placement {

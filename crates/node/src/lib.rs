@@ -46,7 +46,7 @@ mod upkeep;
 mod verify;
 
 pub use driver::{Config, DialId, Error, Output};
-pub use incoming::{Incoming, Sides, decode, is_piece};
+pub use incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use node::Node;
 pub use peers::TICK;

@@ -1,6 +1,7 @@
 //! What nodes say to each other. `docs/node-messages.md` tells the story.
 //!
 //! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
+//! [`instep_wire::added`] says how a released message gains a field.
 
 use std::collections::BTreeSet;
 
@@ -142,12 +143,15 @@ pub(crate) struct Inventory {
 
 /// A node's layout, and whether it is more than a guess.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct View {
     /// See [`crate::ledger::Ledger::lineage`]. Before there is one, the sender's own empty starts.
     pub lineage: Option<BTreeSet<restore::LossId>>,
     pub layout: Layout,
     pub confirmed: bool,
 }
+
+instep_wire::extensible!(View);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Pong {
@@ -205,4 +209,10 @@ pub(crate) struct TreeName {
     pub space: SpaceId,
     pub ty: TypeName,
     pub id: TreeId,
+}
+
+#[test]
+fn the_bytes_are_as_pinned() {
+    let golden = instep_golden::Golden::default().add::<Message>();
+    golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/nodes.txt"));
 }

@@ -215,9 +215,9 @@ impl Saver {
 
     pub(crate) fn answer_operator(&mut self, feed: &Feed, conn: ConnId, id: DeviceId, request: &[u8]) {
         let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
-        let outcome = match instep_wire::decode(request) {
+        let outcome = match AdminRequest::read(request) {
             _ if id != self.shared.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
-            Err(error) => Err(error.to_string()),
+            Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(AdminRequest::Open(opened)) => {

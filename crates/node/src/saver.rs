@@ -9,7 +9,7 @@ use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::{Feed, Notice};
 use instep_model::DeviceId;
 use instep_payload::Files;
-use instep_wire::{ConnId, Now, PayloadMessage, Record, ToNode};
+use instep_wire::{Capabilities, ConnId, Now, PayloadMessage, Record, ToNode};
 
 use crate::{
     Config, DialId, Error, Incoming, Output,
@@ -56,6 +56,8 @@ pub struct Saver {
     pub(crate) devices: BTreeMap<ConnId, DeviceId>,
     /// Those of them whose devices have been refused as no members. They give way when the node is full.
     pub(crate) strangers: BTreeSet<ConnId>,
+    /// What the other end of each connection can do, unless that is nothing special.
+    capabilities: BTreeMap<ConnId, Capabilities>,
     /// An input has come since the last turn.
     pub(crate) stirred: bool,
     stopped: bool,
@@ -89,6 +91,7 @@ impl Saver {
             disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),
             strangers: BTreeSet::new(),
+            capabilities: BTreeMap::new(),
             stirred: true,
             stopped: false,
             shared,
@@ -122,6 +125,18 @@ impl Saver {
             self.tell(Notice::Closed(conn));
             self.shared.outputs.push_back(Output::Close { conn });
         }
+    }
+
+    /// The other end of a connection has said what it can do. That comes before its frames.
+    pub fn greeted(&mut self, conn: ConnId, capabilities: Capabilities) {
+        if capabilities != Capabilities::NONE {
+            self.capabilities.insert(conn, capabilities);
+        }
+    }
+
+    /// What the other end of a connection has said that it can do.
+    pub fn capabilities(&self, conn: ConnId) -> Capabilities {
+        self.capabilities.get(&conn).copied().unwrap_or_default()
     }
 
     /// Whether one more device may connect, if need be in the place of the longest-standing stranger.
@@ -366,6 +381,7 @@ impl Saver {
         self.stirred = true;
         self.peers.closed(&self.shared, conn);
         self.giving.closed(conn);
+        self.capabilities.remove(&conn);
         if self.former.closed(conn) {
             self.forget_source(conn, Vec::new());
         }
@@ -453,6 +469,10 @@ impl Saver {
         if self.stopped {
             return None;
         }
-        self.shared.outputs.pop_front()
+        let output = self.shared.outputs.pop_front()?;
+        if let Output::Close { conn } = &output {
+            self.capabilities.remove(conn);
+        }
+        Some(output)
     }
 }

@@ -26,6 +26,7 @@ pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) ->
 }
 
 fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
+    config.map.check_known().map_err(|error| Error::Map(error.into()))?;
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
     settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);

@@ -99,6 +99,7 @@ impl Status {
 
 /// A node of an earlier map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct FormerNode {
     /// Its number there.
     pub index: NodeIndex,
@@ -110,14 +111,19 @@ pub struct FormerNode {
     pub is_calling: bool,
 }
 
+instep_wire::extensible!(FormerNode);
+
 /// A peer that a node waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Wait {
     /// The peer's number.
     pub peer: NodeIndex,
     /// What the node needs of it.
     pub cause: WaitCause,
 }
+
+instep_wire::extensible!(Wait);
 
 /// What a node needs of a peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -135,10 +141,14 @@ pub enum WaitCause {
     Pledge,
     /// Its log, only before this node votes on a change of map. The two share no space.
     Vote,
+    /// What stands for a cause that only a later release knows. It stays last, and no node sends it.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A node's view of one peer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct PeerStatus {
     /// The peer's number.
     pub index: NodeIndex,
@@ -154,8 +164,11 @@ pub struct PeerStatus {
     pub storage_full: bool,
 }
 
+instep_wire::extensible!(PeerStatus);
+
 /// Totals since a node started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Counters {
     /// Changes that devices offered, repeats included.
     pub offered: u64,
@@ -193,8 +206,11 @@ pub struct Counters {
     pub fetches_deferred: u64,
 }
 
+instep_wire::extensible!(Counters);
+
 /// One space on one node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct SpaceStatus {
     /// The space.
     pub space: SpaceId,
@@ -218,6 +234,8 @@ pub struct SpaceStatus {
     pub closed: bool,
 }
 
+instep_wire::extensible!(SpaceStatus);
+
 /// What a node's copy of a space lacks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -236,10 +254,14 @@ pub enum Lack {
     Room,
     /// Nothing but large payloads that no owner has. Only a device that holds them can bring them back.
     LostPayloads,
+    /// What stands for a lack that only a later release knows. It stays last, and no node sends it.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A change of map, as one node sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Transition {
     /// The map that the cluster is moving to.
     pub target: ClusterMap,
@@ -252,6 +274,8 @@ pub struct Transition {
     /// How much there is.
     pub total_bytes: u64,
 }
+
+instep_wire::extensible!(Transition);
 
 /// What an operator asks: `ToNode::Admin(instep_wire::encode(&request))`, on a connection with the admin key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,4 +314,25 @@ pub enum AdminReply {
     Spaces(Vec<SpaceStatus>),
     /// Why the request was turned down.
     Refused(String),
+}
+
+impl AdminRequest {
+    /// The request in a `ToNode::Admin`, or why it is refused.
+    pub(crate) fn read(bytes: &[u8]) -> Result<Self, String> {
+        let known = instep_wire::read(bytes).map_err(|error| error.to_string())?;
+        known.ok_or_else(|| format!("this node runs instep {}, which is too old for that", env!("CARGO_PKG_VERSION")))
+    }
+}
+
+impl AdminReply {
+    /// The reply in a `ToDevice::Admin`, from a node of this release or a later one.
+    pub fn read(bytes: &[u8]) -> Result<Self, instep_wire::Malformed> {
+        instep_wire::read(bytes)?.ok_or(instep_wire::Malformed("a reply that takes a newer instep"))
+    }
+}
+
+#[test]
+fn the_bytes_are_as_pinned() {
+    let golden = instep_golden::Golden::default().add::<AdminRequest>().add::<AdminReply>();
+    golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/admin.txt"));
 }

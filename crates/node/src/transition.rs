@@ -127,6 +127,9 @@ impl Saver {
     }
 
     pub(crate) fn hear(&mut self, agreement: Agreement) {
+        if let Some(error) = agreement.proposals.values().find_map(|map| map.check_known().err()) {
+            return tracing::warn!(%error, "taking no part in a change of map");
+        }
         if self.shared.ledger.agreement.merge(agreement) {
             self.timers.hearsay.is_untold = true;
             self.pass_on_hearsay();

@@ -36,6 +36,18 @@ impl Replica {
         self.core.connected(conn);
     }
 
+    /// The node has said what it can do. That comes before its frames.
+    pub fn greeted(&mut self, conn: ConnId, capabilities: instep_wire::Capabilities) {
+        if let Some(link) = self.core.links.open.get_mut(&conn) {
+            link.capabilities = capabilities;
+        }
+    }
+
+    /// What the node of a connection has said that it can do.
+    pub fn capabilities(&self, conn: ConnId) -> instep_wire::Capabilities {
+        self.core.links.open.get(&conn).map(|link| link.capabilities).unwrap_or_default()
+    }
+
     /// This many more bytes have come of a frame that is not whole yet.
     pub fn arriving(&mut self, conn: ConnId, bytes: usize, now: Now) {
         self.core.links.hear(conn, bytes, false, now);

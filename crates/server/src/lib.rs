@@ -125,7 +125,7 @@ impl Server {
         let for_peers = for_peers.collect::<io::Result<Vec<_>>>()?;
         let ((saving, to_save), (serving, to_serve)) = (inbox::new(), inbox::new());
         let inboxes = Inboxes { saving: saving.clone(), serving: serving.clone() };
-        let endpoint = Endpoint::new(&key);
+        let endpoint = Endpoint::dialling_in(instep_wire::Protocol::Node, &key);
         let timings = Timings::new();
         let started = threads::last_tick();
         let sockets = Arc::new(Sockets::new(feed.ports().clone(), serving.clone(), threads.get(), started));

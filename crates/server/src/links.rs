@@ -14,7 +14,7 @@ use instep_model::{ClusterMap, DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
 use instep_node::{DialId, Sides};
 use instep_wire::{
-    ConnId,
+    ConnId, Protocol,
     limits::{DEVICE_FRAME_BYTES, MESSAGE_BYTES},
 };
 use tokio::net::TcpStream;
@@ -185,7 +185,8 @@ impl Links {
             Err(error) => return debug!(%from, %error, "turned a caller away"),
         };
         drop(handshake);
-        if let Some(runtime) = self.runtime_for(&connection.peer()).cloned() {
+        let is_node = connection.protocol() == Protocol::Node;
+        if let Some(runtime) = self.runtime_for(&connection.peer()).filter(|_| is_node).cloned() {
             mover.release();
             runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
@@ -218,10 +219,12 @@ impl Links {
         }
         saving.post(lane, saving::Input::Connected { conn, peer, dial, link });
         let bytes = Semaphore::new(CONNECTION_BYTES).into();
-        let relay = &Relay { links: self, conn, peer, lane, socket, bytes, last_posting: Mutex::new(None) };
+        let protocol = connection.protocol();
+        let relay = &Relay { links: self, conn, peer, protocol, lane, socket, bytes, last_posting: Mutex::new(None) };
         let report = |event| async move {
             match event {
                 LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
+                LinkEvent::Hello(hello) => saving.leave(lane, saving::Input::Hello(conn, hello)),
                 LinkEvent::Frame(frame) => relay.frame(frame).await,
                 LinkEvent::Arriving(_) => relay.frame(Bytes::new()).await,
                 LinkEvent::Flushed(_) => {}
@@ -252,6 +255,7 @@ struct Relay<'a> {
     links: &'a Links,
     conn: ConnId,
     peer: DeviceId,
+    protocol: Protocol,
     lane: Lane,
     /// Unless this node has dialled.
     socket: Option<Arc<Socket>>,
@@ -282,13 +286,14 @@ impl Relay<'_> {
         // Before the lane's room, so that only a few strangers are ever ahead of a member there.
         let checker = self.links.strangers.checker(is_long, || self.is_known()).await;
         let (conn, room) = (self.conn, [own_room, acquire(&budget.bytes, lane_cost).await]);
+        let protocol = self.protocol;
         if !is_long {
-            return self.post(decode(conn, frame, room));
+            return self.post(decode(conn, protocol, frame, room));
         }
         let decoder = acquire(&budget.decoders, 1).await;
         let decoding = tokio::task::spawn_blocking(move || {
             let _held = (decoder, checker);
-            decode(conn, frame, room)
+            decode(conn, protocol, frame, room)
         });
         self.post_later(async move { decoding.await.ok().flatten() });
     }
@@ -320,8 +325,8 @@ async fn acquire(budget: &Arc<Semaphore>, amount: u32) -> OwnedSemaphorePermit {
 }
 
 /// A frame that does not parse ends its connection.
-fn decode(conn: ConnId, frame: Bytes, room: Room) -> Input {
-    match instep_node::decode(frame) {
+fn decode(conn: ConnId, protocol: Protocol, frame: Bytes, room: Room) -> Input {
+    match instep_node::decode_in(protocol, frame) {
         Ok(incoming) => Some((incoming.sides(), room)),
         Err(error) => {
             debug!(conn = conn.0, %error, "closing a connection after a bad frame");

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use instep_model::DeviceId;
 use instep_node::{DialId, Incoming, Output, Saver};
-use instep_wire::{ConnId, Frame, Now};
+use instep_wire::{ConnId, Frame, Hello, Now};
 use parking_lot::Mutex;
 use tracing::Span;
 
@@ -29,6 +29,7 @@ pub(crate) enum Input {
         link: SharedLink,
     },
     DialFailed(DialId),
+    Hello(ConnId, Hello),
     Received(ConnId, Incoming, Room),
     Closed(ConnId),
     JobDone,
@@ -183,7 +184,8 @@ impl Saving {
             Input::Received(conn, incoming, _room) if self.open.contains_key(&conn) => {
                 saver.received(conn, incoming, now);
             }
-            Input::Received(..) => {}
+            Input::Hello(conn, hello) if self.open.contains_key(&conn) => saver.greeted(conn, hello.capabilities),
+            Input::Received(..) | Input::Hello(..) => {}
             Input::Closed(conn) => {
                 if self.open.remove(&conn).is_some() {
                     saver.closed(conn, now);

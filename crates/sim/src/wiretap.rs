@@ -102,7 +102,7 @@ impl World {
             self.name(device),
             frame.len()
         );
-        let message = ToNode::read(frame).expect("a device's frames can be decoded");
+        let message = ToNode::read(frame).ok().flatten().expect("a device's frames can be decoded");
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
         match &message {

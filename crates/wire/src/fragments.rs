@@ -192,11 +192,12 @@ impl Fragments {
         !self.so_far.is_empty()
     }
 
-    /// The message in a frame that is not empty, and that message's length, unless more of it is to come.
+    /// The message in a frame that is not empty, and that message's length, unless more of it is to come or only a later
+    /// release knows it.
     pub fn read(&mut self, frame: &Bytes) -> Result<Option<(ToDevice, usize)>, Malformed> {
         let (mut bytes, is_last, bulk) = match crate::frame::read(frame)? {
-            ToDevice::Fragment { bytes, is_last, bulk } => (bytes, is_last, bulk),
-            message => return Ok(Some((message, frame.len()))),
+            Some(ToDevice::Fragment { bytes, is_last, bulk }) => (bytes, is_last, bulk),
+            message => return Ok(message.map(|message| (message, frame.len()))),
         };
         if let Some(Bulk { place, left_out }) = bulk {
             self.bulk = place.start as usize..place.end as usize;
@@ -210,8 +211,11 @@ impl Fragments {
         if is_last && !self.ahead.is_empty() {
             return Err(Malformed("a frame ends before bytes that were left out of it"));
         }
-        let whole = is_last.then(|| std::mem::take(&mut self.so_far));
-        whole.map(|whole| Ok((crate::decode(&whole)?, whole.len()))).transpose()
+        if !is_last {
+            return Ok(None);
+        }
+        let whole = std::mem::take(&mut self.so_far);
+        Ok(crate::read(&whole)?.map(|message| (message, whole.len())))
     }
 
     fn recall(&mut self, LeftOut { from, parts, hash: expected }: LeftOut) -> Result<(), Malformed> {

@@ -113,21 +113,21 @@ impl Flavor for Around<'_> {
     }
 }
 
-/// The same message as [`crate::decode`] gives.
-pub(crate) fn read(frame: &Bytes) -> Result<ToDevice, Malformed> {
-    let mut input = postcard::Deserializer::from_flavor(Past { frame, at: 0, passed: None });
+/// The same message as [`crate::read`] gives.
+pub(crate) fn read(frame: &Bytes) -> Result<Option<ToDevice>, Malformed> {
+    let mut input = postcard::Deserializer::from_flavor(Past { frame, at: 0, passed: None, is_first: true });
     let read = ToDevice::deserialize(&mut input).and_then(|message| Ok((message, input.finalize()?)));
     match read {
-        Ok((message, None)) => return Ok(message),
+        Ok((message, None)) => return Ok(Some(message)),
         Ok((mut message, Some(passed))) => {
             if let Some(bulk) = bulk!(&mut message).filter(|bulk| bulk.is_empty()) {
                 *bulk = frame.slice(passed);
-                return Ok(message);
+                return Ok(Some(message));
             }
         }
         Err(_) => {}
     }
-    crate::decode(frame)
+    crate::read(frame)
 }
 
 /// Gives out all of a frame but its first long run of bytes, and notes where that is.
@@ -135,6 +135,8 @@ struct Past<'a> {
     frame: &'a [u8],
     at: usize,
     passed: Option<Range<usize>>,
+    /// Whether no run has been empty or passed. So if the bulk is empty in the end, it is the one that was passed.
+    is_first: bool,
 }
 
 impl<'a> postcard::de_flavors::Flavor<'a> for Past<'a> {
@@ -152,15 +154,17 @@ impl<'a> postcard::de_flavors::Flavor<'a> for Past<'a> {
     fn try_take_n(&mut self, len: usize) -> postcard::Result<&'a [u8]> {
         let bytes = self.frame[self.at..].get(..len).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         self.at += len;
-        if len < LEAST_SHARED_BYTES || self.passed.is_some() {
+        if len < LEAST_SHARED_BYTES || !self.is_first {
+            self.is_first &= len > 0;
             return Ok(bytes);
         }
+        self.is_first = false;
         self.passed = Some(self.at - len..self.at);
         Ok(&[])
     }
 
     fn finalize(self) -> postcard::Result<Self::Remainder> {
-        if self.at == self.frame.len() { Ok(self.passed) } else { Err(postcard::Error::DeserializeBadEncoding) }
+        Ok(self.passed)
     }
 }
 
@@ -189,14 +193,12 @@ mod tests {
             let page = ToDevice::Page { request: 300, batch: batch.clone(), rest: Some(Prefix(7)) };
             for message in [page, ToDevice::Admin(batch)] {
                 let frame = crate::encode(&message);
-                let copy = read(&frame).unwrap();
+                let copy = read(&frame).unwrap().unwrap();
                 assert_eq!(crate::encode(&copy), frame);
                 let is_shared = |bulk: &Bytes| frame.as_ptr_range().contains(&bulk.as_ptr());
                 assert!(bulk!(&copy).is_none_or(|bulk| is_shared(bulk) == (bytes >= LEAST_SHARED_BYTES)));
-                assert!(
-                    read(&frame.slice(..frame.len() - 1)).is_err()
-                        && read(&[&frame[..], &[0]].concat().into()).is_err()
-                );
+                assert!(read(&frame.slice(..frame.len() - 1)).is_err());
+                assert_eq!(read(&[&frame[..], &[7; 2000]].concat().into()), Ok(Some(message)));
             }
         }
     }

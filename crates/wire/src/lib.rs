@@ -7,11 +7,13 @@
 
 mod batch;
 mod cut;
+mod extension;
 mod failover;
 mod flow;
 mod fragments;
 mod frame;
 mod groups;
+mod hello;
 pub mod limits;
 mod offer;
 mod payload;
@@ -27,11 +29,13 @@ use std::time::Duration;
 pub use batch::*;
 use bytes::Bytes;
 pub use cut::{BootId, Cursor, Cut, Goal, Position};
+pub use extension::{Extensible, added, read};
 pub use failover::{Approach, Remedy, Signs, StallWatch};
 pub use flow::{Credit, Downlink};
 pub use fragments::{Beginning, Beginnings, Bulk, Fragmenter, Fragments};
 pub use frame::Frame;
 pub use groups::{Differing, Groups};
+pub use hello::{Capabilities, Hello, Protocol};
 pub use instep_model::codec::Malformed;
 pub use offer::{BatchName, Offered, ShortName};
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
@@ -58,12 +62,15 @@ pub type RequestId = u64;
 
 /// The frame for a message.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    let len = postcard::serialize_with_flavor::<_, _, usize>(message, postcard::ser_flavors::Size::default())
-        .expect("messages have no part that fails to encode");
-    postcard::to_extend(message, Vec::with_capacity(len)).expect("a vector grows").into()
+    postcard::to_extend(message, Vec::with_capacity(encoded_len(message))).expect("a vector grows").into()
 }
 
-/// The message in a frame that is not empty.
+fn encoded_len(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("messages have no part that fails to encode")
+}
+
+/// The value that is all of these bytes, for what is stored or this process has encoded. What a peer sends takes [`read`].
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(frame) {
         Ok((message, [])) => Ok(message),

@@ -9,6 +9,8 @@ pub const FRAME_BYTES: usize = 16 << 20;
 pub const MESSAGE_BYTES: usize = 1 << 30;
 /// The longest frame from a device. The hash list of the largest payload fits.
 pub const DEVICE_FRAME_BYTES: usize = 4 << 20;
+/// The longest [`Hello`](crate::Hello).
+pub const HELLO_BYTES: usize = 4 << 10;
 /// The most changes in one offer.
 pub const OFFER_CHANGES: usize = 4096;
 /// The most changes that are saved whole. A device splits a longer write into batches of this size.

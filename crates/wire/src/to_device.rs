@@ -136,10 +136,10 @@ pub enum ToDevice {
     Admin(Bytes),
     /// Answers [`crate::ToNode::Members`].
     Members {
-        /// The state of those devices, by the saved changes.
-        members: Box<Members>,
         /// The heads of the membership tree.
         heads: Heads,
+        /// The state of those devices, by the saved changes. It comes last, so that it can grow.
+        members: Box<Members>,
     },
     /// Answers [`crate::ToNode::Mark`], ahead of all streams.
     Echo {
@@ -278,6 +278,7 @@ pub struct TypeState {
 
 /// Why a stream is over.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum End {
     /// The device is not, or no longer, a member; or there is no such space. Said only after a barrier.
     NotAMember,
@@ -289,8 +290,11 @@ pub enum End {
     Closed,
 }
 
+crate::extensible!(End, unknown = End::Unavailable);
+
 /// What became of one offered change.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Verdict {
     /// It is fsynced on two owners, and visible on this one: a `Feed` with a state for its type that follows on this
     /// connection covers it.
@@ -313,6 +317,8 @@ pub enum Verdict {
     /// It names no owner if the change has just reached this node.
     Undecided(Option<NodeIndex>),
 }
+
+crate::extensible!(Verdict, unknown = Verdict::Unavailable);
 
 /// Why a change was refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,7 +201,7 @@ fn a_cursor_never_goes_back_within_a_boot_and_keeps_nodes_that_are_not_mentioned
 }
 
 #[test]
-fn a_message_with_bytes_left_over_is_refused() {
+fn a_stored_value_with_bytes_left_over_is_refused() {
     let message = ToNode::Sync { channel: 1, token: 2 };
     assert_eq!(decode(&encode(&message)), Ok(message.clone()));
     assert!(decode::<ToNode>(&[&encode(&message)[..], &[0]].concat()).is_err());

@@ -31,7 +31,7 @@ pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Re
     let deadline = Instant::now() + ANSWER_WITHIN;
     loop {
         if let ToDevice::Admin(reply) = session.receive_by(deadline).await? {
-            return Ok(instep_wire::decode(&reply)?);
+            return Ok(AdminReply::read(&reply)?);
         }
     }
 }

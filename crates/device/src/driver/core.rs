@@ -66,6 +66,7 @@ impl Core {
         for input in arrived {
             match self.links.accept(input) {
                 (conn, LinkEvent::Connected(_)) => self.replica.connected(conn, now),
+                (conn, LinkEvent::Hello(hello)) => self.replica.greeted(conn, hello.capabilities),
                 (conn, LinkEvent::Frame(frame)) => self.replica.received(conn, frame, now),
                 (conn, LinkEvent::Arriving(bytes)) => self.replica.arriving(conn, bytes, now),
                 (conn, LinkEvent::Flushed(bytes)) => self.replica.sent(conn, bytes, now),

@@ -112,7 +112,7 @@ impl Links {
                     self.last_failure = Some(format!("no link to the node at {}: {cause}", open.address));
                 }
             }
-            (_, LinkEvent::Arriving(_) | LinkEvent::Flushed(_)) => {}
+            (_, LinkEvent::Hello(_) | LinkEvent::Arriving(_) | LinkEvent::Flushed(_)) => {}
         }
         input
     }

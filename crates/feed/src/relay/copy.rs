@@ -70,7 +70,8 @@ impl Copy {
     pub(crate) fn take_members(&mut self, bytes: &[u8], is_last: bool) -> Result<(), Malformed> {
         self.members_bytes.extend_from_slice(bytes);
         if is_last {
-            self.members = instep_wire::decode(&std::mem::take(&mut self.members_bytes))?;
+            let members = instep_wire::read(&std::mem::take(&mut self.members_bytes))?;
+            self.members = members.ok_or(Malformed("no members"))?;
         }
         Ok(())
     }

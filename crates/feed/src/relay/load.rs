@@ -27,6 +27,7 @@ pub(crate) enum Duty {
 
 /// What one node does for a space.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Load {
     pub duty: Duty,
     pub devices: u64,
@@ -35,6 +36,8 @@ pub(crate) struct Load {
     /// How near the whole node is to its limit, by its threads, its processors, its timers or its devices that are behind.
     pub busy_percent: u8,
 }
+
+instep_wire::extensible!(Load);
 
 /// How many nodes it takes to keep each within its limit, or to even the load out if that takes more.
 pub(crate) fn nodes_needed(devices: u64, bytes_per_s: u64, config: &Config) -> usize {

@@ -86,6 +86,7 @@ pub(crate) enum Down {
 
 /// Consecutive entries of one type.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Part {
     pub ty: TypeName,
     /// The offset that they follow.
@@ -95,6 +96,8 @@ pub(crate) struct Part {
     /// Given if they reach the cut.
     pub state: Option<TypeState>,
 }
+
+instep_wire::extensible!(Part);
 
 /// A cut of the owner's.
 #[derive(Debug, Serialize, Deserialize)]
@@ -138,6 +141,12 @@ pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_bytes_are_as_pinned() {
+        let golden = instep_golden::Golden::default().add::<Note>().add::<Down>();
+        golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/relays.txt"));
+    }
 
     #[test]
     fn made_up_types_cannot_make_notes_long() {

@@ -179,7 +179,7 @@ impl Cluster {
 async fn ask_over(session: &mut Session, request: &AdminRequest) -> Option<AdminReply> {
     session.send(&ToNode::Admin(instep_wire::encode(request)));
     match session.receive_by(Instant::now() + ANSWER).await {
-        Ok(ToDevice::Admin(reply)) => instep_wire::decode(&reply).ok(),
+        Ok(ToDevice::Admin(reply)) => AdminReply::read(&reply).ok(),
         _ => None,
     }
 }

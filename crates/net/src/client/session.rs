@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use instep_model::NodeInfo;
 use instep_wire::limits::{FRAME_BYTES, HEARTBEAT, node_silence};
-use instep_wire::{Credit, Downlink, Fragments, Malformed, Now, PayloadMessage, RequestId, ToDevice, ToNode};
+use instep_wire::{Credit, Downlink, Fragments, Hello, Malformed, Now, PayloadMessage, RequestId, ToDevice, ToNode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -46,6 +46,7 @@ pub struct Session {
     events: mpsc::Receiver<LinkEvent>,
     opened: Instant,
     is_up: bool,
+    hello: Option<Hello>,
     /// When bytes last came, or else when the link came up.
     heard: Instant,
     round_trip: Duration,
@@ -88,6 +89,7 @@ impl Session {
             events,
             opened,
             is_up: false,
+            hello: None,
             heard: opened,
             round_trip,
             credit,
@@ -133,6 +135,11 @@ impl Session {
     /// When bytes last came from the node, as far as they have been read. `None` until the link is up.
     pub fn heard_at(&self) -> Option<Instant> {
         self.is_up.then_some(self.heard)
+    }
+
+    /// What the node can do. That is known once any message has come.
+    pub fn hello(&self) -> Option<&Hello> {
+        self.hello.as_ref()
     }
 
     async fn receive_unless(&mut self, is_stalled: impl Fn(&Self) -> bool) -> Result<ToDevice, ClientError> {
@@ -185,6 +192,7 @@ impl Session {
                     self.silence.as_mut().reset(self.heard + node_silence(self.round_trip));
                     return Ok(None);
                 }
+                LinkEvent::Hello(hello) => self.hello = Some(hello),
                 LinkEvent::Arriving(bytes) => {
                     (self.heard, self.moved) = (Instant::now(), Instant::now());
                     self.count(|credit, downlink, now| credit.arriving(downlink, bytes, round_trip, now));

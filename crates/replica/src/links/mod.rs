@@ -84,6 +84,8 @@ pub(crate) struct Connection {
     bytes_per_s: f64,
     /// Bytes given to the driver that the socket has not yet taken.
     pub unsent: usize,
+    /// What the node has said that it can do.
+    pub capabilities: instep_wire::Capabilities,
     pub uploads: VecDeque<Upload>,
     /// Whether the node has been told that this device has a payload which the cluster has lost.
     pub brings_back: bool,
@@ -122,6 +124,7 @@ impl Connection {
             fragments: Fragments::default(),
             bytes_per_s: LEAST_BYTES_PER_S,
             unsent: 0,
+            capabilities: Default::default(),
             uploads: VecDeque::new(),
             brings_back: false,
             uploaded: now,

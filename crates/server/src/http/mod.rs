@@ -119,6 +119,7 @@ pub fn condition(status: &Status) -> String {
         (WaitCause::Room, "for large payloads that this node's disk has no room for"),
         (WaitCause::Acknowledgement, "to confirm this node's log"),
         (WaitCause::Pledge, "to release this node from its pledge"),
+        (WaitCause::Unknown, "for a reason that only a newer instep can name"),
     ];
     let waits = waits.into_iter().filter_map(|(cause, why)| {
         let peers: Vec<_> = status.waits.iter().filter(|wait| wait.cause == cause).map(|wait| wait.peer).collect();

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::codec::Malformed;
 
-use crate::{ToNode, decode, encode, limits::DEVICE_FRAME_BYTES};
+use crate::{ToNode, encode, limits::DEVICE_FRAME_BYTES, read};
 
 /// A shorter offer is mostly ids and a signature.
 const LEAST_BYTES: usize = 384;
@@ -30,17 +30,17 @@ impl ToNode {
         encode(&Self::Packed(packed.into()))
     }
 
-    /// The message in a frame that is not empty, packed or not.
-    pub fn read(frame: &[u8]) -> Result<Self, Malformed> {
-        let packed = match decode(frame)? {
-            Self::Packed(packed) => packed,
+    /// The message in a frame that is not empty, packed or not. `None` if only a later release knows it.
+    pub fn read(frame: &[u8]) -> Result<Option<Self>, Malformed> {
+        let packed = match read(frame)? {
+            Some(Self::Packed(packed)) => packed,
             message => return Ok(message),
         };
         let stated = zstd::zstd_safe::get_frame_content_size(&packed).ok().flatten();
         let bytes = stated.filter(|bytes| *bytes <= DEVICE_FRAME_BYTES.min(MOST_RATIO * packed.len()) as u64);
         let plain = bytes.and_then(|bytes| zstd::bulk::decompress(&packed, bytes as usize).ok());
-        match decode(&plain.ok_or(Malformed("a packed frame that is damaged, or unpacks to too much"))?)? {
-            Self::Packed(_) => Err(Malformed("a frame that is packed twice")),
+        match read(&plain.ok_or(Malformed("a packed frame that is damaged, or unpacks to too much"))?)? {
+            Some(Self::Packed(_)) => Err(Malformed("a frame that is packed twice")),
             message => Ok(message),
         }
     }
@@ -51,7 +51,7 @@ fn a_frame_unpacks_to_what_it_was_and_never_to_far_more_than_its_size() {
     let offer = |bytes| ToNode::Offer { space: Default::default(), standing: None, records: vec![7; bytes].into() };
     for bytes in [0, 500, 5000, 1 << 20] {
         let frame = offer(bytes).pack();
-        assert!(ToNode::read(&frame).unwrap() == offer(bytes) && frame.len() < 100 + bytes / 30);
+        assert!(ToNode::read(&frame).unwrap() == Some(offer(bytes)) && frame.len() < 100 + bytes / 30);
     }
     let wrap = |frame: &[u8]| encode(&ToNode::Packed(zstd::bulk::compress(frame, LEVEL).unwrap().into()));
     assert!(ToNode::read(&wrap(&encode(&offer(1 << 20)))).is_err());

@@ -232,6 +232,7 @@ fn describe(lack: Lack) -> &'static str {
         Lack::Changes => "is behind",
         Lack::Payloads => "is fetching large payloads",
         Lack::Storage => "cannot store large payloads",
+        Lack::Unknown => "lacks something that only a newer instep can name",
         Lack::Room => "has no room for large payloads",
         Lack::LostPayloads => "lacks large payloads that no owner has, until a device brings them",
     }

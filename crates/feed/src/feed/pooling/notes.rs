@@ -31,7 +31,9 @@ impl Feed {
     }
 
     fn take_note(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) -> Result<(), Malformed> {
-        let ((space, note), now) = (instep_wire::decode(message)?, self.now);
+        let (space, note) = message.split_first_chunk().ok_or(Malformed("a note names no space"))?;
+        let Some(note) = instep_wire::read(note)? else { return Ok(()) };
+        let (space, now) = (SpaceId(*space), self.now);
         match note {
             Note::Report(load, selected) => self.take_report(source, (space, node), load, &selected),
             Note::Roster(roster, selected) => self.take_roster(source, (space, node), &roster, &selected),

@@ -1,0 +1,91 @@
+//! A map's two forms, as text and as bytes, and the sections by which later releases extend both.
+//!
+//! A map without sections has the bytes and the hash that it has had in every release, so stored maps need no migration.
+
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, SeqAccess, Visitor},
+};
+
+use super::{ClusterMap, NodeInfo};
+use crate::{DeviceId, Digest};
+
+/// A part of a map that this release does not know. It is signed with the rest, so it is kept and passed on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Section {
+    /// What it is. A node must know a section with an even tag in order to use the map. Devices need know none.
+    pub tag: u16,
+    /// Its content, which a cluster file has in hex.
+    #[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+fn write_bytes<S: Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
+    if out.is_human_readable() { hex::encode(bytes).serialize(out) } else { bytes.serialize(out) }
+}
+
+fn read_bytes<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<u8>, D::Error> {
+    if input.is_human_readable() {
+        hex::decode(String::deserialize(input)?).map_err(de::Error::custom)
+    } else {
+        Vec::deserialize(input)
+    }
+}
+
+impl ClusterMap {
+    /// What the hash covers: everything but the signature.
+    pub(super) fn signed_bytes(&self) -> Vec<u8> {
+        let mut bytes = encode(&(&self.admin, self.version, &self.previous, &self.nodes));
+        if !self.sections.is_empty() {
+            bytes.extend(encode(&self.sections));
+        }
+        bytes
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a map has no part that fails to encode")
+}
+
+impl Serialize for ClusterMap {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if out.is_human_readable() {
+            return Self::serialize(self, out);
+        }
+        let start = (&self.admin, self.version, &self.previous, &self.signature);
+        if self.sections.is_empty() && !self.nodes.is_empty() {
+            return (start, &self.nodes).serialize(out);
+        }
+        // No sound map is without nodes, so an empty list of them says that the longer form follows.
+        (start, Vec::<NodeInfo>::new(), (&self.nodes, &self.sections)).serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for ClusterMap {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        if input.is_human_readable() { Self::deserialize(input) } else { input.deserialize_tuple(3, Binary) }
+    }
+}
+
+struct Binary;
+
+impl<'de> Visitor<'de> for Binary {
+    type Value = ClusterMap;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a cluster map")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterMap, A::Error> {
+        let short = || de::Error::custom("a cluster map ends early");
+        let (admin, version, previous, signature): (DeviceId, u64, Digest, String) =
+            parts.next_element()?.ok_or_else(short)?;
+        let nodes: Vec<NodeInfo> = parts.next_element()?.ok_or_else(short)?;
+        let (nodes, sections) =
+            if nodes.is_empty() { parts.next_element()?.ok_or_else(short)? } else { (nodes, Vec::new()) };
+        Ok(ClusterMap { admin, version, previous, signature, nodes, sections })
+    }
+}
