@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, path::Path, process::Command, sync::Arc};
 
 use instep_disk::RealDisk;
-use instep_model::{Body, Change, Heads, Kind, Payload, Signature, TreeId};
-use instep_store::{Config, Entry, Fit, Store, Tip};
+use instep_model::{Body, Change, Heads, Kind, Payload, Signature, SpaceId, TreeId};
+use instep_store::{Config, Entry, Fit, Pace, Store, Tally, Tip};
 
 use crate::{
     meter::{folder_mb, in_background, measure, resident_mb},
@@ -47,17 +47,44 @@ fn save(store: &mut Store, trees: &mut Trees, count: u64, mut pick: impl FnMut(&
     }
 }
 
+/// What an owner that is far behind, or wiped, spends on its digest if it is sent every head.
+fn add_up_heads(name: &str, store: &Store, space: SpaceId, mut tally: Tally) {
+    let (mut export, mut pieces) = (store.export_heads(0, [0; 2]), Vec::new());
+    export.add_heads_of(store, space);
+    loop {
+        let mut jobs = Vec::new();
+        let pace = Pace { job_bytes: 1 << 30, reads_records: false };
+        export.advance(store, |_| store.log_end(), pace, &mut jobs).unwrap();
+        pieces.extend(std::iter::from_fn(|| export.next_piece(false)));
+        if jobs.is_empty() {
+            break;
+        }
+        for job in jobs {
+            job.run();
+        }
+    }
+    let count = store.types(space).map(|(_, summary)| summary.trees).sum();
+    let shown = measure(name, count, || pieces.iter().flat_map(|piece| tally.take(&piece[2..]).unwrap()).last());
+    assert_eq!(shown.unwrap().digest, store.space_digest(space));
+}
+
 pub fn run(dir: &Path, spaces: u64, count: u64) {
     let idle_steps = if spaces > 1 { 100 } else { 0 };
     let (mut store, mut trees) = (open(dir), Trees::new(count, spaces));
     measure("save first changes", count, || save(&mut store, &mut trees, count, |_, done| done));
+    let space = trees.root(0).space;
+    let mut far_behind = Tally::default();
+    far_behind.start_from(store.baseline(space).unwrap());
     measure("save later changes", count, || save(&mut store, &mut trees, count, |trees, _| trees.pick()));
     println!("on disk: {:.0} MB, of which the log is {} MB", folder_mb(dir), store.log_end() / 1_000_000);
     measure("read the log", 2 * count, || {
         let changes = store.read_log(0).filter(|record| matches!(record.as_ref().unwrap().entry, Entry::Change(..)));
         assert_eq!(changes.count() as u64, 2 * count);
     });
-    let (space, ty) = (trees.root(0).space, trees.root(0).ty);
+    for (name, tally) in [("add up heads over the own", far_behind), ("add up heads from nothing", Tally::default())] {
+        add_up_heads(name, &store, space, tally);
+    }
+    let ty = trees.root(0).ty;
     measure("read a type's histories", store.summary(space, &ty).trees, || {
         for stub in store.scan(space, &ty, Default::default()).map(Result::unwrap) {
             assert!(
