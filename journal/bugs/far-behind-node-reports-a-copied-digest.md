@@ -14,4 +14,13 @@ The giver's sums only check the result.
 | The heads in memory, 72 bytes each | A later change has to take out the heads before it. The file that had them was never read, could not be written on a full disk, and is gone. Looking them up in a copy's own file would read most of it in each round. |
 | Keep `digests-0` and `digests-1` | Deleting them was planned. But the manual promises that the digest does not go back at a restart, and what they hold is now the node's own result. |
 
+**Cost.** `cargo bench -p instep-store -- node`, 3M objects, every head sent, one thread, one run on a loaded machine. The target for any absence is 15 s.
+
+| | CPU | for each tree |
+|---|---|---|
+| over the own index, in which about half the trees had other heads | 3.9 s | 1.3 µs |
+| from nothing, as a wiped owner | 2.2 s | 0.74 µs |
+
+A wiped owner's digest took 1.2 s before, so it should now come about 2 s later; that was not timed on real nodes. Spreading types over threads was not tried, since the target is met on one.
+
 **Test.** In `crates/store/tests/store/copying.rs`: one bit of one head is flipped on its way, and no digest is shown. `far_behind::it_computes_its_digest…` in the simulator counts bytes, since a wrong sum would otherwise hide behind the second try. It has a planted bug.
