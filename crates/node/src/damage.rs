@@ -8,19 +8,18 @@ use std::{ops::Range, time::Duration};
 use instep_store::{Damage, Limits, Offset, Result, Store};
 
 use crate::{
-    Error, Output,
     ledger::Ledger,
     peers::{LINKS_UP, Peers},
     second_look::{Suspect, Urgency},
     shared::Shared,
 };
 
-/// Gives up the log. The store is of no further use.
-pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> Result<()> {
+/// The write that gives up the log. After it the store is of no further use.
+pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> impl FnOnce() -> Result<()> + Send + use<> {
     let mut dropped = ledger.dropped.clone();
     // What was given up with no handover may be the last copy.
     dropped.extend(ledger.leftovers.iter().map(|(space, records)| (*space, records.start)));
-    store.set_apart(&Limits { saved: ledger.saved, dropped })
+    store.set_apart_later(&Limits { saved: ledger.saved, dropped })
 }
 
 impl Shared {
@@ -54,19 +53,13 @@ impl Shared {
                 if urgency == Urgency::CanWait { self.config.pledge_after + 2 * LINKS_UP } else { Duration::ZERO };
             self.set_apart_by = self.set_apart_by.into_iter().chain([self.now + wait]).min();
         }
-        self.outputs.extend(self.second_look.next_job(&self.log.store, self.now).map(Output::Job));
+        self.ready.start_all(self.second_look.next_job(&self.log.store, self.now));
         is_index_damaged
     }
 
-    /// Sets a damaged log apart if it is time, and then has the node stop. On a full disk that has to wait.
-    pub fn leave_damaged_log(&mut self, peers: &Peers) {
-        if self.fatal.is_none() && self.set_apart_by.is_some_and(|latest| self.now >= latest || peers.may_stop(self)) {
-            self.ledger.saved = self.ledger.saved.max(self.log.all_visible_to());
-            match set_apart(&self.log.store, &self.ledger) {
-                Ok(()) => self.fatal = Some(Error::Damaged),
-                Err(error) => tracing::warn!(%error, "cannot set the damaged log apart yet"),
-            }
-        }
+    /// Whether it is time to set a damaged log apart.
+    pub fn is_set_apart_due(&self, peers: &Peers) -> bool {
+        self.set_apart_by.is_some_and(|latest| self.now >= latest || peers.may_stop(self))
     }
 }
 

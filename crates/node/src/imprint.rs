@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ledger::{Ledger, LedgerFile},
     log::replay::indexed,
-    shared::Shared,
 };
 
 const KEY: &[u8] = b"ledger";
@@ -38,6 +37,30 @@ impl Imprint {
         Some(Self { indexed: indexed(store).ok()?, ..stored })
     }
 
+    /// That of a `ledger` which the last two writes of the `file` have.
+    pub fn of(ledger: &Ledger, file: &LedgerFile) -> Self {
+        Self {
+            boot: ledger.boots.current(),
+            generation: file.generation() - 1,
+            dropped: ledger.dropped.clone(),
+            indexed: 0,
+        }
+    }
+
+    /// Call it once both of those writes are durable. It makes no fsync.
+    pub fn store(&self, ledger: &Ledger, store: &mut Store) -> Stored {
+        let bytes = instep_wire::encode(self);
+        let is_stale = Self::load(store).is_some_and(|last| !last.is_of_a_boot_of(ledger));
+        // On a full disk it waits in memory, with the other commits.
+        let stored = (store.put_meta(KEY, &bytes).and_then(|()| store.commit_written()))
+            .or_else(|_| store.put_meta(KEY, &bytes).and_then(|()| store.commit()));
+        if let Err(error) = &stored {
+            tracing::warn!(%error, "cannot note the ledger's progress in the index");
+            store.rollback();
+        }
+        Stored { needs_fsync: is_stale && stored.is_ok() }
+    }
+
     pub fn contradicts(&self, ledger: &Ledger, file: &LedgerFile) -> bool {
         !self.is_of_a_boot_of(ledger) || file.generation() < self.generation
     }
@@ -57,23 +80,8 @@ impl Imprint {
     }
 }
 
-impl Shared {
-    /// Call it when both copies of the ledger have just been written.
-    pub(crate) fn imprint_ledger(&mut self) {
-        let (boot, generation) = (self.boot(), self.ledger_file.generation() - 1);
-        let bytes =
-            instep_wire::encode(&Imprint { boot, generation, dropped: self.ledger.dropped.clone(), indexed: 0 });
-        let store = &mut self.log.store;
-        // The ledger may have forgotten the boot of the last one. A power cut that brought that back would look like a loss.
-        let is_stale = Imprint::load(store).is_some_and(|last| !last.is_of_a_boot_of(&self.ledger));
-        // On a full disk it waits in memory, with the other commits.
-        let stored = (store.put_meta(KEY, &bytes).and_then(|()| store.commit_written()))
-            .or_else(|_| store.put_meta(KEY, &bytes).and_then(|()| store.commit()));
-        if let Err(error) = stored {
-            tracing::warn!(%error, "cannot note the ledger's progress in the index");
-            store.rollback();
-        } else if is_stale && let Err(error) = store.sync() {
-            tracing::warn!(%error, "cannot fsync the index");
-        }
-    }
+/// What is left to do after [`Imprint::store`].
+pub(crate) struct Stored {
+    /// The ledger has forgotten the boot of the last imprint. A power cut that brought that back would look like a loss.
+    pub needs_fsync: bool,
 }

@@ -330,14 +330,20 @@ impl LedgerFile {
         self.generation
     }
 
-    /// Makes both copies durable before it returns. For the rare facts that peers must not hear of any sooner.
+    /// Makes both copies durable before it returns.
     pub fn save(&mut self, ledger: &Ledger) -> io::Result<()> {
         self.writer(ledger)()?;
         self.writer(ledger)()
     }
 
-    /// A job that overwrites the older copy.
+    /// [`LedgerFile::save`] as a job. For the rare facts that nobody may hear of any sooner.
     pub fn save_job(&mut self, ledger: &Ledger) -> (Job, Ticket<io::Result<()>>) {
+        let (first, second) = (self.writer(ledger), self.writer(ledger));
+        Job::new("persist the ledger", move || first().and_then(|()| second()))
+    }
+
+    /// A job that overwrites the older copy.
+    pub fn save_one_job(&mut self, ledger: &Ledger) -> (Job, Ticket<io::Result<()>>) {
         Job::new("ledger", self.writer(ledger))
     }
 
@@ -371,6 +377,12 @@ impl LedgerFile {
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
     let body = instep_wire::encode(&(FORMAT, generation, ledger));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+}
+
+/// The newest sound one of these copies.
+pub(crate) fn newest_of(copies: [Vec<u8>; 2]) -> Option<Ledger> {
+    let sound = copies.iter().filter_map(|bytes| parse(bytes).ok().flatten());
+    sound.max_by_key(|(generation, _)| *generation).map(|(_, ledger)| ledger)
 }
 
 /// `None` for a copy that is missing, torn or damaged.

@@ -26,11 +26,14 @@ mod message;
 mod node;
 mod payloads;
 mod peers;
+mod persister;
+mod ready;
 mod report;
 mod restore;
 mod salvage;
 mod saver;
 mod second_look;
+mod sent_facts;
 mod serving;
 mod sessions;
 mod share;
@@ -53,6 +56,7 @@ pub use peers::TICK;
 pub use report::Report;
 pub use restore::{Closure, LossId};
 pub use saver::Saver;
+pub use sent_facts::fact_sent_too_soon;
 pub use status::{
     AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };

@@ -66,6 +66,9 @@ impl Node {
 
     /// When to call [`Node::tick`] at the latest. It may be now.
     pub fn next_wake(&self) -> Now {
+        if self.feed.wants_visit() && !self.saver.can_host() {
+            return self.saver.next_wake();
+        }
         let others = [self.feed.next_wake(), self.ports.next_wake(), self.feed.wants_visit().then_some(Now::ZERO)];
         others.into_iter().flatten().fold(self.saver.next_wake(), Now::min)
     }
@@ -100,7 +103,7 @@ impl Node {
                     self.saver.closed(conn, now);
                     return Some(Output::Close { conn });
                 }
-                None if self.feed.wants_visit() => self.saver.host(&mut self.feed, now),
+                None if self.feed.wants_visit() && self.saver.can_host() => self.saver.host(&mut self.feed, now),
                 None => return None,
             }
         }

@@ -265,7 +265,7 @@ impl Payloads {
         self.third_copies.keep(&key);
         // A fetch that waits for room meets no further setback, which would bring this answer.
         if self.fetcher.waits_for_room(&key) {
-            shared.send(conn, &Message::NoRoomFor(key));
+            shared.ready.send(conn, &Message::NoRoomFor(key));
         } else if self.holds.len() < HOLDS
             && shared.place(key.space).is_owner(shared.me())
             && self.fetcher.want(&key, conn, true)
@@ -287,7 +287,7 @@ impl Payloads {
     fn share_uploads(&mut self, shared: &mut Shared, peers: &Peers) {
         for key in self.fetcher.take_progress(|key| !self.missing.contains_key(key) && !self.holds.contains_key(key)) {
             for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
-                shared.send(shipper.conn, &Message::Uploading(key.clone()));
+                shared.ready.send(shipper.conn, &Message::Uploading(key.clone()));
             }
         }
     }
@@ -351,7 +351,7 @@ impl Payloads {
             peers.sources(me, &place).any(|it| it.conn() == Some(*conn) && peers.works_with(it.peer, &place))
         };
         for conn in self.holds.remove(key).unwrap_or_default().into_iter().filter(may_hear) {
-            shared.send(conn, &Message::Held(key.clone()));
+            shared.ready.send(conn, &Message::Held(key.clone()));
         }
     }
 
@@ -368,7 +368,7 @@ impl Payloads {
                 .remove(key)
                 .into_iter()
                 .flatten()
-                .for_each(|it| shared.send(it, &Message::NoRoomFor(key.clone())));
+                .for_each(|it| shared.ready.send(it, &Message::NoRoomFor(key.clone())));
         }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {

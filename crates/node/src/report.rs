@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use instep_feed::Feed;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_rules::Finding;
 use instep_store::Shown;
-use instep_wire::ConnId;
 
 use crate::{
     AdminReply, AdminRequest, Counters, Lack, PeerStatus, Saver, SpaceStatus, Status, Wait, WaitCause,
@@ -27,6 +27,11 @@ impl Report<'_> {
     /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
     pub fn short_trees(&self) -> u64 {
         self.saver.audit.short_trees
+    }
+
+    /// How often the saving thread has waited for the disk itself: to install a copy, or to build the index again.
+    pub fn blocking_steps(&self) -> u64 {
+        self.saver.shared.log.blocking_steps
     }
 
     /// Whether the disk has not answered for so long that the node has closed its links.
@@ -84,18 +89,22 @@ impl Report<'_> {
                 && follower.has_answered(peers.first_recent_round(shared.now))
                 && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
+        // A node that has reported itself recovered is not found recovering again after a restart.
+        let durable = if shared.ready.is_held() { self.saver.persister.durable() } else { ledger };
+        let is_lossy = ledger.lossy || durable.lossy;
         let handing_over = self.saver.handover.spaces_left(shared) as u64;
         let owes_only_votes = !ledger.layout.is_sealed()
             && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
         Status {
             index: ledger.index,
             ready: peers.is_whole_in_all_spaces(shared)
-                && (!ledger.lossy || !ledger.owed.is_empty() && owes_only_votes)
+                && (!is_lossy || !ledger.owed.is_empty() && owes_only_votes)
+                && (ledger.losses.own.is_some() || durable.losses.own.is_none())
                 && handing_over == 0
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
-            recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
+            recovering: !ledger.owed.is_empty() || is_lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: waits.into_iter().map(for_room).collect(),
             only_holders: self.saver.payloads.only_holders(shared, peers).into_iter().collect(),
@@ -114,7 +123,7 @@ impl Report<'_> {
             spaces: places.len() as u64,
             closed_spaces: places.iter().filter(|place| shared.is_closed(place.space)).count() as u64,
             closure: ledger.losses.closure().clone(),
-            has_loss: ledger.losses.own.is_some(),
+            has_loss: ledger.losses.own.or(durable.losses.own).is_some(),
             handing_over,
             former_nodes: self.saver.former.waiting(shared),
             spaces_behind: spaces_behind as u64,
@@ -213,13 +222,14 @@ impl Saver {
         self.shared.disk_bytes = bytes;
     }
 
-    pub(crate) fn answer_operator(&mut self, feed: &Feed, conn: ConnId, id: DeviceId, request: &[u8]) {
+    pub(crate) fn answer_operator(&mut self, feed: &Feed, id: DeviceId, request: &[u8]) -> Bytes {
         let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
         let outcome = match AdminRequest::read(request) {
             _ if id != self.shared.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
             Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
+            Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::Open(opened)) => {
                 self.peers.change_losses(&mut self.shared, |losses| losses.open(opened.into_iter()));
                 Ok(status(self))
@@ -233,15 +243,12 @@ impl Saver {
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.shared.ledger;
                 if ledger.may_be_given_up(node) && ledger.pledges.given_up.insert(node) {
-                    self.shared.save_ledger();
+                    self.shared.ready.persist_ledger();
                 }
                 Ok(status(self))
             }
         };
-        let reply = outcome.unwrap_or_else(AdminReply::Refused);
-        // The reply goes with the next turn, which does not come if the ledger has failed.
-        self.shared.replies.admin(conn, instep_wire::encode(&reply));
-        self.stirred = true;
+        instep_wire::encode(&outcome.unwrap_or_else(AdminReply::Refused))
     }
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
@@ -284,7 +291,7 @@ impl Saver {
         let is_named = |peer: &&NodeIndex| !is_new || ledger.layout.target().node(**peer).is_some();
         ledger.pledges.given_up.extend(retired.iter().filter(|peer| accepts_loss && is_named(peer)));
         if is_new || accepts_loss {
-            self.shared.save_ledger();
+            self.shared.ready.persist_ledger();
             self.gossip();
         }
         Ok(())

@@ -21,7 +21,6 @@ use instep_wire::{Now, Record};
 pub(crate) use salvageable::Salvageable;
 
 use crate::{
-    Output,
     layout::Lane,
     log::{Plan, record_of},
     peers::{LINKS_UP, Peers},
@@ -200,7 +199,7 @@ impl Salvage {
                 Ok(()) => tracing::info!(log.dir, "the log that was set apart is no longer needed, and is deleted"),
                 Err(error) => tracing::warn!(log.dir, %error, "cannot delete the log that was set apart"),
             };
-            shared.outputs.push_back(Output::Job(Job::new("delete an old log", discard).0));
+            shared.ready.start(Job::new("delete an old log", discard).0);
         }
     }
 }
@@ -213,7 +212,7 @@ impl Shared {
         stranded.retain(|_, trees| *trees > 0);
         if stranded != self.ledger.stranded {
             self.ledger.stranded = stranded;
-            self.save_ledger();
+            self.ready.persist_ledger();
         }
     }
 
@@ -239,7 +238,7 @@ impl Pass {
             let mut unread = std::mem::take(unread);
             let (job, ticket) = Job::new("read an old log", move || (read(&mut unread), unread));
             self.reading = Reading::Job(ticket);
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
         }
         let mut budget = if peers.is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
         while budget > 0

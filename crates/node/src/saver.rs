@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use instep_disk::{Disk, ForgivingDisk};
@@ -23,6 +24,7 @@ use crate::{
     message::{Follow, Inventory, Message},
     payloads::Payloads,
     peers::{Dial, LaneOf, Peers, STALL_REQUEST},
+    persister::Persister,
     restore::{Closure, Former, Handover},
     salvage::Salvage,
     serving::Serving,
@@ -33,9 +35,13 @@ use crate::{
     upkeep::Scrub,
 };
 
+/// A write of the ledger is two fsyncs, which a sound disk makes well within this time.
+const LONG_HOLD: Duration = Duration::from_millis(750);
+
 /// All of a node but its [`Feed`]: it saves changes, and keeps the store. It is `Send`.
 pub struct Saver {
     pub(crate) shared: Shared,
+    pub(crate) persister: Persister,
     pub(crate) peers: Peers,
     pub(crate) intake: Intake,
     pub(crate) barriers: Barriers,
@@ -60,6 +66,8 @@ pub struct Saver {
     capabilities: BTreeMap<ConnId, Capabilities>,
     /// An input has come since the last turn.
     pub(crate) stirred: bool,
+    /// What was held is leaving. It goes before the next turn, which might hold it again.
+    is_draining: bool,
     stopped: bool,
 }
 
@@ -67,7 +75,7 @@ impl Saver {
     /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
-        let mut shared = start::open(&disk, config, seed, now)?;
+        let (mut shared, persister) = start::open(&disk, config, seed, now)?;
         let files =
             Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(shared.config.reserve_bytes);
         // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
@@ -93,8 +101,10 @@ impl Saver {
             strangers: BTreeSet::new(),
             capabilities: BTreeMap::new(),
             stirred: true,
+            is_draining: false,
             stopped: false,
             shared,
+            persister,
         };
         Ok((saver, feed))
     }
@@ -105,25 +115,28 @@ impl Saver {
         self.shared.now = now;
         let layout = &self.shared.ledger.layout;
         let (is_admin, is_peer) = (peer == layout.map.admin, layout.index_of(&peer).is_some());
-        if self.disk_watch.health() == Health::Hung && !is_admin {
+        let is_unfit = self.disk_watch.health() == Health::Hung || self.is_held_for_long() && !is_peer;
+        if is_unfit && !is_admin {
             match dial {
                 Some(dial) => self.dial_failed(dial, now),
                 None => self.tell(Notice::Closed(conn)),
             }
             // A peer would dial again at once, so it is left to time out.
-            self.shared.outputs.extend((dial.is_some() || !is_peer).then_some(Output::Close { conn }));
+            if dial.is_some() || !is_peer {
+                self.shared.ready.close(conn);
+            }
         } else if let Some(dial) = dial {
             match Dial::of(dial) {
                 Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
                 Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
                 Some(Dial::Former(index)) => self.former.dialled(&mut self.shared, conn, (index, peer)),
-                None => self.shared.outputs.push_back(Output::Close { conn }),
+                None => self.shared.ready.close(conn),
             }
         } else if is_admin || is_peer || self.make_room() {
             self.devices.insert(conn, peer);
         } else {
             self.tell(Notice::Closed(conn));
-            self.shared.outputs.push_back(Output::Close { conn });
+            self.shared.ready.close(conn);
         }
     }
 
@@ -143,7 +156,7 @@ impl Saver {
     fn make_room(&mut self) -> bool {
         while self.devices.len() >= self.shared.config.max_devices {
             let Some(conn) = self.strangers.pop_first() else { return false };
-            self.shared.outputs.push_back(Output::Close { conn });
+            self.shared.ready.close(conn);
             self.forget_device(conn);
         }
         true
@@ -192,7 +205,7 @@ impl Saver {
         };
         if !understood {
             tracing::debug!(?conn, "closing a connection that has broken the protocol");
-            self.shared.outputs.push_back(Output::Close { conn });
+            self.shared.ready.close(conn);
             self.closed(conn, now);
         }
     }
@@ -310,7 +323,7 @@ impl Saver {
             }
             Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
             Message::WhetherFits { batch, keys } => {
-                shared.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });
+                shared.ready.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });
             }
             Message::Hold(key) => self.payloads.hold(shared, conn, key),
             Message::Holding(key, holding, recalls_loss) => {
@@ -351,15 +364,15 @@ impl Saver {
             }
             Message::NoRoomFor(key) => self.intake.not_held(shared, peers, conn, &key),
             Message::WhetherUsed { question, mut keys } => {
-                shared.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });
+                shared.ready.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });
             }
             Message::WhetherKept { question, keys } => {
-                shared.send(conn, &Message::Kept { question, keys: self.payloads.kept(keys) });
+                shared.ready.send(conn, &Message::Kept { question, keys: self.payloads.kept(keys) });
             }
             Message::WhetherHeld(key) => {
                 let holding = self.payloads.holding(shared, peers, lane.0, &key);
                 let recalls_loss = self.payloads.recalls_loss(shared, lane.0, &key);
-                shared.send(conn, &Message::Holding(key, holding, recalls_loss));
+                shared.ready.send(conn, &Message::Holding(key, holding, recalls_loss));
             }
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.parts.want(request, key, part));
@@ -367,7 +380,7 @@ impl Saver {
             Message::HandedOver(answer) => self.handover.hear(shared, conn, answer),
             Message::WantHistory { request, tree, held } => {
                 let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
-                shared.send(conn, &Message::History { request, batch, more: more == Some(true) });
+                shared.ready.send(conn, &Message::History { request, batch, more: more == Some(true) });
             }
             Message::Audit(note) => return self.audit.answer(shared, conn, note),
             _ => return false,
@@ -406,7 +419,7 @@ impl Saver {
         self.close_links();
         let admin = self.shared.ledger.layout.map.admin;
         for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| **id != admin).map(|(conn, _)| *conn)) {
-            self.shared.outputs.push_back(Output::Close { conn });
+            self.shared.ready.close(conn);
             self.forget_device(conn);
         }
     }
@@ -420,7 +433,11 @@ impl Saver {
     /// When to call [`Saver::tick`] at the latest. It may be now.
     pub fn next_wake(&self) -> Now {
         let now = self.shared.now;
-        if self.shared.busy || self.stirred || !self.shared.outputs.is_empty() || self.shared.fatal.is_some() {
+        if self.stirred || self.shared.ready.has_work() || self.shared.fatal.is_some() {
+            return now;
+        } else if self.shared.ready.is_held() {
+            return self.timers.next_look().max(now);
+        } else if self.shared.busy {
             return now;
         }
         let others = [
@@ -434,14 +451,14 @@ impl Saver {
 
     /// Gets ready for a clean stop: where a third owner is missing, the node pledges now, so that it can start again
     /// without that one. Go on driving it until [`Saver::may_stop`], but for no longer than this returns.
-    pub fn prepare_to_stop(&mut self) -> std::time::Duration {
+    pub fn prepare_to_stop(&mut self) -> Duration {
         self.stirred = true;
         self.peers.prepare_to_stop(self.shared.now)
     }
 
     /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.
     pub fn may_stop(&self) -> bool {
-        self.peers.may_stop(&self.shared)
+        !self.shared.ready.is_held() && self.peers.may_stop(&self.shared)
     }
 
     /// Whether it has given [`Output::Fatal`], or is about to. The feed must stop too.
@@ -452,14 +469,34 @@ impl Saver {
     /// Whether a round is waiting for its time. An offer that comes before [`Saver::next_wake`] would only join it, so it
     /// is as good to hand that in then.
     pub fn is_gathering_offers(&self) -> bool {
-        self.peers.ping_at().is_some()
+        !self.shared.ready.is_held() && self.peers.ping_at().is_some()
     }
 
     /// The next thing to do. Call it until `None` after any input, and then [`Saver::take_notices`]. It ends after the
     /// outputs of one turn.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
         self.shared.now = now;
-        if std::mem::take(&mut self.stirred) && !self.has_stopped() {
+        let output = self.next_output()?;
+        if let Output::Close { conn } = &output {
+            self.capabilities.remove(conn);
+        }
+        Some(output)
+    }
+
+    fn next_output(&mut self) -> Option<Output> {
+        if self.stirred && self.shared.ready.is_held() && !self.has_stopped() {
+            self.await_write();
+            self.is_draining = !self.shared.ready.is_held();
+            self.stirred = self.is_draining;
+        }
+        if self.is_draining && !self.has_stopped() {
+            let output = self.shared.ready.release().and_then(|mut released| released.next_output());
+            self.is_draining = output.is_some();
+            if self.is_draining {
+                return output;
+            }
+        }
+        if std::mem::take(&mut self.stirred) && !self.shared.ready.is_held() && !self.has_stopped() {
             self.turn();
         }
         if let Some(error) = self.shared.fatal.take() {
@@ -469,10 +506,23 @@ impl Saver {
         if self.stopped {
             return None;
         }
-        let output = self.shared.outputs.pop_front()?;
-        if let Output::Close { conn } = &output {
-            self.capabilities.remove(conn);
+        if let Some(job) = self.begin_write() {
+            return Some(Output::Job(job));
         }
-        Some(output)
+        if self.is_held_for_long() {
+            return self.shared.ready.take_close().map(|conn| Output::Close { conn });
+        }
+        self.shared.ready.release()?.next_output()
+    }
+
+    /// Whether the outputs have waited so long for a write that new devices had better go to another owner.
+    /// Connections are then closed without waiting for it.
+    pub(crate) fn is_held_for_long(&self) -> bool {
+        self.shared.ready.is_held() && self.shared.now >= self.timers.turned_at + LONG_HOLD
+    }
+
+    /// Whether that write is overdue. An operator is then told the status without waiting for it.
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.shared.ready.is_held() && self.disk_watch.health() > Health::Sound
     }
 }

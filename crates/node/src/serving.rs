@@ -2,9 +2,9 @@
 
 use instep_feed::{Feed, Notice, Recorder};
 use instep_model::{DeviceId, SpaceId};
-use instep_wire::{ConnId, Now};
+use instep_wire::{ConnId, Now, ToDevice};
 
-use crate::{Output, Saver, layout::Lane, message::Message, sessions::Served, shared::Shared};
+use crate::{Saver, layout::Lane, message::Message, ready::Released, sessions::Served, shared::Shared};
 
 /// What waits for the feed.
 #[derive(Default)]
@@ -25,6 +25,15 @@ impl Serving {
         self.notices.push(notice);
     }
 
+    fn take_all(&mut self, _: &Released<'_>) -> Vec<Notice> {
+        std::mem::take(&mut self.notices)
+    }
+
+    /// Takes those that rest on nothing stored, ahead of the others.
+    fn take_those_without_facts(&mut self) -> Vec<Notice> {
+        self.notices.extract_if(.., |notice| matches!(notice, Notice::Closed(_) | Notice::Visit)).collect()
+    }
+
     fn bring_up_to_date(&mut self, shared: &Shared) {
         self.notices.extend(self.recorder.take());
         let map = &shared.ledger.layout.map;
@@ -36,26 +45,53 @@ impl Serving {
 
 impl Saver {
     /// What the feed has yet to hear, in order. A node that cannot go on says nothing more.
-    pub fn take_notices(&mut self) -> impl Iterator<Item = Notice> {
+    pub fn take_notices(&mut self) -> impl Iterator<Item = Notice> + use<> {
         self.serving.bring_up_to_date(&self.shared);
-        let goes_on = !self.has_stopped();
-        self.serving.notices.drain(..).filter(move |_| goes_on)
+        let (has_stopped, is_held_for_long) = (self.has_stopped(), self.is_held_for_long());
+        let notices = match self.shared.ready.release() {
+            _ if has_stopped => Vec::new(),
+            Some(released) => self.serving.take_all(&released),
+            None if is_held_for_long => self.serving.take_those_without_facts(),
+            None => Vec::new(),
+        };
+        notices.into_iter()
     }
 
-    /// Has the feed [visit](Feed::visit). It must have heard all notices that have been taken. Look at
-    /// [`Saver::next_wake`] afterwards.
+    /// Whether a visit would get anywhere. If not, a [`Notice::Visit`] comes once it would.
+    pub fn can_host(&self) -> bool {
+        !self.shared.ready.is_held() || self.is_stuck() && !self.serving.requests.is_empty()
+    }
+
+    /// Has the feed [visit](Feed::visit), if the saver [can host](Saver::can_host) it. It must have heard all notices
+    /// that have been taken. Look at [`Saver::next_wake`] afterwards.
     pub fn host(&mut self, feed: &mut Feed, now: Now) {
         self.shared.now = now;
-        for (conn, id, request) in std::mem::take(&mut self.serving.requests) {
-            self.answer_operator(feed, conn, id, &request);
+        if !self.can_host() {
+            return;
         }
-        self.take_notices().for_each(|notice| feed.hear(notice, now));
+        let is_stuck = self.is_stuck();
+        for (conn, id, request) in std::mem::take(&mut self.serving.requests) {
+            let reply = self.answer_operator(feed, id, &request);
+            if is_stuck {
+                feed.hear(Notice::Send(conn, ToDevice::Admin(reply).into()), now);
+            } else {
+                // It goes with the next turn, which does not come if the ledger cannot be written.
+                self.shared.replies.admin(conn, reply);
+                self.stirred = true;
+            }
+        }
+        // An operator's request may have changed who is let in.
+        if self.shared.ready.is_held() {
+            return;
+        }
+        for notice in self.take_notices() {
+            feed.hear(notice, now);
+        }
         feed.visit(&mut self.source(), now);
         // A note for a node that is out of reach is dropped. The feed hears of the lost link after the next turn.
         while let Some((peer, note)) = feed.poll_relay() {
             if let Some(shipper) = self.peers.shippers.get(&(peer, Lane::Kept)) {
-                let frame = Message::Relay(note).frame().into();
-                self.shared.outputs.push_back(Output::Send { conn: shipper.conn, frame });
+                self.shared.ready.send(shipper.conn, &Message::Relay(note));
             }
         }
         if std::mem::take(&mut self.serving.is_sweep_due) {

@@ -1,20 +1,18 @@
 //! The state that all parts of a node work on.
 
-use std::collections::VecDeque;
-
-use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
-use instep_wire::{BootId, ConnId, Now, Position};
+use instep_wire::{BootId, Now, Position};
 
 use crate::{
-    Config, Counters, Error, Output,
+    Config, Counters, Error,
     clearance::Replies,
     foresight::Scouts,
     layout::{Placement, Placements},
-    ledger::{Ledger, LedgerFile},
+    ledger::Ledger,
     log::Log,
-    message::{Message, View},
+    message::View,
+    ready::Ready,
     restore::Birthmark,
     salvage::{Salvageable, Salvaged},
     second_look::SecondLook,
@@ -25,13 +23,13 @@ pub(crate) struct Shared {
     pub now: Now,
     pub log: Log,
     pub ledger: Ledger,
-    pub ledger_file: LedgerFile,
+
     pub birthmark: Birthmark,
     pub places: Placements,
     pub scouts: Scouts,
     pub counters: Counters,
     pub disk_bytes: u64,
-    pub outputs: VecDeque<Output>,
+    pub ready: Ready,
     pub replies: Replies,
     /// Some part stopped short so as not to hold up the others, and wants another turn at once.
     pub busy: bool,
@@ -84,27 +82,5 @@ impl Shared {
 
     pub fn has_too_much_unsaved(&self) -> bool {
         self.log.unsaved_bytes() > self.config.unsaved_bytes
-    }
-
-    pub fn send(&mut self, conn: ConnId, message: &Message) {
-        self.send_frame(conn, message.frame());
-    }
-
-    pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
-        self.outputs.push_back(Output::Send { conn, frame: frame.into() });
-    }
-
-    /// Makes the ledger durable now, for a fact that the node is about to act on. If that fails, the node stops.
-    pub fn save_ledger(&mut self) {
-        if let Err(error) = self.try_save_ledger() {
-            self.fatal = Some(Error::Ledger(error));
-        }
-    }
-
-    /// [`Shared::save_ledger`], for a fact that can wait if the disk fails.
-    pub fn try_save_ledger(&mut self) -> std::io::Result<()> {
-        // The cursors describe the log as far as it is durable now, so any shorter log has to show as a loss.
-        self.ledger.synced = self.log.synced();
-        self.ledger_file.save(&self.ledger).map(|()| self.imprint_ledger())
     }
 }

@@ -12,20 +12,21 @@ use crate::{
     layout::{Layout, Placements},
     ledger::{Ledger, LedgerFile},
     log::{Log, replay::is_index_of_this_log},
+    persister::Persister,
     restore::{Birthmark, LossId},
     salvage::Salvaged,
     shared::Shared,
 };
 
 /// Opens the store and the ledger, and begins a new boot. If the log turns out to be damaged, it begins without that.
-pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
+pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Shared, Persister), Error> {
     match try_open(disk, config.clone(), seed, now) {
         Err(Error::Damaged) => try_open(disk, config, seed, now),
         other => other,
     }
 }
 
-fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<Shared, Error> {
+fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Shared, Persister), Error> {
     config.map.check_known().map_err(|error| Error::Map(error.into()))?;
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
@@ -33,7 +34,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     let store = Store::open(disk.clone(), settings)?;
     let is_index_foreign = !is_index_of_this_log(&store);
     keep_ledger_in_place(&**disk);
-    let (ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
+    let (mut ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
     let mut lost = config.recover || found.is_none();
     let may_be_new = !config.recover && found.is_none() && store.log_end() == 0;
     let has_lost_its_ledger = found.is_none() && store.log_end() > 0;
@@ -66,7 +67,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     }
     let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
     if has_old_holes || store.has_old_repairs() {
-        damage::set_apart(&store, &ledger)?;
+        damage::set_apart(&store, &ledger)()?;
         return Err(Error::Damaged);
     }
     let expected = ledger.synced.max(birthmark.durable_log().map_err(Error::Ledger)?);
@@ -111,13 +112,12 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         log: Log::new(store, config.map.admin, config.shipment_bytes),
         config,
         ledger,
-        ledger_file,
         birthmark,
         places: Placements::default(),
         scouts: Default::default(),
         counters: Counters::default(),
         disk_bytes: 0,
-        outputs: Default::default(),
+        ready: Default::default(),
         replies: Default::default(),
         busy: true,
         second_look: Default::default(),
@@ -130,11 +130,17 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     };
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
-    shared.ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
+    ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
     shared.birthmark.renew(shared.boot());
-    catch_up_index(&mut shared, damaged || is_index_foreign)?;
-    shared.imprint_ledger();
-    Ok(shared)
+    catch_up_index(&mut shared, &mut ledger_file, damaged || is_index_foreign)?;
+    let store = &mut shared.log.store;
+    if Imprint::of(&shared.ledger, &ledger_file).store(&shared.ledger, store).needs_fsync
+        && let Err(error) = store.sync()
+    {
+        tracing::warn!(%error, "cannot fsync the index");
+    }
+    let persister = Persister::new(ledger_file, &shared.ledger);
+    Ok((shared, persister))
 }
 
 /// A node stops if it cannot write its ledger, so that must work on a full disk too.
@@ -166,22 +172,23 @@ fn find_leftovers(store: &Store, ledger: &mut Ledger) {
 }
 
 /// Indexes what the index lacks of the log, or all of it anew. If that cannot be read, the log is set apart.
-pub(crate) fn catch_up_index(shared: &mut Shared, anew: bool) -> Result<(), Error> {
-    let outcome = match replay(shared, anew) {
-        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(shared, true),
+pub(crate) fn catch_up_index(shared: &mut Shared, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
+    let outcome = match replay(shared, ledger_file, anew) {
+        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(shared, ledger_file, true),
         other => other,
     };
     if matches!(outcome, Err(Error::Damaged)) {
         tracing::warn!("cannot read the log to index it");
-        damage::set_apart(&shared.log.store, &shared.ledger)?;
+        damage::set_apart(&shared.log.store, &shared.ledger)()?;
     }
     outcome
 }
 
-fn replay(shared: &mut Shared, anew: bool) -> Result<(), Error> {
-    let Shared { log, ledger, ledger_file, places, .. } = shared;
+fn replay(shared: &mut Shared, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
+    let Shared { log, ledger, places, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
+        log.blocking_steps += 1;
         log.store.rollback();
         log.store.reset_index()?;
     }

@@ -6,7 +6,7 @@ use instep_disk::Ticket;
 use instep_store::{Offset, Result, Swept};
 use instep_wire::Now;
 
-use crate::{Output, second_look::Urgency, shared::Shared};
+use crate::{second_look::Urgency, shared::Shared};
 
 /// The metadata key of the offset at which the scrub goes on.
 const SCRUBBED: &[u8] = b"scrubbed";
@@ -117,7 +117,7 @@ impl Sweeps {
         };
         let Some((job, ticket)) = shared.log.store.sweep_job(range, config.parity_after.is_some()) else { return };
         self.job = Some((ticket, is_scrub));
-        shared.outputs.push_back(Output::Job(job));
+        shared.ready.start(job);
     }
 
     fn scrubbed(&mut self, shared: &mut Shared, swept: Swept) -> Vec<Offset> {

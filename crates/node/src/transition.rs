@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use instep_disk::Job;
 use instep_model::{DeviceId, NodeIndex, NodeInfo, SpaceId};
 use instep_wire::Now;
 
@@ -101,7 +102,7 @@ impl Saver {
             news |= ledger.agreement.done.insert(me) || ledger.settled;
         }
         if news {
-            self.shared.save_ledger();
+            self.shared.ready.persist_ledger();
             self.gossip();
         }
         if let Some(layout) = self.next_layout() {
@@ -150,7 +151,7 @@ impl Saver {
         self.timers.hearsay.is_untold = false;
         let frame = Message::Agreement(self.shared.ledger.agreement.clone()).frame();
         for (_, shipper) in self.peers.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
-            self.shared.send_frame(shipper.conn, frame.clone());
+            self.shared.ready.send_frame(shipper.conn, frame.clone());
         }
     }
 
@@ -313,7 +314,7 @@ impl Saver {
             ledger.boots.renew(log_end);
         }
         shared.places = Default::default();
-        shared.save_ledger();
+        shared.ready.persist_ledger();
 
         // What is known of a space that has come as a copy does not outlast the stage.
         let in_step = in_step && !self.peers.has_late_spaces();
@@ -347,9 +348,15 @@ impl Saver {
             self.shared.fatal = Some(error.into());
         } else if !self.shared.ledger.leftovers.contains_key(&space)
             && !self.shared.ledger.stranded.contains_key(&space)
-            && let Err(error) = self.payloads.files.remove_space(space)
         {
-            tracing::warn!(%space, %error, "cannot remove the payloads of a space that has moved away");
+            // The sweep spares whatever is stored or relied on from now on, as when the space comes back.
+            let sweep = self.payloads.files.sweep();
+            let remove = move || {
+                if let Err(error) = sweep.remove_space(space) {
+                    tracing::warn!(%space, %error, "cannot remove the payloads of a space that has moved away");
+                }
+            };
+            self.shared.ready.start(Job::new("remove payloads", remove).0);
         }
     }
 

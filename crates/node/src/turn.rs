@@ -2,20 +2,19 @@
 
 use std::{
     collections::{BTreeSet, vec_deque},
-    io,
     time::Duration,
 };
 
-use instep_disk::{GONE, Ticket};
+use instep_disk::{GONE, Job};
 use instep_feed::Notice;
 use instep_payload::Output as Fetch;
 use instep_wire::{ConnId, Now, PayloadKey};
 
 use crate::{
-    Error, Output, Saver, audit,
+    Error, Saver, audit, damage,
     disk_watch::{Health, PAYLOAD_PATIENCE},
+    imprint::Imprint,
     layout::Lane,
-    ledger::Ledger,
     log::Revealed,
     message::Message,
     peers::HEARTBEAT,
@@ -35,6 +34,9 @@ const DISK_RETRY: Duration = Duration::from_millis(200);
 pub(crate) struct Timers {
     /// When the last turn was. An input can move the clock past a timer without causing a turn.
     pub turned_at: Now,
+    /// When the node last looked at a write that it waits for.
+    looked_at: Now,
+    is_set_apart_due: bool,
     pub hearsay: Hearsay,
     beat_at: Now,
     checkpoint_at: Now,
@@ -46,15 +48,14 @@ pub(crate) struct Timers {
     index_trouble: Option<Now>,
     /// The last error behind either.
     disk_error: String,
-    /// The ledger as it was last written, and that write if it is under way.
-    written: Option<Ledger>,
-    writing: Option<Ticket<io::Result<()>>>,
 }
 
 impl Timers {
     pub fn new(shared: &Shared) -> Self {
         Self {
             turned_at: shared.now,
+            looked_at: shared.now,
+            is_set_apart_due: false,
             hearsay: Hearsay::default(),
             beat_at: shared.now,
             checkpoint_at: shared.now + CHECKPOINT,
@@ -63,8 +64,6 @@ impl Timers {
             log_trouble: None,
             index_trouble: None,
             disk_error: String::new(),
-            written: Some(shared.ledger.clone()),
-            writing: None,
         }
     }
 
@@ -74,6 +73,11 @@ impl Timers {
 
     pub fn disk_error(&self) -> Option<&str> {
         self.is_disk_failing().then_some(&self.disk_error)
+    }
+
+    /// When to look at the disk again, while a write holds the outputs.
+    pub fn next_look(&self) -> Now {
+        self.looked_at.max(self.turned_at) + HEARTBEAT
     }
 
     /// All else that is timed here is checked on the beat.
@@ -150,12 +154,13 @@ impl Saver {
 
     fn start_jobs(&mut self) {
         while let Some(job) = self.shared.log.store.next_job().or_else(|| self.shared.scouts.next_job()) {
-            self.shared.outputs.push_back(Output::Job(job));
+            self.shared.ready.start(job);
         }
     }
 
     fn collect_jobs(&mut self) {
         self.start_jobs();
+        self.collect_writes();
         self.watch_disk();
         let (log, now) = (&mut self.shared.log, self.shared.now);
         match log.store.take_job_error() {
@@ -172,10 +177,42 @@ impl Saver {
         }
         self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
         self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
-        if let Some(result) = self.timers.writing.as_ref().and_then(Ticket::take) {
-            self.timers.writing = None;
-            self.timers.written.take_if(|_| result.is_err());
+    }
+
+    /// All that the node does while its outputs wait for a write. It takes inputs, but no turn, so little more piles up.
+    pub(crate) fn await_write(&mut self) {
+        self.timers.looked_at = self.shared.now;
+        self.collect_writes();
+        self.watch_disk();
+        if !self.shared.ready.is_held() || self.is_stuck() && self.can_host() {
+            self.tell(Notice::Visit);
         }
+    }
+
+    fn collect_writes(&mut self) {
+        let Shared { ledger, log, ready, fatal, .. } = &mut self.shared;
+        if let Err(error) = self.persister.collect(ledger, &mut log.store, ready) {
+            *fatal = Some(error);
+        }
+    }
+
+    /// The job for the write that the outputs wait for, if that has yet to begin.
+    pub(crate) fn begin_write(&mut self) -> Option<Job> {
+        let Shared { ledger, log, ready, .. } = &mut self.shared;
+        let job = self.persister.begin(ledger, log, ready).or_else(|| self.leave_damaged_log())?;
+        Some(self.disk_watch.time_log(job, self.shared.now))
+    }
+
+    /// Has a damaged log set apart, which ends the node. On a full disk that fails, and is tried again on the next beat.
+    fn leave_damaged_log(&mut self) -> Option<Job> {
+        if self.shared.ready.is_held() || !std::mem::take(&mut self.timers.is_set_apart_due) {
+            return None;
+        }
+        let Shared { ledger, log, ready, .. } = &mut self.shared;
+        ledger.saved = ledger.saved.max(log.all_visible_to());
+        let (job, ticket) = Job::new("set the log apart", damage::set_apart(&log.store, ledger));
+        self.persister.await_set_apart(ticket, ready);
+        Some(job)
     }
 
     fn watch_disk(&mut self) {
@@ -185,7 +222,7 @@ impl Saver {
                 tracing::error!("the disk does not answer; closing all links until it does");
                 self.fall_silent();
             }
-            Ok(_) => self.shared.outputs.extend(self.disk_watch.probe(now).map(Output::Job)),
+            Ok(_) => self.shared.ready.start_all(self.disk_watch.probe(now)),
             Err(error) => self.shared.fatal = Some(Error::Gone(error)),
         }
     }
@@ -197,7 +234,7 @@ impl Saver {
             && let Some(job) = self.shared.log.store.log_sync_job_then(move_mark)
         {
             self.shared.counters.log_syncs += 1;
-            self.shared.outputs.push_back(Output::Job(self.disk_watch.time_log(job, self.shared.now)));
+            self.shared.ready.start(self.disk_watch.time_log(job, self.shared.now));
         }
     }
 
@@ -248,6 +285,7 @@ impl Saver {
         giving.advance(shared, peers, beat);
         taking.advance(shared, peers, beat);
         if !self.intake.paused
+            && !shared.ready.is_held()
             && let Some(spaces) = taking.install(shared, peers, payloads)
         {
             self.audit.note_changed(spaces.iter().copied());
@@ -278,11 +316,11 @@ impl Saver {
                 Fetch::Send { conn, message } if self.devices.contains_key(&conn) => {
                     shared.replies.ask_for_payload(conn, message);
                 }
-                Fetch::Send { conn, message } => shared.send(conn, &Message::Payload(message)),
+                Fetch::Send { conn, message } => shared.ready.send(conn, &Message::Payload(message)),
                 Fetch::Job(job) if instep_payload::is_fsync(&job) => {
-                    shared.outputs.push_back(Output::Job(self.disk_watch.time(job, PAYLOAD_PATIENCE, shared.now)));
+                    shared.ready.start(self.disk_watch.time(job, PAYLOAD_PATIENCE, shared.now));
                 }
-                Fetch::Job(job) => shared.outputs.push_back(Output::Job(job)),
+                Fetch::Job(job) => shared.ready.start(job),
                 Fetch::Fetched(key) => {
                     payloads.fetched(shared, peers, &key);
                     intake.fetched(shared, peers, &key);
@@ -309,7 +347,7 @@ impl Saver {
 
     fn on_beat(&mut self) {
         let Self { shared, peers, intake, timers, .. } = self;
-        shared.leave_damaged_log(peers);
+        timers.is_set_apart_due = shared.is_set_apart_due(peers);
         intake.keep_time(shared, peers, &self.payloads);
         peers.thin_intents(shared);
         peers.note_disk(timers.is_disk_failing(), shared.now);
@@ -331,29 +369,28 @@ impl Saver {
     }
 
     fn checkpoint(&mut self) {
-        let Self { shared, timers, .. } = self;
-        shared.outputs.extend(shared.log.store.sync_job().map(Output::Job));
+        let shared = &mut self.shared;
+        shared.ready.start_all(shared.log.store.sync_job());
         shared.ledger.synced = shared.log.synced();
         shared.ledger.saved = shared.ledger.saved.max(shared.log.all_visible_to());
         shared.ledger.payloads_held = self.payloads.held_before(shared.ledger.saved);
-        if timers.writing.is_none() && timers.written.as_ref() != Some(&shared.ledger) {
-            let (job, ticket) = shared.ledger_file.save_job(&shared.ledger);
-            (timers.written, timers.writing) = (Some(shared.ledger.clone()), Some(ticket));
-            shared.outputs.push_back(Output::Job(job));
-        }
+        self.persister.checkpoint(&shared.ledger, &mut shared.ready);
     }
 
     /// Makes the index and the ledger durable, so that the next start and `verify` know of all that is in the log.
     pub fn finish(&mut self) -> Result<(), Error> {
         self.checkpoint();
-        self.shared.try_save_ledger().map_err(Error::Ledger)?;
+        let (ledger, file) = (&self.shared.ledger, self.persister.file());
+        file.save(ledger).map_err(Error::Ledger)?;
+        Imprint::of(ledger, file).store(ledger, &mut self.shared.log.store);
         Ok(self.shared.log.store.sync()?)
     }
 
     /// Scrubs, and acts on whatever damage that or any read has met.
     fn look_after_store(&mut self) {
         self.scrub.step(&mut self.shared, &mut self.payloads);
-        if self.shared.take_damage() {
+        // Building the index writes files on this thread.
+        if !self.shared.ready.is_held() && self.shared.take_damage() {
             self.rebuild_index();
         }
     }
@@ -363,9 +400,9 @@ impl Saver {
         self.close_links();
         self.turn_devices_away();
         self.shared.ledger.saved = self.shared.ledger.saved.max(self.shared.log.all_visible_to());
-        match start::catch_up_index(&mut self.shared, true) {
+        match start::catch_up_index(&mut self.shared, self.persister.file(), true) {
             // The new index has no imprint of the ledger yet.
-            Ok(()) => drop(self.shared.try_save_ledger()),
+            Ok(()) => self.shared.ready.try_persist_ledger(),
             Err(error) => self.shared.fatal = Some(error),
         }
         self.peers.restart(&self.shared);

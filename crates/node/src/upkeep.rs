@@ -8,7 +8,6 @@ use instep_store::Offset;
 use instep_wire::{Now, PayloadKey};
 
 use crate::{
-    Output,
     payloads::{Payloads, payload_at},
     shared::Shared,
     sweep::Sweeps,
@@ -96,7 +95,7 @@ impl Scrub {
             let check = move || chunks.iter().for_each(|(key, chunk)| drop(files.verify_chunk(key, *chunk)));
             let (job, ticket) = Job::new("scrub payloads", check);
             self.checking = Some(ticket);
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
         }
     }
 }

@@ -128,7 +128,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         file.save(&ledger).map_err(Error::Ledger)?;
     }
     if is_damaged {
-        damage::set_apart(&store, &ledger)?;
+        damage::set_apart(&store, &ledger)()?;
     }
     Ok(report)
 }

@@ -86,15 +86,19 @@ impl Serving {
         if self.feed.next_wake().is_some_and(|wake| wake <= now) {
             self.feed.tick(now);
         }
+        let mut is_put_off = false;
         if self.feed.wants_visit() || !self.looks.is_empty() {
-            self.visit(now)?;
+            is_put_off = !self.visit(now)? && self.feed.wants_visit();
         }
         let is_served = self.serve();
         let now = self.threads.now();
         self.threads.timings.serving_turn(now - began);
         self.in_turns += now - began;
         self.measure(now);
-        if is_drained && is_served && !self.feed.wants_visit() {
+        if is_drained && is_served && is_put_off {
+            // The saver waits for its disk, and sends a notice once it can be visited.
+            self.inputs.wait(Duration::MAX, false);
+        } else if is_drained && is_served && !self.feed.wants_visit() {
             let sleep = self.feed.next_wake().map_or(Duration::MAX, |wake| wake.saturating_sub(now));
             self.inputs.wait(sleep, self.feed.is_gathering());
         }
@@ -160,7 +164,8 @@ impl Serving {
         Continue(())
     }
 
-    fn visit(&mut self, asked_at: Now) -> ControlFlow<()> {
+    /// Returns whether the saver can host a further visit.
+    fn visit(&mut self, asked_at: Now) -> ControlFlow<(), bool> {
         let shared = self.threads.saver.clone();
         let mut saver = shared.lock();
         if saver.has_stopped() {
@@ -169,7 +174,7 @@ impl Serving {
         self.take_notices()?;
         let (began, planned) = (self.threads.now(), saver.next_wake());
         let (mut now, until) = (began, began + SLICE.max((began - asked_at) / VISIT_SHARE));
-        while now < until && self.feed.wants_visit() {
+        while now < until && self.feed.wants_visit() && saver.can_host() {
             saver.host(&mut self.feed, now);
             now = self.threads.now();
         }
@@ -180,13 +185,13 @@ impl Serving {
         let report = Report { saver: &saver, feed: &self.feed };
         self.looks.drain(..).for_each(|look| look(report));
         self.state_log.look(report, now);
-        let wake = saver.next_wake();
+        let (wake, can_host) = (saver.next_wake(), saver.can_host());
         drop(saver);
         self.threads.timings.visit(self.threads.now() - began);
         if wake <= now || wake < planned {
             self.threads.saving.wake(false);
         }
-        Continue(())
+        Continue(can_host)
     }
 
     /// Makes frames for a slice of time, and returns whether that was all of them.

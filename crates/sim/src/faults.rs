@@ -102,6 +102,20 @@ impl World {
         self.release_jobs(host);
     }
 
+    /// How many of a machine's jobs are held back.
+    pub fn held_jobs(&self, host: Host) -> usize {
+        self.machines[host.0].held_jobs.len()
+    }
+
+    /// Runs those now. Later ones with their label are held back too.
+    pub fn run_held_jobs(&mut self, host: Host) {
+        let (label, life) = (self.machines[host.0].held_label.take(), self.machines[host.0].life);
+        for job in std::mem::take(&mut self.machines[host.0].held_jobs) {
+            self.run_job(host, life, job);
+        }
+        self.machines[host.0].held_label = label;
+    }
+
     fn release_jobs(&mut self, host: Host) {
         std::mem::take(&mut self.machines[host.0].held_jobs).into_iter().for_each(|job| self.start_job(host, job));
     }

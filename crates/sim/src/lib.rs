@@ -8,6 +8,7 @@
 mod app;
 mod batches;
 mod checks;
+mod durability;
 mod faults;
 mod logs;
 mod machine;

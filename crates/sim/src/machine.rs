@@ -278,14 +278,11 @@ impl World {
     pub(crate) fn input(&mut self, host: Host, input: Input) {
         let now = self.clock(host);
         let machine = &mut self.machines[host.0];
-        match &mut machine.process {
-            None => {}
-            Some(_) if machine.paused => machine.held_inputs.push(input),
-            Some(process) => {
-                process.handle(input, now);
-                machine.spins = 0;
-                self.wake_soon(host);
-            }
+        if machine.process.is_some() && machine.paused {
+            machine.held_inputs.push(input);
+        } else if machine.call_process(|process| process.handle(input, now)).is_some() {
+            machine.spins = 0;
+            self.wake_soon(host);
         }
     }
 
@@ -314,15 +311,18 @@ impl World {
         }
         let served = self.time_served(host);
         let machine = &mut self.machines[host.0];
-        let Some(process) = &mut machine.process else { return };
+        let Some(process) = &machine.process else { return };
         if std::mem::take(&mut machine.tick_due) || process.next_wake().is_some_and(|wake| wake <= now) {
-            process.handle(Input::Tick, now);
+            machine.call_process(|process| process.handle(Input::Tick, now));
         }
-        if let (Process::Node(node), Some(_)) = (process, machine.serving_cost) {
-            node.visit(now);
+        if machine.serving_cost.is_some() {
+            machine.call_process(|process| {
+                if let Process::Node(node) = process {
+                    node.visit(now);
+                }
+            });
         }
-        while let Some(process) = &mut self.machines[host.0].process {
-            let action = process.poll(now);
+        while let Some(action) = self.machines[host.0].call_process(|process| process.poll(now)) {
             if self.crash_if_due(host) {
                 return;
             }

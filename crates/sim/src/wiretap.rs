@@ -58,10 +58,12 @@ impl World {
             return frame;
         }
         match (self.nodes.contains(&from), self.nodes.contains(&to)) {
-            (true, true) if self.options.trace => {
-                self.trace(from, format_args!("-> {} {:?}", self.name(to), instep_node::decode(frame.clone())));
+            (true, true) => {
+                if self.options.trace {
+                    self.trace(from, format_args!("-> {} {:?}", self.name(to), instep_node::decode(frame.clone())));
+                }
+                self.check_facts_are_durable(from, &frame);
             }
-            (true, true) => {}
             (true, false) => return self.overhear_node(from, to, frame),
             (false, _) => self.overhear_device(from, to, &frame),
         }

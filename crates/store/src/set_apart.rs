@@ -122,11 +122,18 @@ fn move_log(disk: &dyn Disk, dir: &str) -> Result<()> {
 impl Store {
     /// Durably gives up the log and the index. Drop the store then. It opens empty the next time.
     pub fn set_apart(&self, limits: &Limits) -> Result<()> {
-        let disk = &*self.index.folder.disk;
-        // A try that has failed leaves a folder, which the next one uses.
-        let last = numbers(disk)?.pop().unwrap_or(1);
-        let next = last.saturating_add(disk.list(&dir(last))?.iter().any(|name| name == LIMITS).into());
-        write_numbers(disk, &format!("{}/{MOVING}", dir(next)), &limits.to_numbers())
+        self.set_apart_later(limits)()
+    }
+
+    /// [`Store::set_apart`] for another thread.
+    pub fn set_apart_later(&self, limits: &Limits) -> impl FnOnce() -> Result<()> + Send + use<> {
+        let (disk, limits) = (self.index.folder.disk.clone(), limits.to_numbers());
+        move || {
+            // A try that has failed leaves a folder, which the next one uses.
+            let last = numbers(&*disk)?.pop().unwrap_or(1);
+            let next = last.saturating_add(disk.list(&dir(last))?.iter().any(|name| name == LIMITS).into());
+            write_numbers(&*disk, &format!("{}/{MOVING}", dir(next)), &limits)
+        }
     }
 
     /// The logs that had been set apart when the store was opened, oldest first.

@@ -49,7 +49,7 @@ enum Awaited {
 
 impl Inquiry {
     pub fn begin(shared: &mut Shared, conn: ConnId, peer: NodeIndex, space: SpaceId) -> Self {
-        shared.send(conn, &Message::Audit(Note::WantTypes(space)));
+        shared.ready.send(conn, &Message::Audit(Note::WantTypes(space)));
         let (types, trees, round, fetch) = Default::default();
         Self {
             conn,
@@ -130,7 +130,7 @@ impl Inquiry {
         match comparison.next_ask(&StoredType { store: &shared.log.store, space: self.space, ty }).ok()? {
             Some((id, ask)) => {
                 self.awaited = Some(Awaited::Answer(id));
-                shared.send(self.conn, &Message::Audit(Note::Ask(self.space, ty.clone(), ask)));
+                shared.ready.send(self.conn, &Message::Audit(Note::Ask(self.space, ty.clone(), ask)));
             }
             None => drop(self.types.pop()),
         }

@@ -89,7 +89,7 @@ impl Audit {
             let due = all.as_ref().unwrap_or(&earlier).iter().filter(is_due);
             let digests: Vec<_> = due.map(|space| (*space, shared.log.store.space_digest(*space))).collect();
             for part in digests.chunks(DIGESTS_IN_NOTE) {
-                shared.send(shipper.conn, &Message::Audit(Note::Digests(part.to_vec())));
+                shared.ready.send(shipper.conn, &Message::Audit(Note::Digests(part.to_vec())));
             }
         }
     }
@@ -108,7 +108,7 @@ impl Audit {
             }
             Note::Digests(_) | Note::Types(_) | Note::Answer(_) => return false,
         };
-        shared.send(conn, &Message::Audit(answer));
+        shared.ready.send(conn, &Message::Audit(answer));
         true
     }
 

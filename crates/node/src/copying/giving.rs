@@ -10,7 +10,6 @@ use instep_wire::{ConnId, Now};
 
 use super::{Name, Note, OF_STORE, Want, WantHeads, heads_first::Offering, parcels::Parcels, window::Window};
 use crate::{
-    Output,
     clearance::Clearance,
     message::Message,
     peers::{HEARTBEAT, Peers, SILENCE},
@@ -86,11 +85,13 @@ impl Giving {
         if let Some(gift) = self.gifts.get_mut(&(peer, want.name))
             && let Some(pieces) = gift.window.after(want.received_bytes)
         {
-            shared.outputs.extend(gift.conn.replace(conn).map(|conn| Output::Close { conn }));
+            if let Some(earlier) = gift.conn.replace(conn) {
+                shared.ready.close(earlier);
+            }
             gift.heard = shared.now;
-            pieces.chain(gift.done.clone()).for_each(|frame| shared.send_frame(conn, frame));
+            pieces.chain(gift.done.clone()).for_each(|frame| shared.ready.send_frame(conn, frame));
         } else {
-            shared.outputs.push_back(Output::Close { conn });
+            shared.ready.close(conn);
         }
     }
 
@@ -125,15 +126,18 @@ impl Giving {
 
     /// Ends all copies, since the index or the map is no longer what they have been read from.
     pub fn close_all(&mut self, shared: &mut Shared) {
-        let conns = std::mem::take(&mut self.gifts).into_values().filter_map(|gift| gift.conn);
-        shared.outputs.extend(conns.map(|conn| Output::Close { conn }));
+        for conn in std::mem::take(&mut self.gifts).into_values().filter_map(|gift| gift.conn) {
+            shared.ready.close(conn);
+        }
     }
 
     /// Sends what has been read. On the `beat` the takers' indexes are brought up to date.
     pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, beat: bool) {
         self.gifts.retain(|_, gift| {
             let is_silent = shared.now >= gift.heard + SILENCE;
-            shared.outputs.extend(gift.conn.take_if(|_| is_silent).map(|conn| Output::Close { conn }));
+            if let Some(conn) = gift.conn.take_if(|_| is_silent) {
+                shared.ready.close(conn);
+            }
             let Some(conn) = gift.conn else { return shared.now < gift.heard + PATIENCE };
             if let (Some(offering), Some(export)) = (&mut gift.offering, &mut gift.export)
                 && !offering.advance(shared, peers, conn, export, beat)
@@ -155,8 +159,8 @@ impl Giving {
 }
 
 fn fail(shared: &mut Shared, conn: ConnId) {
-    shared.send(conn, &Message::Copy(Note::Failed));
-    shared.outputs.push_back(Output::Close { conn });
+    shared.ready.send(conn, &Message::Copy(Note::Failed));
+    shared.ready.close(conn);
 }
 
 impl Gift {
@@ -179,7 +183,7 @@ impl Gift {
         if beat {
             export.begin_round();
             self.window.beat();
-            shared.send_frame(conn, Default::default());
+            shared.ready.send_frame(conn, Default::default());
         }
         let job_bytes = LEAST_JOB_BYTES.max(self.window.bytes() / JOBS_IN_WINDOW);
         let (pace, mut jobs) = (Pace { job_bytes, reads_records: self.may_proceed }, Vec::new());
@@ -195,10 +199,10 @@ impl Gift {
                 self.paced_until = self.paced_until.map(|at| at.max(shared.now.saturating_sub(HEARTBEAT)) + takes);
                 self.window.sent(piece.clone());
                 shared.counters.shipped_bytes += piece.len() as u64;
-                shared.send_frame(conn, piece);
+                shared.ready.send_frame(conn, piece);
             }
         }
-        shared.outputs.extend(jobs.into_iter().map(Output::Job));
+        shared.ready.start_all(jobs);
         // A new owner takes all of a copy as saved.
         let is_saved = |space| self.paced_until.is_none() || Clearance::of(peers, shared, space).is_some();
         if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle())
@@ -206,7 +210,7 @@ impl Gift {
         {
             let covers = cuts.iter().map(|(space, cut)| (*space, peers.covered_by_copy(shared, *space, *cut)));
             let done = Message::Copy(Note::Done(covers.collect())).frame();
-            shared.send_frame(conn, done.clone());
+            shared.ready.send_frame(conn, done.clone());
             (self.export, self.done) = (None, Some(done));
         }
         Ok(())

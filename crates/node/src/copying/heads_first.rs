@@ -99,7 +99,7 @@ impl Offering {
         }
         self.asked.drain(..).for_each(|space| export.add_heads_of(&shared.log.store, space));
         if self.offered.as_ref() != Some(&current) {
-            shared.send(conn, &Message::Copy(Note::Offers(current.iter().copied().collect())));
+            shared.ready.send(conn, &Message::Copy(Note::Offers(current.iter().copied().collect())));
             self.offered = Some(current);
         }
         true

@@ -11,7 +11,6 @@ use instep_store::{Offset, Shown};
 
 use super::shown_files::ShownFiles;
 use crate::{
-    Output,
     peers::{Follower, Peers, Round},
     shared::Shared,
 };
@@ -87,7 +86,7 @@ impl LastShown {
         if self.write.is_none() && std::mem::take(&mut self.has_changed) {
             self.spaces.values_mut().for_each(|ahead| ahead.writing = Some(ahead.latest));
             let (job, ticket) = self.files.write(self.spaces.values().map(|ahead| ahead.latest));
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
             self.write = Some(ticket);
         }
     }

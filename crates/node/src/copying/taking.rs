@@ -20,7 +20,6 @@ use super::{
     transfer::{Sink, Transfer, Work},
 };
 use crate::{
-    Output,
     incoming::Frame,
     message::{Inventory, Message},
     payloads::Payloads,
@@ -109,18 +108,18 @@ impl Taking {
     pub fn dialled(&mut self, shared: &mut Shared, number: u64, conn: ConnId, id: DeviceId) {
         let is_awaited = |it: &&mut Transfer| shared.ledger.layout.index_of(&id) == Some(it.source);
         let Some(transfer) = self.transfers.get_mut(&number).filter(is_awaited) else {
-            return shared.outputs.push_back(Output::Close { conn });
+            return shared.ready.close(conn);
         };
         (transfer.conn, transfer.heard) = (Some(conn), shared.now);
         let (name, stage) = ((shared.boot(), number), shared.ledger.layout.stage());
         if let Some(since) = self.heads_first.since(number) {
-            return shared.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
+            return shared.ready.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
         }
         let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
         let want = Want { name, received_bytes: transfer.received_bytes, stage, spaces };
-        shared.send(conn, &Message::Copy(Note::Want(want)));
+        shared.ready.send(conn, &Message::Copy(Note::Want(want)));
         if transfer.proceeds_since.is_some() {
-            shared.send(conn, &Message::Copy(Note::Proceed));
+            shared.ready.send(conn, &Message::Copy(Note::Proceed));
         }
         self.let_proceed(shared);
     }
@@ -179,7 +178,7 @@ impl Taking {
         self.heads_first.ended(number, shared.now);
         shared.log.store.forget_import(number);
         transfer.hang_up(shared);
-        shared.outputs.push_back(Output::Job(Job::new("clean up", move || drop(transfer)).0));
+        shared.ready.start(Job::new("clean up", move || drop(transfer)).0);
     }
 
     /// Gives up every copy, since the index or the map is no longer what they were begun for.
@@ -214,7 +213,9 @@ impl Taking {
         }
         failed.into_iter().for_each(|(number, failure)| self.fail(shared, number, failure));
         for (number, conn) in silent {
-            shared.outputs.extend(conn.map(|conn| Output::Close { conn }));
+            if let Some(conn) = conn {
+                shared.ready.close(conn);
+            }
             self.lost(shared, peers, number);
         }
         self.let_proceed(shared);
@@ -261,7 +262,7 @@ impl Taking {
                 }
             }
         }
-        shared.send(conn, &Message::Copy(Note::Asks(spaces)));
+        shared.ready.send(conn, &Message::Copy(Note::Asks(spaces)));
     }
 
     fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Peers, giver: NodeIndex) {
@@ -284,7 +285,7 @@ impl Taking {
             let count = counts.entry(transfer.class).or_default();
             if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
                 (transfer.proceeds_since, *count) = (Some(shared.now), *count + 1);
-                shared.send(conn, &Message::Copy(Note::Proceed));
+                shared.ready.send(conn, &Message::Copy(Note::Proceed));
             }
         }
     }
@@ -320,7 +321,7 @@ impl Taking {
         let bytes = installed.extent.end - installed.extent.start;
         tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
         payloads.need_all(installed.payloads);
-        shared.outputs.push_back(Output::Job(installed.cleanup));
+        shared.ready.start(installed.cleanup);
         peers.copied(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
         peers.stop_withholding(shared, &spaces);
         spaces.iter().for_each(|space| self.sources.remove(space));

@@ -10,7 +10,7 @@ use instep_store::{Baseline, Build, Built, Import, Records, Result, Shown, Taken
 use instep_wire::{ConnId, Now, Position};
 
 use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
-use crate::{Output, message::Message, shared::Shared};
+use crate::{message::Message, shared::Shared};
 
 /// The most bytes of pieces that one job takes in, and that one writes.
 const TAKEN_BYTES: u64 = 64 << 20;
@@ -109,7 +109,7 @@ impl<T: Send + 'static> Writes<T> {
             let write = write.clone();
             let (job, ticket) = Job::new("write a copy", move || write(items));
             self.jobs.push((ticket, lens.iter().sum()));
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
         }
         Ok(written_bytes)
     }
@@ -139,8 +139,8 @@ impl Transfer {
     /// Lets the giver forget the copy.
     pub fn hang_up(&mut self, shared: &mut Shared) {
         if let Some(conn) = self.conn.take() {
-            shared.send(conn, &Message::Copy(Note::Ended));
-            shared.outputs.push_back(Output::Close { conn });
+            shared.ready.send(conn, &Message::Copy(Note::Ended));
+            shared.ready.close(conn);
         }
     }
 
@@ -182,13 +182,13 @@ impl Transfer {
         self.written_bytes += self.records.advance(shared, |all| all.into_iter().try_for_each(Records::write))?;
         self.written_bytes += self.payloads.advance(shared, move |all| parcels::store(&files, &all))?;
         if let Some(conn) = self.conn.filter(|_| beat || self.written_bytes > written_before) {
-            shared.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
+            shared.ready.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
         }
         self.work = match std::mem::take(&mut self.work) {
             Work::Waiting(sink) if !self.pieces.0.is_empty() => self.take_pieces(shared, sink),
             Work::Waiting(Sink::Copy(import)) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
                 let (build, jobs) = shared.log.store.build(*import)?;
-                shared.outputs.extend(jobs.into_iter().map(Output::Job));
+                shared.ready.start_all(jobs);
                 Work::Building(build)
             }
             Work::Building(build) => build.finish()?.map_or_else(Work::Building, Work::Built),
@@ -208,7 +208,7 @@ impl Transfer {
             let taken = pieces.into_iter().map(|(piece, bytes)| Ok((sink.take(&piece)?, bytes))).collect();
             (sink, taken)
         });
-        shared.outputs.push_back(Output::Job(job));
+        shared.ready.start(job);
         Work::Taking(ticket)
     }
 }

@@ -65,7 +65,7 @@ impl Intake {
                 let keys = Vec::from_iter(batch.unheld().cloned());
                 batch.room.entry(link).or_default().ask_at =
                     shared.now + ASK_AGAIN + ASK_AGAIN_PER_PAYLOAD * keys.len() as u32;
-                shared.send(link, &Message::WhetherFits { batch: (device.0, last), keys });
+                shared.ready.send(link, &Message::WhetherFits { batch: (device.0, last), keys });
             }
         }
     }
@@ -91,7 +91,7 @@ impl Intake {
         let has_none = |link| batch.room.get(&link).is_some_and(|room| room.is_enough == Some(false));
         if is_enough {
             let here = awaited.into_iter().filter(|key| !has_sent_holds && self.uploads.is_here(key));
-            here.for_each(|key| shared.send(link, &Message::Hold(key)));
+            here.for_each(|key| shared.ready.send(link, &Message::Hold(key)));
             self.uploads.ask_for_more(payloads, name);
         } else if peers.sinks(shared.me(), &place).all(|shipper| has_none(shipper.conn)) {
             batch.unheld().for_each(|key| payloads.fetcher.end_claim(key));

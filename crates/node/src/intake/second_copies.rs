@@ -29,7 +29,7 @@ impl Intake {
         self.uploads.note_asked(key, shared.now).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
         for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
             if self.uploads.fits(key, shipper.conn) == Some(true) {
-                shared.send(shipper.conn, &Message::Hold(key.clone()));
+                shared.ready.send(shipper.conn, &Message::Hold(key.clone()));
             }
         }
     }

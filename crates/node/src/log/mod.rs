@@ -104,6 +104,8 @@ pub(crate) struct Log {
     tear: Option<store::Error>,
     /// The copies that have been installed, in order.
     pub spliced: Vec<Spliced>,
+    /// How often a copy has been installed or the index begun anew. Only those make fsyncs outside jobs.
+    pub blocking_steps: u64,
 }
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
@@ -138,6 +140,7 @@ impl Log {
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
             tear: None,
+            blocking_steps: 0,
         }
     }
 
@@ -301,6 +304,7 @@ impl Log {
     /// Makes a copy of spaces that the node has nothing of part of the log and the index. After an error, stop.
     pub fn install(&mut self, copy: Built, spaces: &[SpaceId]) -> Result<Installed> {
         spaces.iter().for_each(|space| _ = self.members.remove(space));
+        self.blocking_steps += 1;
         self.store.install(copy)
     }
 

@@ -14,7 +14,7 @@ use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now, PayloadKey};
 
 use super::{Naming, naming};
-use crate::{Output, Saver, layout::Lane, message::Message, peers::Round};
+use crate::{Saver, layout::Lane, message::Message, peers::Round};
 
 /// How many changes are read on one beat, and of one tree. The payloads of a longer history are kept.
 const READS: usize = 1024;
@@ -84,7 +84,7 @@ impl Saver {
                 orphans.suspects.clear();
                 let files = self.payloads.files.clone();
                 let (job, ticket) = Job::new("list payloads", move || files.whole_keys());
-                self.shared.outputs.push_back(Output::Job(job));
+                self.shared.ready.start(job);
                 Step::Listing(ticket)
             }
             Step::Idle => return,
@@ -92,7 +92,9 @@ impl Saver {
             Step::Sifting(keys) => self.sift(keys),
             Step::Asking { until, .. } if now >= until => Step::Idle,
             Step::Asking { links, unanswered, round, until } => match round {
-                Some(round) if self.has_read_co_owners(&links, round) => self.give_up_orphans(),
+                Some(round) if self.has_read_co_owners(&links, round) && !self.shared.ready.is_held() => {
+                    self.give_up_orphans()
+                }
                 None if unanswered.is_empty() => {
                     let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.peek_place(key.space));
                     let round = places.map(|place| self.peers.begin_round(self.shared.me(), &place)).max();
@@ -137,7 +139,7 @@ impl Saver {
         let links = BTreeMap::from_iter(links);
         for (peer, link) in &links {
             let keys = suspects.iter().filter(|key| shared.peek_place(key.space).is_owner(*peer)).cloned().collect();
-            shared.send(*link, &Message::WhetherUsed { question: until, keys });
+            shared.ready.send(*link, &Message::WhetherUsed { question: until, keys });
         }
         Step::Asking { unanswered: links.values().copied().collect(), links, round: None, until }
     }

@@ -26,7 +26,7 @@ impl Shared {
     /// given then does not show it lost.
     pub(super) fn forget_lost_payloads(&mut self, space: SpaceId) {
         if self.ledger.lost_payloads.remove(&space).is_some() {
-            self.save_ledger();
+            self.ready.persist_ledger();
         }
     }
 }
@@ -51,11 +51,8 @@ impl Payloads {
             let name = self.name_of_lacks(shared, space);
             has_news |= shared.ledger.lost_payloads.insert(space, name) != Some(name);
         }
-        if has_found
-            && has_news
-            && let Err(error) = shared.try_save_ledger()
-        {
-            tracing::warn!(%error, "cannot yet record that payloads are lost");
+        if has_found && has_news {
+            shared.ready.try_persist_ledger();
         }
     }
 

@@ -12,7 +12,7 @@ use instep_store::{Entry, Offset, Result, Store};
 use instep_wire::{Now, PayloadKey, decode, encode};
 
 use super::{large_payload, payload_at};
-use crate::{Output, second_look::Urgency, shared::Shared};
+use crate::{second_look::Urgency, shared::Shared};
 
 /// The metadata key of the roll's end, and the start of each entry's.
 const END: &[u8] = b"payloads-end";
@@ -58,7 +58,7 @@ impl Page {
             entries.retain(|(key, _)| files.holds(key) != Some(true));
             entries
         });
-        shared.outputs.push_back(Output::Job(job));
+        shared.ready.start(job);
         Look { absent, next }
     }
 }

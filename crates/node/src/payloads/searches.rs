@@ -21,7 +21,7 @@ impl Payloads {
         let place = shared.place(key.space);
         let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, peers.link_to(peer)?))));
         missing.search.begin_round(holders(&place, |node| links.iter().any(|(peer, _)| *peer == node)));
-        links.iter().for_each(|(_, conn)| shared.send(*conn, &Message::WhetherHeld(key.clone())));
+        links.iter().for_each(|(_, conn)| shared.ready.send(*conn, &Message::WhetherHeld(key.clone())));
         self.end_round(shared, peers, key);
     }
 
@@ -82,7 +82,7 @@ impl Payloads {
     /// Takes back any "no" that the other holders have had about a payload that is here now.
     pub(super) fn tell_of_arrival(shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         for shipper in shared.place(key.space).holders().filter_map(|peer| peers.shippers.get(&(peer, Lane::Kept))) {
-            shared.send(shipper.conn, &Message::Arrived(key.clone()));
+            shared.ready.send(shipper.conn, &Message::Arrived(key.clone()));
         }
     }
 

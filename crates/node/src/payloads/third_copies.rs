@@ -107,6 +107,14 @@ impl Payloads {
             return true;
         }
         if spare_bytes.saturating_add(self.files.spare_bytes()) >= least_bytes {
+            for key in pass.spare.keys() {
+                shared.forget_lost_payloads(key.space);
+            }
+            // No file goes while the ledger on the disk may still say that its payload is lost.
+            if shared.ready.is_held() {
+                self.third_copies.pass = Some(pass);
+                return true;
+            }
             self.give_up(shared, pass.spare);
         }
         self.third_copies.begin_at = shared.now + PAUSE + PAUSE_STEP * (u32::from(shared.me()) % 8);
@@ -142,7 +150,7 @@ impl Payloads {
         (pass.next, pass.question) = (page.next, shared.now);
         for link in &pass.unanswered {
             let keys = pass.asked.iter().filter(|(_, (_, links))| links.contains(link)).map(|(key, _)| key.clone());
-            shared.send(*link, &Message::WhetherKept { question: pass.question, keys: keys.collect() });
+            shared.ready.send(*link, &Message::WhetherKept { question: pass.question, keys: keys.collect() });
         }
     }
 
@@ -155,7 +163,6 @@ impl Payloads {
             );
         }
         for (key, start) in spare {
-            shared.forget_lost_payloads(key.space);
             self.fetcher.disown(&key);
             if self.files.lacks(&key) {
                 let co_owners = holders(&shared.peek_place(key.space), |node| node != shared.me());

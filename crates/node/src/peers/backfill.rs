@@ -26,7 +26,7 @@ impl Backfill {
 
     /// Asks for the next part, or for what is left of one that could not all be logged.
     pub fn ask(&self, shared: &mut Shared, conn: ConnId, request: u64) {
-        shared.send(conn, &Message::WantHistory { request, tree: self.tree.clone(), held: self.held.clone() });
+        shared.ready.send(conn, &Message::WantHistory { request, tree: self.tree.clone(), held: self.held.clone() });
     }
 
     /// Logs a part. Returns false if the peer could not read it, or if not all of it is here now.

@@ -407,7 +407,7 @@ impl Follower {
         let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
         if let Some(upto) = durable.map(|position| position.offset).or(again) {
             link.acked = Some((upto, barred.to_vec()));
-            shared.send(link.conn, &Message::Ack { upto, synced, barred: barred.to_vec() });
+            shared.ready.send(link.conn, &Message::Ack { upto, synced, barred: barred.to_vec() });
         }
     }
 }

@@ -8,7 +8,7 @@ use instep_wire::{BootId, ConnId, Position};
 
 use super::{Follower, LINKS_UP, LaneOf, Peers, shipper::Shipper, withholding::inventory};
 use crate::{
-    DialId, Output,
+    DialId,
     layout::Lane,
     message::{Follow, Inventory, Message, View},
     shared::Shared,
@@ -65,7 +65,7 @@ impl Peers {
 
     pub fn dial_node(&mut self, shared: &mut Shared, purpose: Dial, node: NodeInfo) {
         self.dials += 1;
-        shared.outputs.push_back(Output::Dial { dial: purpose.id(self.dials), node });
+        shared.ready.dial(purpose.id(self.dials), node);
     }
 
     /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.
@@ -82,7 +82,7 @@ impl Peers {
     pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, lane: LaneOf) {
         let lane = Some(lane).filter(|(peer, _)| shared.ledger.layout.index_of(&id) == Some(*peer));
         let Some(follower) = lane.and_then(|lane| self.followers.get_mut(&lane)).filter(|it| it.link.is_none()) else {
-            return shared.outputs.push_back(Output::Close { conn });
+            return shared.ready.close(conn);
         };
         let (peer, lane) = (follower.peer, follower.lane);
         follower.connected(conn, shared.now);
@@ -116,7 +116,7 @@ impl Peers {
                 .collect(),
             witnessed: shared.ledger.witnessed.get(&peer).copied(),
         };
-        shared.send(conn, &Message::Follow(Box::new(follow)));
+        shared.ready.send(conn, &Message::Follow(Box::new(follow)));
         self.asks_address((peer, lane));
     }
 
@@ -133,16 +133,16 @@ impl Peers {
         let lane = self.agreed_lane(shared, id, follow).filter(|_| follow.wants_inventory);
         // A copy does not wait for the stream, and must bring no space that has yet to be closed.
         if lane.is_some() && shared.ledger.losses.own.is_some_and(|own| own.is_certain) {
-            shared.send(conn, &self.losses_to_tell(shared));
+            shared.ready.send(conn, &self.losses_to_tell(shared));
         }
-        lane.map(|lane| shared.send(conn, &Message::Inventory(inventory(shared, lane)))).is_some()
+        lane.map(|lane| shared.ready.send(conn, &Message::Inventory(inventory(shared, lane)))).is_some()
     }
 
     /// Starts shipping to a node that has asked, or tells it why not. Any newer layout of its has been adopted.
     pub fn followed(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) {
         let Some(lane) = self.agreed_lane(shared, id, follow) else {
-            shared.send(conn, &Message::Differ(Box::new(shared.view())));
-            return shared.outputs.push_back(Output::Close { conn });
+            shared.ready.send(conn, &Message::Differ(Box::new(shared.view())));
+            return shared.ready.close(conn);
         };
         if self.turns_away(shared, conn, lane.0, follow.boot) {
             return;
@@ -167,8 +167,8 @@ impl Peers {
         self.conns.insert(conn, (lane, false));
         self.has_news = true;
         self.tell_of_barred(shared, conn);
-        shared.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
-        shared.send(conn, &self.losses_to_tell(shared));
+        shared.ready.send(conn, &Message::Agreement(shared.ledger.agreement.clone()));
+        shared.ready.send(conn, &self.losses_to_tell(shared));
     }
 
     pub fn welcomed(&mut self, shared: &mut Shared, lane: LaneOf, boot: BootId, start: Offset, seen: Option<Position>) {

@@ -167,7 +167,7 @@ impl Peers {
             intents.add(shared.me(), own_intents(shared, lane.0, own));
         }
         if !intents.is_empty() {
-            shared.send(shipper.conn, &Message::Intents(intents));
+            shared.ready.send(shipper.conn, &Message::Intents(intents));
         }
         shipper.renewal.map_or(0, |(ping, _)| ping)
     }

@@ -53,7 +53,6 @@ use words::Exchange;
 pub(crate) use words::{Stamp, Words};
 
 use crate::{
-    Output,
     damage::is_damage,
     layout::{Lane, Placement},
     message::{Batch, Message, Pong},
@@ -198,7 +197,7 @@ impl Peers {
         shared.ledger.doubt_earlier_boots();
         (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();
-        shared.save_ledger();
+        shared.ready.persist_ledger();
         self.update_standing(shared);
     }
 
@@ -530,7 +529,7 @@ impl Peers {
         let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.whole;
         let absorbed = all.unwrap_or_else(|| news.iter().filter_map(latest).collect());
         let (number, synced, questions) = (self.pinged, shared.log.synced(), self.questions_for(shared, lane.0));
-        shared.send(conn, &Message::Ping { number, synced, absorbed, intents, questions });
+        shared.ready.send(conn, &Message::Ping { number, synced, absorbed, intents, questions });
     }
 
     /// Closes silent links, and dials.
@@ -582,7 +581,7 @@ impl Peers {
     }
 
     pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {
-        shared.outputs.push_back(Output::Close { conn });
+        shared.ready.close(conn);
         self.closed(shared, conn);
     }
 

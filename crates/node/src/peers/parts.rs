@@ -8,7 +8,7 @@ use instep_disk::{Job, Ticket};
 use instep_payload::Files;
 use instep_wire::{ConnId, PayloadKey, PayloadPart, RequestId};
 
-use crate::{Output, message::Message, shared::Shared};
+use crate::{message::Message, shared::Shared};
 
 /// How many parts one job reads. The follower's window holds several jobs' worth, so reading and sending overlap.
 const JOB_PARTS: usize = 8;
@@ -29,7 +29,7 @@ impl Parts {
     pub fn serve(&mut self, shared: &mut Shared, conn: ConnId, files: &Files) {
         if let Some(frames) = self.job.as_ref().and_then(Ticket::take) {
             self.job = None;
-            frames.into_iter().for_each(|frame| shared.send_frame(conn, frame));
+            frames.into_iter().for_each(|frame| shared.ready.send_frame(conn, frame));
         }
         if self.job.is_none() && !self.wanted.is_empty() {
             let (wanted, files) =
@@ -39,7 +39,7 @@ impl Parts {
                 move || wanted.into_iter().flat_map(answer).map(|answer| Message::Payload(answer).frame()).collect();
             let (job, ticket) = Job::new("read payloads", frames);
             self.job = Some(ticket);
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
         }
     }
 }

@@ -41,6 +41,11 @@ pub(crate) struct Pledges {
 }
 
 impl Pledges {
+    /// Whether any pledge leaves out this third owner.
+    pub fn leaves_out(&self, third: NodeIndex) -> bool {
+        self.given.iter().any(|(pair, partner)| pair.other(*partner) == third)
+    }
+
     pub(super) fn kept(&self, pair: Pair) -> Kept {
         let pledge = self.given.get(&pair).and_then(|partner| pair.side_of(*partner));
         Kept { pledge, notes: Sides(pair.sides().map(|(_, pledger, third)| self.notes.contains(&(pledger, third)))) }

@@ -10,7 +10,6 @@ use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties};
 
 use super::{backfill::BACKFILLED, need::Need};
 use crate::{
-    Output,
     layout::Placements,
     log::{BATCH_BYTES, record_of},
     message::{Batch, Message},
@@ -66,7 +65,7 @@ impl ReadBack {
             (frame(durable.read(from), range, log_end, is_needed), places)
         });
         self.job = Some(ticket);
-        shared.outputs.push_back(Output::Job(job));
+        shared.ready.start(job);
         Ok(())
     }
 

@@ -204,15 +204,13 @@ impl Peers {
             shared.ledger.pledges.log_change();
             shared.ledger.intents = self.intents_of_absentees(shared);
             // A full disk may have no room for a longer ledger.
-            if shared.ledger.intents.is_empty() || shared.try_save_ledger().is_err() {
+            if self.disk_failing_since().is_some() {
                 shared.ledger.intents.blur();
-                shared.save_ledger();
             }
-        // A node that has reported itself recovered should not be found recovering again after a restart.
-        } else if shared.ledger.owed.len() < owed
-            && let Err(error) = shared.try_save_ledger()
-        {
-            tracing::warn!(%error, "cannot yet record the progress of the recovery");
+            shared.ready.persist_ledger();
+        } else if shared.ledger.owed.len() < owed {
+            // A node that has reported itself recovered should not be found recovering again after a restart.
+            shared.ready.try_persist_ledger();
         }
         if has_advanced || has_changed {
             (shared.busy, self.has_news) = (true, true);
@@ -290,7 +288,7 @@ impl Peers {
                 barred: if shared.ledger.layout.is_sealed() { self.votes.acks_barred(peer) } else { &[] }.to_vec(),
             };
             if let Some(words) = self.exchange.tell((peer, shipper.conn), shared.boot(), said) {
-                shared.send(shipper.conn, &Message::Words(Box::new(words)));
+                shared.ready.send(shipper.conn, &Message::Words(Box::new(words)));
             }
         }
     }

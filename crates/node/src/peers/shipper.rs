@@ -129,7 +129,7 @@ impl Shipper {
         let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
         (shipper.next, shipper.told) = (start, start);
         let witnessed = shared.ledger.witnessed.get(&follower).copied();
-        shared.send(conn, &Message::Welcome { boot: shared.boot(), start, witnessed });
+        shared.ready.send(conn, &Message::Welcome { boot: shared.boot(), start, witnessed });
         shipper
     }
 
@@ -257,10 +257,10 @@ impl Shipper {
             if self.told < self.next && (self.load.due.is_some() || !is_busy) {
                 self.ship(shared);
             }
-            shared.send(self.conn, &Message::Pong(Box::new(pong)));
+            shared.ready.send(self.conn, &Message::Pong(Box::new(pong)));
             self.spoke = shared.now;
         } else if shared.now >= self.spoke + 2 * Rhythm::of(&shared.ledger.layout).heartbeat() {
-            shared.send_frame(self.conn, Bytes::new());
+            shared.ready.send_frame(self.conn, Bytes::new());
             self.spoke = shared.now;
         }
         Ok(())
@@ -328,11 +328,11 @@ impl Shipper {
     /// Sends a `Ship` that reaches `next`, with this many bytes of records.
     fn send(&mut self, shared: &mut Shared, frame: Bytes, bytes: usize) {
         if frame.len() <= FRAGMENT_BYTES {
-            shared.send_frame(self.conn, frame);
+            shared.ready.send_frame(self.conn, frame);
         } else {
             for start in (0..frame.len()).step_by(FRAGMENT_BYTES) {
                 let end = frame.len().min(start + FRAGMENT_BYTES);
-                shared.send(
+                shared.ready.send(
                     self.conn,
                     &Message::Fragment { bytes: frame.slice(start..end), is_last: end == frame.len() },
                 );

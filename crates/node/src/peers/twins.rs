@@ -69,7 +69,7 @@ impl Peers {
         if shared.now >= *since.get_or_insert(shared.now) + SILENCE && (is_at_address || has_rival_at_address) {
             tracing::error!(peer, "a second process has run with this node's key; only the one at its address goes on");
             *twin_seen_at = Some(shared.now);
-            shared.send(conn, &Message::Twin { boot, is_at_address });
+            shared.ready.send(conn, &Message::Twin { boot, is_at_address });
         }
         self.close(shared, conn);
         true
@@ -83,7 +83,7 @@ impl Peers {
             .flat_map(|(peer, it)| it.barred.iter().take(TOLD_BOOTS).map(|(boot, _)| (*peer, *boot)));
         let boots = Vec::from_iter(last);
         if !boots.is_empty() {
-            shared.send(conn, &Message::Barred(boots));
+            shared.ready.send(conn, &Message::Barred(boots));
         }
     }
 

@@ -32,6 +32,11 @@ pub(crate) struct Words {
 }
 
 impl Words {
+    /// The third owners that the sender's pledges to the receiver leave out.
+    pub fn left_out(&self) -> impl Iterator<Item = NodeIndex> {
+        self.said.beside.iter().filter(|(_, word)| word.pledge.is_some()).map(|(third, _)| *third)
+    }
+
     /// Whether they have a pledge that earns a note, beside a third owner for which none `is_noted` yet.
     pub fn asks_for_note(&self, is_noted: impl Fn(NodeIndex) -> bool) -> bool {
         self.said

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Closure, LossId, Losses, closure::Offer};
 use crate::{
-    FormerNode, Output, Saver,
+    FormerNode, Saver,
     message::{Message, View},
     peers::{Dial, Parts, Peers},
     salvage::Salvaged,
@@ -122,7 +122,7 @@ impl Former {
 
     pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, node: (NodeIndex, DeviceId)) {
         if self.calls.values().any(|call| call.node == node) {
-            return shared.outputs.push_back(Output::Close { conn });
+            return shared.ready.close(conn);
         }
         self.calls.insert(conn, Call { node, heard: shared.now, is_trusted: false, parts: Parts::default() });
     }
@@ -146,7 +146,7 @@ impl Former {
             let offer = Offer { loss: shared.offered_loss(), is_late: losses.missed.is_some() };
             let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
             let frame = Message::Former(Box::new(Note::Ask { map, offer, closure, is_done })).frame();
-            self.calls.keys().for_each(|conn| shared.send_frame(*conn, frame.clone()));
+            self.calls.keys().for_each(|conn| shared.ready.send_frame(*conn, frame.clone()));
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
         let is_wanted =
@@ -175,9 +175,9 @@ impl Saver {
         let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, offer });
         self.peers.change_losses(shared, |losses| losses.note_call((id, index), offer, (&closure, is_done)));
         let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone() };
-        shared.send(conn, &Message::Former(Box::new(answer)));
+        shared.ready.send(conn, &Message::Former(Box::new(answer)));
         if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
-            shared.outputs.push_back(Output::Close { conn: earlier });
+            shared.ready.close(earlier);
             self.forget_source(earlier, Vec::new());
         }
         true

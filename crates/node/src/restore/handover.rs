@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Closure, LossId};
 use crate::{
-    Output, Saver,
+    Saver,
     clearance::Clearance,
     damage::is_damage,
     ledger::Ledger,
@@ -194,7 +194,7 @@ impl Handover {
                     )
                 });
                 self.reading = Some(ticket);
-                shared.outputs.push_back(Output::Job(job));
+                shared.ready.start(job);
             }
             None | Some(None) => {}
             Some(Some(outcome)) => {
@@ -222,7 +222,7 @@ impl Handover {
                 let (job, ticket) =
                     Job::new("read to hand over", move || pack(log.read(part.start), part, |_, _| true, true));
                 self.reading = Some(ticket);
-                shared.outputs.push_back(Output::Job(job));
+                shared.ready.start(job);
             }
             Some(None) => {}
             Some(Some(outcome)) => {
@@ -256,7 +256,7 @@ impl Handover {
             unsaved.asked = links().nth(turn);
             if let Some(conn) = unsaved.asked {
                 unsaved.parcel.payloads.retain(|key| files.has(key));
-                shared.send(conn, &Message::HandOver(Box::new(unsaved.parcel.clone())));
+                shared.ready.send(conn, &Message::HandOver(Box::new(unsaved.parcel.clone())));
             }
         }
     }
@@ -405,7 +405,7 @@ impl Saver {
             false
         };
         let has_added = shared.log.end() > log_end;
-        shared.send(conn, &Message::HandedOver(Answer { name, is_saved, has_added, stranded }));
+        shared.ready.send(conn, &Message::HandedOver(Answer { name, is_saved, has_added, stranded }));
         true
     }
 }

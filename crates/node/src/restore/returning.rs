@@ -16,7 +16,6 @@ impl Shared {
     pub fn close_returning_space(&mut self, space: SpaceId) -> Result<()> {
         if !self.was_checked(space)? {
             self.close_by_name(space);
-            self.save_ledger();
         }
         Ok(())
     }
@@ -33,11 +32,12 @@ impl Shared {
         self.log.has_edit(space, |edit| members.is_creation(edit) && edit.time_ms == Members::CHECKED_CREATION)
     }
 
-    /// Log nothing of the space before the ledger has this.
+    /// Whatever is logged of the space afterwards reaches the disk only once the ledger has this.
     pub(super) fn close_by_name(&mut self, space: SpaceId) {
         tracing::warn!(%space, "what was lost of a space has come back; it is closed until `cluster open`");
         let id = LossId(self.boot().0).beside(&instep_wire::encode(&(space, self.log.end(), self.now)));
         self.ledger.losses.close_space(id, space);
+        self.ready.persist_ledger();
     }
 
     /// The edits that have created the spaces on this disk. One that cannot be read is not shipped either.
@@ -70,8 +70,5 @@ impl Shared {
         };
         let returning = Vec::from_iter(theirs.creations.iter().filter(is_returning).map(|(space, _)| *space));
         returning.iter().for_each(|space| self.close_by_name(*space));
-        if !returning.is_empty() {
-            self.save_ledger();
-        }
     }
 }

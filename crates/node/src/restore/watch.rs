@@ -11,7 +11,7 @@ use instep_wire::Now;
 
 use super::{LossId, Losses, OwnLoss};
 use crate::{
-    Output, Saver,
+    Saver,
     layout::Lane,
     message::Message,
     peers::{HEARTBEAT, Peers},
@@ -70,9 +70,9 @@ impl Peers {
                 true => tracing::info!("the cluster is open to devices"),
                 false => tracing::warn!(lost = ?closure.nodes(), "spaces are closed to devices until `cluster open`"),
             }
-            shared.save_ledger();
+            shared.ready.persist_ledger();
         } else if !ledger.losses.has_calls_of(&before) {
-            shared.save_ledger();
+            shared.ready.persist_ledger();
         } else if ledger.losses.own == before.own {
             return;
         }
@@ -93,7 +93,7 @@ impl Peers {
 
     pub fn tell_losses(&mut self, shared: &mut Shared) {
         let frame = self.losses_to_tell(shared).frame();
-        self.shippers.values().for_each(|shipper| shared.send_frame(shipper.conn, frame.clone()));
+        self.shippers.values().for_each(|shipper| shared.ready.send_frame(shipper.conn, frame.clone()));
     }
 
     pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
@@ -143,9 +143,7 @@ impl Peers {
         if ledger.losses.own.is_some_and(|own| has_recovered && !ledger.is_removed() || is_new(own)) {
             self.change_losses(shared, |losses| losses.own = None);
             // Otherwise a restart would bring the loss back, and a later one of a peer's would close spaces.
-            if let Err(error) = shared.try_save_ledger() {
-                tracing::warn!(%error, "cannot yet record the end of the recovery");
-            }
+            shared.ready.try_persist_ledger();
         }
     }
 }
@@ -164,7 +162,7 @@ impl Saver {
         peers.review_creations(shared);
         peers.review_loss(shared);
         for conn in former.advance(shared, peers, &payloads.files) {
-            self.shared.outputs.push_back(Output::Close { conn });
+            self.shared.ready.close(conn);
             self.closed(conn, self.shared.now);
         }
         self.enforce_closure();
@@ -177,7 +175,7 @@ impl Saver {
             return;
         }
         self.enforced.clone_from(closure);
-        self.shared.save_ledger();
+        self.shared.ready.persist_ledger();
         self.peers.tell_losses(&mut self.shared);
         self.intake.withdraw(&mut self.shared, Shared::is_closed);
         self.barriers.forget(|space| self.shared.is_closed(*space));

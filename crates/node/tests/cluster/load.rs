@@ -86,6 +86,10 @@ fn owners_that_all_take_writes_pass_few_of_each_others_changes_on() {
 fn a_peer_that_is_far_behind_delays_no_save() {
     for wiped in [false, true] {
         let mut cluster = Cluster::new(3);
+        // The pledges end once the peer is back, however far behind it is. That wait is not what is measured.
+        for machine in &mut cluster.machines {
+            machine.has_instant_ledger = true;
+        }
         let spaces = spaces(&mut cluster, 3);
         cluster.stop_for_long(2);
         cluster.write(1, spaces[0], 5000, 2000);

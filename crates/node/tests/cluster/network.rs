@@ -43,6 +43,8 @@ pub struct Machine {
     pub disk_hangs: bool,
     /// The same for the jobs with this label alone.
     pub held_label: Option<&'static str>,
+    /// Writes of the ledger, which hold up all outputs, take no time instead of a step.
+    pub has_instant_ledger: bool,
     /// The node gets no turn for this long after each, as when other work fills its thread.
     pub turn_gap: Duration,
     /// How many reads of the disk jobs have made.
@@ -139,6 +141,7 @@ impl Cluster {
             config,
             disk_hangs: false,
             held_label: None,
+            has_instant_ledger: false,
             turn_gap,
             job_reads,
             turned_at,
@@ -348,6 +351,10 @@ impl Cluster {
                 }
                 Output::Close { conn } => self.close(conn),
                 Output::Dial { dial, node } => self.dials.push((index, dial, node.index.into())),
+                Output::Job(job) if self.machines[index].has_instant_ledger && job.label() == "persist the ledger" => {
+                    job.run();
+                    node.tick(self.now);
+                }
                 Output::Job(job) => self.machines[index].jobs.push(job),
                 Output::Fatal(Error::Damaged | Error::Superseded) => {
                     self.machines[index].jobs.clear();

@@ -15,6 +15,7 @@ mod large_data;
 mod links;
 mod maps;
 mod payloads;
+mod persisting;
 mod rebuilding;
 mod recovery;
 mod refusals;

@@ -34,6 +34,7 @@ impl Stranded {
         world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
         let write = world.try_create(tablet, "order", bytes).unwrap().change;
         assert!(world.run_until_logged(absent));
+        world.wait_until("it is durable there", ms(5), |world| world.is_durable_on(write, absent));
         world.isolate(absent);
         others.into_iter().for_each(|other| world.drop_connections(absent, Some(other)));
         world.set_paused(absent, true);

@@ -1,0 +1,47 @@
+//! A check for tests: whether a frame states a fact that its sender's ledger would lose in a power cut.
+//!
+//! It looks only at the frame and at the bytes on the disk, so it does not depend on how the node orders the two.
+
+use crate::{
+    Incoming,
+    incoming::Frame,
+    ledger::{self, Ledger},
+    message::{Message, View},
+};
+
+/// Names the fact in `sent` that the sender's disk lacks, if there is one. `read_durable` gives a file of that disk as
+/// the worst power cut would leave it.
+pub fn fact_sent_too_soon(sent: &Incoming, read_durable: impl Fn(&str) -> Vec<u8>) -> Option<&'static str> {
+    let Frame::Peer(message, _) = &sent.0 else { return None };
+    let durable = || ledger::newest_of(ledger::COPIES.map(&read_durable));
+    match message {
+        Message::Follow(follow) => is_ahead(&follow.view, &durable()?).then_some("a stage of the map"),
+        Message::Differ(view) => is_ahead(view, &durable()?).then_some("a stage of the map"),
+        Message::Welcome { boot, .. } => {
+            durable()?.boots.extents().all(|(known, _)| known != *boot).then_some("a boot")
+        }
+        Message::Agreement(agreement) => {
+            // The ledger may have gone on to the next map, and one that has lost data gets its own votes from its peers.
+            let ledger = durable().filter(|ledger| !ledger.lossy)?;
+            let is_open = agreement.proposals.values().any(|map| map.version > ledger.layout.target().version);
+            let mut own = agreement.votes.keys().filter(|(_, voter)| *voter == ledger.index);
+            (is_open && own.any(|vote| !ledger.agreement.votes.contains_key(vote))).then_some("a vote on a map")
+        }
+        Message::Words(words) => {
+            let ledger = durable()?;
+            words.left_out().any(|third| !ledger.pledges.leaves_out(third)).then_some("a pledge")
+        }
+        Message::Losses(losses) => {
+            // A node that leaves forgets what is closed.
+            let ledger = durable().filter(|ledger| !ledger.is_removed())?;
+            let is_known =
+                |loss| ledger.losses.is_opened(loss) || ledger.losses.closure().losses().any(|it| it == loss);
+            (!losses.closure().losses().all(is_known)).then_some("a closed space")
+        }
+        _ => None,
+    }
+}
+
+fn is_ahead(view: &View, durable: &Ledger) -> bool {
+    view.confirmed && (!durable.confirmed || view.layout.stage() > durable.layout.stage())
+}

@@ -1,0 +1,47 @@
+//! Checks of when a node writes: it waits for no fsync itself, and tells no peer of a fact that is not yet durable.
+
+use bytes::Bytes;
+
+use crate::{Host, World, machine::Machine, process::Process};
+
+impl Machine {
+    /// Makes a call on the process, if it runs. An open node must leave every fsync to a job, except where it installs
+    /// a copy or builds its index again.
+    pub(crate) fn call_process<T>(&mut self, call: impl FnOnce(&mut Process) -> T) -> Option<T> {
+        let process = self.process.as_mut()?;
+        let counts = |process: &Process| match process {
+            Process::Node(node) => Some((self.disk.syncs(), node.report().blocking_steps())),
+            Process::Device(_) | Process::Operator(_) => None,
+        };
+        let before = counts(process);
+        let result = call(process);
+        if let Some(((syncs_before, steps_before), (syncs, steps))) = before.zip(counts(process)) {
+            assert!(syncs == syncs_before || steps > steps_before, "{} made an fsync on its saving thread", self.name);
+        }
+        Some(result)
+    }
+}
+
+impl World {
+    /// Looks at a frame that one node sends to another.
+    pub(crate) fn check_facts_are_durable(&self, sender: Host, frame: &Bytes) {
+        let machine = &self.machines[sender.0];
+        if machine.corrupted || machine.has_harmed_copy || instep_node::is_piece(frame) {
+            return;
+        }
+        let read_durable = |name: &str| {
+            let mut found = Vec::new();
+            machine.disk.any_durable(|path, bytes| {
+                if path == name {
+                    found = bytes.to_vec();
+                }
+                path == name
+            });
+            found
+        };
+        let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
+        if let Some(fact) = instep_node::fact_sent_too_soon(&sent, read_durable) {
+            panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
+        }
+    }
+}
