@@ -1,5 +1,7 @@
 # Refusing a write that an absent owner may have logged
 
+This was the design of 0.8.0. [The device now decides](refusals-in-doubt.md) whether a refusal is final, and intents are gone.
+
 **Problem.** A refusal rests on a barrier of two owners. The third may have logged the write just before the revocation, and [saves it when it returns](bugs/refused-write-is-saved-by-an-absent-owner.md).
 The two cannot tell that from a third that died just before logging. So a right answer has to wait for it, or its record has to be undone.
 

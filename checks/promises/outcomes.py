@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from itertools import pairwise
+from typing import Any
 
 from history import AFTER_RESTORE, AUDITOR, History, shown
 from record import NO_ANSWER, Entry
@@ -25,9 +26,13 @@ def _is_kept(history: History, write: Entry) -> bool:
     )
 
 
-def _refused(history: History, who: str) -> set[str]:
+def _listed(history: History, who: str) -> list[dict[str, Any]]:
     lists = [entry for entry in history.of("refused", who) if entry.ok]
-    return {change["id"] for entry in (lists[-1:] if who in history.regranted else lists) for change in entry.answer}
+    return [change for entry in (lists[-1:] if who in history.regranted else lists) for change in entry.answer]
+
+
+def _refused(history: History, who: str) -> set[str]:
+    return {change["id"] for change in _listed(history, who)}
 
 
 def _within(history: History, outer: Entry) -> list[Entry]:
@@ -43,13 +48,15 @@ def saved_means_safe(history: History) -> Iterator[str]:
 def no_write_is_dropped(history: History) -> Iterator[str]:
     readable = {(e.who, e.asked["change"]) for e in history.of("payload") if e.ok}
     refused = {who: _refused(history, who) for who in history.grants}
+    # Earlier releases have no such mark, and what they list is in doubt.
+    final = {it["id"] for who in history.grants for it in _listed(history, who) if not it.get("in_doubt", True)}
     for change, write in history.writes.items():
         if change not in refused[write.who]:
             if not _is_kept(history, write):
                 yield f"neither kept nor listed as refused: {write}"
         elif write.who not in history.revoked:
             yield f"valid work was refused: {write}"
-        elif change in history.changes:
+        elif change in final and change in history.changes:
             yield f"refused for good, yet in the cluster: {write}"
         elif write.asked["payload"] and (write.who, change) not in readable:
             yield f"refused, and not readable: {write}"

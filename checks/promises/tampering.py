@@ -91,6 +91,8 @@ def _lies(history: History) -> Iterator[Lie]:
         refused,
         replace(refused, answer=refused.answer[::-1]),
     )
+    emptied, final = last("refused", refused.who), [change | {"in_doubt": False} for change in refused.answer]
+    yield outcomes.no_write_is_dropped, "a final refusal is saved", emptied, replace(emptied, answer=final)
     seen = next(
         before
         for before, entry in pairwise(entry for entry, _ in views.calls(history, "office"))

@@ -19,3 +19,5 @@ But a node that has slept through both changes never sees that it lost the space
 
 **Cost.** Moving a space off a dead node no longer ends the wait: that node has to be back or out of the map. During a change of map, or after one that a node has missed, an absent node that never owned the space can hold up a refusal too.
 That takes an owner's restart with the write in hand, or that the absent node counts as having named everything.
+
+That was the fix of 0.8.0. Such a write is now [in doubt](../refusals-in-doubt.md) and waits for nothing, so that code and its tests have been replaced.

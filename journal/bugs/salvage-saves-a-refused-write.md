@@ -21,3 +21,5 @@ Meanwhile the write was refused and discarded. Then the salvage logged it from t
 **Cost.** Such a start first reads about the last second of the old log, and at most 128 MiB. Past that or 65,536 batches, as when the ledger was lost too, the node counts as having named every batch.
 
 **Not covered.** A record that cannot be read at the start, but can in a later pass, has no name.
+
+That was the fix of 0.8.0. Such a write is now [in doubt](../refusals-in-doubt.md) and waits for nothing, so that code and its tests have been replaced.

@@ -19,3 +19,5 @@
 **Test.** `refusals::writes_that_wait_for_an_absent_owner_cost_little_traffic…` in the simulator, with many batches, one long one, and a row of edits.
 
 **Cost.** Once the owner is back, the verdicts take one more round trip.
+
+That was the fix of 0.8.0. Such a write is now [in doubt](../refusals-in-doubt.md) and waits for nothing, so that code and its tests have been replaced.

@@ -14,3 +14,5 @@
 And after a new grant the notice stayed for a whole upload, since only a verdict ended it. A change of the device's standing now does too (`refusals::an_upload_no_longer_waits…`).
 
 **Cost.** Two bytes in that verdict.
+
+That was the fix of 0.8.0. Such a write is now [in doubt](../refusals-in-doubt.md) and waits for nothing, so that code and its tests have been replaced.

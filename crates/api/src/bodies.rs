@@ -522,6 +522,9 @@ pub struct Refusal {
     pub time_ms: u64,
     /// Why it was refused.
     pub reason: String,
+    /// If false, no node has it, and only a retry can save it. If true, a node may have taken an earlier offer: should it
+    /// turn up saved, it leaves the list and is reported as saved.
+    pub in_doubt: bool,
 }
 
 /// A page of refused changes.

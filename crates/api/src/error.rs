@@ -72,7 +72,7 @@ impl Code {
 
     /// An error with this code.
     pub fn because(self, message: impl ToString) -> ApiError {
-        ApiError { error: self, message: message.to_string() }
+        ApiError { error: self, message: message.to_string(), in_doubt: None }
     }
 }
 
@@ -84,6 +84,10 @@ pub struct ApiError {
     pub error: Code,
     /// The cause, for people.
     pub message: String,
+    /// Only for a write that is on the refused list: whether it may yet turn up saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub in_doubt: Option<bool>,
 }
 
 pub(crate) type Result<T> = std::result::Result<T, ApiError>;
@@ -99,7 +103,10 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let code = match error {
             Error::TypeNotSelected(_) => Code::TypeNotSelected,
-            Error::NotPermitted(_) | Error::Refused(_) => Code::NotPermitted,
+            Error::NotPermitted(_) => Code::NotPermitted,
+            Error::Refused(ref refusal) => {
+                return ApiError { in_doubt: Some(refusal.in_doubt), ..Code::NotPermitted.because(&error) };
+            }
             Error::NotHeld(_) => Code::NotHeld,
             Error::NotFound(_) => Code::NotFound,
             Error::NotJoined(_) => return Code::NotFound.because(format!("{error}; a PUT of its `types` joins it")),

@@ -4,6 +4,7 @@ use std::{io, path::PathBuf};
 
 use instep_model::{SpaceId, TypeName};
 use instep_net::FileError;
+use instep_replica::Refusal;
 
 /// The result of a call on a device.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -58,8 +59,9 @@ pub enum Error {
     #[error("{0}")]
     Unconfirmed(String),
     /// The cluster refused a change. It is listed by [`Space::refused`](crate::Space::refused), and can be retried.
+    /// If the refusal is [in doubt](Refusal::in_doubt), the change may yet turn up saved.
     #[error("the cluster refused the change: {0}")]
-    Refused(String),
+    Refused(Refusal),
     /// A wait ran out. What it waited for goes on in the background.
     #[error("timed out")]
     TimedOut,
@@ -153,7 +155,7 @@ impl From<instep_replica::Error> for Error {
             Cause::Deleted(_) => Self::Deleted(text),
             Cause::CursorExpired => Self::CursorExpired(text),
             Cause::KeyReused(_) => Self::KeyReused(text),
-            Cause::KeyRefused(..) => Self::Refused(text),
+            Cause::KeyRefused(_, refusal) => Self::Refused(Refusal { reason: text, ..refusal }),
             Cause::UnsavedWrites { .. } => Self::UnsavedWrites(text),
             Cause::TooLarge(_) => Self::TooLarge(text),
             Cause::Invalid(_) => Self::Invalid(text),

@@ -11,7 +11,7 @@ use std::{
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
 use serde::Serialize;
 
-use crate::{Error, Progress, Result, driver::locked};
+use crate::{Error, Progress, Refusal, Result, driver::locked};
 
 /// The most changed objects that kept events may name,
 const KEPT_IDS: usize = 32_768;
@@ -51,8 +51,9 @@ pub enum Event {
         object: TreeId,
         /// The change.
         change: ChangeId,
-        /// Why.
-        reason: String,
+        /// Why, and whether it may be saved all the same.
+        #[serde(flatten)]
+        reason: Refusal,
     },
     /// Fetching has moved on. The last of a run has nothing pending.
     Progress(Progress),

@@ -50,8 +50,8 @@ pub use instep_model::{
 };
 pub use instep_net::{Approach, Dialer, Dialing, Stream, TcpDialer, Way};
 pub use instep_replica::{
-    ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Page, PayloadReader, Refused as RefusedChange,
-    Side, State, Unsaved as UnsavedChange,
+    ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Page, PayloadReader, Refusal,
+    Refused as RefusedChange, Side, State, Unsaved as UnsavedChange,
 };
 pub use space::{Space, types};
 pub use views::{Progress, Query, Status, Verified};

@@ -226,14 +226,16 @@ impl Space {
     /// [`Error::NotHeld`] while the object's history is not here.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
         let wait = self.driver.inspect(|core, _| {
-            if core.replica.object_of(self.id, written.change)?.is_some_and(|object| object != written.id) {
+            let recorded_object = core.replica.object_of(self.id, written.change)?;
+            if recorded_object.is_some_and(|object| object != written.id) {
                 return Err(Error::NotFound("that change is another object's".into()));
             }
             let check_shown = || core.replica.check_shown(self.id, written.id, written.change);
             match core.replica.save_state(self.id, written.change)? {
                 SaveState::Saved => Ok(None),
                 SaveState::Unknown => Ok(check_shown().map(|()| None)?),
-                // One that was on its way when its author was revoked can be saved after all.
+                SaveState::Refused(refusal) if recorded_object.is_some() => Err(Error::Refused(refusal)),
+                // Nothing watches a discarded change, which may have been in doubt.
                 SaveState::Refused(reason) => check_shown().map(|()| None).map_err(|_| Error::Refused(reason)),
                 SaveState::Unsaved => {
                     self.driver.ensure_writable().map(|()| Some(core.waiters.begin(Topic::Saved(written.change))))
@@ -249,6 +251,7 @@ impl Space {
     }
 
     /// Local changes that the cluster refused, in the order of writing. [`Space::payload`] still reads them.
+    /// One that is [in doubt](RefusedChange::in_doubt) leaves the list by itself if it turns up saved.
     pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<RefusedChange, ChangeId>> {
         self.fill(after, limit, |replica, after, limit| replica.refused(self.id, after, limit))
     }

@@ -105,7 +105,6 @@ impl Status {
 
 fn problem_in_words(link: Link, problem: Option<Problem>, link_failure: Option<&str>) -> Option<String> {
     match (link, problem, link_failure) {
-        (Link::Denied(reason), Some(wait @ Problem::AwaitsOwner(_)), _) => Some(format!("{reason}; {wait}")),
         (Link::Denied(reason), ..) => Some(reason),
         (Link::Connecting, None | Some(Problem::NoLink(_)), Some(failure)) => Some(failure.to_owned()),
         (_, problem, _) => problem.map(|problem| problem.to_string()),
@@ -158,10 +157,4 @@ impl From<Report> for Verified {
         }
         Self { objects: trees, changes, problems }
     }
-}
-
-#[test]
-fn a_revoked_device_is_also_told_for_which_owner_its_write_waits() {
-    let words = problem_in_words(Link::Denied("it is revoked".into()), Some(Problem::AwaitsOwner("n2:1".into())), None);
-    assert!(words.is_some_and(|it| it.starts_with("it is revoked; a write waits for the node at n2:1")));
 }

@@ -29,7 +29,7 @@ pub enum InstepError {
     /// The disk is full.
     #[error("{0}")]
     StorageFull(String),
-    /// The cluster refused the change. It is on the refused list, and can be retried.
+    /// The cluster refused the change. It is on the refused list, which says whether that is in doubt.
     #[error("{0}")]
     Refused(String),
     /// A wait ran out. What it waited for goes on in the background.

@@ -29,6 +29,8 @@ pub enum Event {
         change: String,
         /// Why.
         reason: String,
+        /// Whether it may yet turn up saved.
+        in_doubt: bool,
     },
     /// Fetching has moved on. The last of a run has nothing pending.
     Fetching {
@@ -55,8 +57,8 @@ impl Event {
             device::Event::Saved { object, change } => {
                 Self::Saved { id: object.to_string(), change: change.to_string() }
             }
-            device::Event::Refused { object, change, reason } => {
-                Self::Refused { id: object.to_string(), change: change.to_string(), reason }
+            device::Event::Refused { object, change, reason: device::Refusal { reason, in_doubt } } => {
+                Self::Refused { id: object.to_string(), change: change.to_string(), reason, in_doubt }
             }
             device::Event::Progress(progress) => Self::Fetching { progress: progress.into() },
             device::Event::Connected { connected } => Self::Connected { connected },

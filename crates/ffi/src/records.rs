@@ -329,12 +329,17 @@ pub struct RefusedChange {
     pub parents: Vec<String>,
     /// When it was written, in milliseconds since 1970 on this device's clock.
     pub time_ms: u64,
+    /// If false, no node has it, and only a retry can save it. If true, a node may have taken an earlier offer: should it
+    /// turn up saved, it leaves the list and is reported as saved.
+    #[uniffi(default = false)]
+    pub in_doubt: bool,
 }
 
 impl From<device::RefusedChange> for RefusedChange {
-    fn from(device::RefusedChange { id, object, ty, parents, time_ms, reason }: device::RefusedChange) -> Self {
+    fn from(refused: device::RefusedChange) -> Self {
+        let device::RefusedChange { id, object, ty, parents, time_ms, reason, in_doubt } = refused;
         let (change, type_name, parents) = (id.to_string(), ty.to_string(), texts(&parents));
-        Self { id: object.to_string(), change, reason, type_name, parents, time_ms }
+        Self { id: object.to_string(), change, reason, type_name, parents, time_ms, in_doubt }
     }
 }
 

@@ -3,6 +3,7 @@
 //! An offer waits for a `Pong` to a `Ping` sent after it arrived. The own log then holds all that two owners had
 //! logged, so any saved revocation; only then is membership checked and the change logged. Whatever is logged is
 //! finished unconditionally. Verdicts wait until the log as it was then is saved, so a refusal follows a full barrier.
+//! It speaks for this offer alone: an absent owner may have logged another one, which only the device can know.
 //!
 //! A record in the log says nothing of where its large payload is now. So a batch with such payloads is called saved only
 //! while this node holds them, and so does a co-owner by its word on a link that stands. That goes for a repeat as well.
@@ -10,12 +11,11 @@
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
 //! This file has the wait for the round. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
-//! `run`, `verdicts` and `refusing`.
+//! `run` and `verdicts`.
 
 mod deciding;
 mod gathering;
 mod isolation;
-mod refusing;
 mod room;
 mod run;
 mod second_copies;
@@ -33,7 +33,6 @@ use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
-use refusing::Question;
 use room::Doubts;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling, answer, rebuff, turn_away};
@@ -45,7 +44,7 @@ use crate::{
     foresight::{Foresight, TURNS_AHEAD},
     incoming::{Offer, Part},
     payloads::Payloads,
-    peers::{Intent, Peers, Round, Undecided},
+    peers::{Peers, Round},
     share::{fair_share, turn_limit},
     shared::Shared,
 };
@@ -84,7 +83,6 @@ pub(crate) struct Intake {
     gathering: Gathering,
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
-    questions: BTreeMap<SpaceId, Vec<Question>>,
     uploads: Uploads,
     doubts: Doubts,
     isolation: Isolation,
@@ -180,7 +178,6 @@ impl Intake {
         if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
             peers.pace.offers_overlap(shared.now, offered.records.len(), self.waiting.is_empty());
         }
-        peers.announce(shared, space, || intents(&offered));
         let round = peers.begin_saving_round(space);
         let foresight = Foresight::default();
         let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: shared.now };
@@ -260,19 +257,6 @@ impl Intake {
         self.uploads.closed(conn);
         std::mem::take(&mut self.uploads.dropped)
     }
-}
-
-impl Undecided for Intake {
-    fn intents(&self, mut is_chosen: impl FnMut(SpaceId) -> bool) -> Vec<Intent> {
-        let waiting = self.waiting.iter().filter(|(space, _)| is_chosen(**space)).flat_map(|(_, queue)| queue);
-        let mut all: Vec<_> = waiting.flat_map(|it| intents(&it.offered)).collect();
-        all.extend(self.uploads.batches().filter(|(space, _)| is_chosen(*space)).map(|(_, last)| Intent::of(last)));
-        all
-    }
-}
-
-fn intents(offered: &Offered) -> impl Iterator<Item = Intent> {
-    offered.batches().map(|batch| Intent::of(last_id(batch)))
 }
 
 /// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.

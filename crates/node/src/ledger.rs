@@ -22,13 +22,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Placements},
-    peers::{Floors, Intents, Pledges},
+    peers::{Floors, Pledges},
     restore::{LossId, Losses},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
-const FORMAT: u8 = 4;
-/// Where a [`frame`] has that.
+const FORMAT: u8 = 5;
+const FORMAT_OF_0_8_0: u8 = 4;
+/// Where a [`frame`] has its format.
 const FORMAT_AT: usize = size_of::<u64>() + size_of::<u32>();
 /// Files grow in steps of this size, so that most writes need no new disk space.
 const ROOM_BYTES: usize = 16 << 10;
@@ -97,8 +98,6 @@ pub(crate) struct Ledger {
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
     /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
     pub lost_payloads: BTreeMap<SpaceId, u64>,
-    /// What the absent peers may have logged, as of the last change of the pledges.
-    pub intents: Intents,
 }
 
 impl Ledger {
@@ -134,7 +133,6 @@ impl Ledger {
             stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
-            intents: Intents::default(),
         }
     }
 
@@ -285,7 +283,7 @@ impl Boots {
 pub(crate) struct LedgerFile {
     copies: Arc<Mutex<Copies>>,
     generation: u64,
-    /// Whether an earlier release had written what was read at opening.
+    /// Whether a release up to 0.7.0 had written what was read at opening.
     pub was_old: bool,
     /// Whether a copy that had been written was gone or empty then. One that fails its checksum may only be torn.
     pub has_lost_a_copy: bool,
@@ -320,7 +318,7 @@ impl LedgerFile {
         let generation = generations[0].max(generations[1]);
         let has_lost_a_copy = generation >= COPIES.len() as u64 && stored.iter().any(Vec::is_empty);
         let unproven = newest.is_some().then(|| std::mem::take(&mut stored[1]));
-        let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) != Some(&FORMAT));
+        let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) < Some(&FORMAT_OF_0_8_0));
         let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
         Ok((Self { copies, generation, was_old, has_lost_a_copy, has_a_torn_copy }, newest.map(|(_, ledger)| ledger)))
     }

@@ -15,7 +15,7 @@ use crate::{
     agreement::Agreement,
     audit, copying,
     layout::{Lane, Layout, Placement},
-    peers::{Floors, Intent, Intents, Stamp, Words},
+    peers::{Floors, Stamp, Words},
     restore::{self, Answer, Losses, Parcel},
     standing::Standing,
 };
@@ -39,9 +39,8 @@ pub(crate) enum Message {
     /// That does not count in the spaces whose third owner is `barred`.
     Ack { upto: Offset, synced: Offset, barred: Vec<NodeIndex> },
     /// Follower: asks for a `Pong`. It also says how far it has `absorbed` other logs: all with a heartbeat, and
-    /// otherwise those that have lately brought changes that the shipper could pass on. It names the `intents` that are
-    /// new since the last, and in its `questions` all the batches that it is about to refuse.
-    Ping { number: u64, synced: Offset, absorbed: Vec<Position>, intents: Vec<Intent>, questions: Vec<Intent> },
+    /// otherwise those that have lately brought changes that the shipper could pass on.
+    Ping { number: u64, synced: Offset, absorbed: Vec<Position> },
     /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
     Pong(Box<Pong>),
     /// Shipper: what it knows about the next change of map.
@@ -103,8 +102,6 @@ pub(crate) enum Message {
     Former(Box<restore::Note>),
     /// Shipper, before any `Pong`: the last boots of each node that another has followed.
     Barred(Vec<(NodeIndex, BootId)>),
-    /// Shipper, before some `Pong`s: all its own undecided batches, and those that absent nodes have named.
-    Intents(Intents),
 }
 
 impl Message {
@@ -164,10 +161,6 @@ pub(crate) struct Pong {
     pub covers: Box<[Position]>,
     /// The shipper's disk refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
     pub cannot_write: bool,
-    /// The last `Ping` at which the shipper sent all its own intents. It has decided any other that it had by then.
-    pub renewed: u64,
-    /// Who intends the batches that the `Ping` has asked about.
-    pub intended: Intents,
 }
 
 impl Pong {

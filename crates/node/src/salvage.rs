@@ -5,8 +5,6 @@
 //! not whole before it has made one with all that its peers had. Each further pass tries what did not fit, since a peer
 //! or a device may have brought its parents, and until the node is whole also what could not be read.
 
-mod salvageable;
-
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
@@ -18,7 +16,6 @@ use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TreeId};
 use instep_store::{Entry, Logged, Offset, Result, SetApart, Ties};
 use instep_wire::{Now, Record};
-pub(crate) use salvageable::Salvageable;
 
 use crate::{
     layout::Lane,
@@ -121,7 +118,6 @@ impl Salvage {
             shared.counters.damaged_log_bytes += log.end;
         }
         shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
-        shared.salvageable = Salvageable::of(&logs);
         let left = Leftovers { spans, ..Leftovers::default() };
         Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
     }
@@ -164,9 +160,6 @@ impl Salvage {
             Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
         self.logged_to = shared.log.end();
         shared.note_stranded(&self.left.stranded);
-        if self.left.spans.iter().all(Span::was_saved) {
-            shared.salvageable = Salvageable::default();
-        }
         if shared.salvaged == Salvaged::NotYet {
             if unreadable_bytes > 0 && peers.may_have_lost_data() {
                 if shared.now < since + PATIENCE {

@@ -295,8 +295,6 @@ impl Saver {
         match message {
             Message::Welcome { boot, start, witnessed } if follower.conn().is_none() => {
                 peers.welcomed(shared, lane, boot, start, witnessed);
-                peers.announce_again(shared, lane, &self.intake);
-                peers.hand_down_intents(shared, lane);
                 self.payloads.relink(shared, peers);
             }
             Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),
@@ -310,7 +308,6 @@ impl Saver {
                 peers.hear_losses(shared, lane.0, &losses);
                 self.enforce_closure();
             }
-            Message::Intents(intents) => peers.hear_intents(shared, intents),
             Message::Barred(boots) => peers.hear_of_barred(shared, &boots),
             Message::HandOver(parcel) => return self.take_parcel(conn, *parcel),
             Message::Words(words) if lane.1 == Lane::Kept => {
@@ -351,9 +348,8 @@ impl Saver {
                 peers.shippers.entry(lane).and_modify(|shipper| shipper.acknowledged(upto, barred, shared.now));
                 peers.witness(shared, lane, synced);
             }
-            Message::Ping { number, synced, absorbed, intents, questions } => {
-                peers.hear_own_intents(lane.0, intents);
-                peers.pinged(shared, lane, (number, absorbed, questions), &self.intake);
+            Message::Ping { number, synced, absorbed } => {
+                peers.pinged(shared, lane, number, absorbed);
                 peers.witness(shared, lane, synced);
             }
             Message::Held(_) if !peers.shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}

@@ -14,7 +14,7 @@ use crate::{
     message::View,
     ready::Ready,
     restore::Birthmark,
-    salvage::{Salvageable, Salvaged},
+    salvage::Salvaged,
     second_look::SecondLook,
 };
 
@@ -37,7 +37,6 @@ pub(crate) struct Shared {
     /// Set once the log is known to be damaged: when to set it apart at the latest.
     pub set_apart_by: Option<Now>,
     pub salvaged: Salvaged,
-    pub salvageable: Salvageable,
     /// Any of the log's payloads may be missing, whatever the ledger says.
     pub doubts_payloads: bool,
     /// How many changes this turn may take from devices, and from the peers together.

@@ -123,7 +123,6 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         second_look: Default::default(),
         set_apart_by: None,
         salvaged: Salvaged::All,
-        salvageable: Default::default(),
         doubts_payloads: false,
         allowance: 0,
         fatal: None,

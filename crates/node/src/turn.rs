@@ -125,7 +125,7 @@ impl Saver {
         self.sync_log();
         self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
         self.reveal();
-        self.intake.conclude(&mut self.shared, &mut self.peers);
+        self.intake.conclude(&mut self.shared, &self.peers);
 
         self.move_copies(beat);
         self.move_payloads();
@@ -349,7 +349,6 @@ impl Saver {
         let Self { shared, peers, intake, timers, .. } = self;
         timers.is_set_apart_due = shared.is_set_apart_due(peers);
         intake.keep_time(shared, peers, &self.payloads);
-        peers.thin_intents(shared);
         peers.note_disk(timers.is_disk_failing(), shared.now);
         if timers.is_disk_failing() {
             self.payloads.fetcher.clear_remains();

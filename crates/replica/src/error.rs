@@ -39,7 +39,7 @@ pub enum Error {
     KeyReused(TreeId),
     /// The key's write is this change, which is on the refused list for this reason.
     #[error("{1} (this key's write is on the refused list as {0}: retry it, or discard it and write again)")]
-    KeyRefused(ChangeId, String),
+    KeyRefused(ChangeId, crate::Refusal),
     /// Leaving the space would lose local writes.
     #[error("leaving would lose writes ({unsaved} unsaved, {refused} refused): sync, and retry or discard the refused")]
     UnsavedWrites {

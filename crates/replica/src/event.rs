@@ -84,8 +84,8 @@ pub enum Event {
         object: TreeId,
         /// The change.
         change: ChangeId,
-        /// Why, for a person to read.
-        reason: String,
+        /// Why, and whether it may be saved all the same.
+        reason: crate::Refusal,
     },
     /// The space's status changed: at once for its link, `in_step` and `index_complete`, and otherwise at most four
     /// times a second.

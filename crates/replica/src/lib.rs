@@ -53,7 +53,7 @@ pub use snapshot::Snapshot;
 pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,
-    Unsaved,
+    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refusal, Refused, SaveState, Side,
+    State, Status, Unsaved,
 };
 pub use write_key::WriteKey;

@@ -44,8 +44,6 @@ pub enum Problem {
     SlowDevice,
     /// The oldest unsaved change has not been saved for a while.
     NotSaved,
-    /// A write would be refused, but the owner at this address had it in hand, and may have logged it.
-    AwaitsOwner(String),
     /// No owner has room for an unsaved payload, or the large payloads of a batch, of so many bytes.
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
@@ -80,10 +78,6 @@ impl fmt::Display for Problem {
             }
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
-            Self::AwaitsOwner(address) => write!(
-                f,
-                "a write waits for the node at {address} to be back or replaced: the others would refuse it, but that node may have taken it",
-            ),
             Self::ClusterFull(bytes) => {
                 write!(f, "the nodes' disks have no room for a payload or batch of {bytes} bytes, which is offered again")
             }
@@ -226,7 +220,6 @@ impl Space {
             return Some(Problem::Storage(why));
         }
         let address = |node| core.config.map.node(node).map(|node| node.address.clone());
-        let awaited = self.offers.awaited_owner().and_then(address).map(Problem::AwaitsOwner);
         if self.session.as_ref().is_some_and(|session| session.started && core.links.open.contains_key(&session.conn)) {
             let held =
                 (self.syncs.hold_the_feed() && self.meter.lag.withheld.is_some()).then_some(Problem::HeldForSync);
@@ -234,14 +227,14 @@ impl Space {
             // Asking for it again brings a few bytes each time, which pass for progress.
             let lacked = self.lacked.overdue(core.clock.now).filter(|key| self.pending(core, &key.ty) > 0);
             let slowness = self.meter.lag.slowness.clone().or(lacked.map(|_| Problem::NotArriving));
-            return full.or(held).or(awaited).or(slowness);
+            return full.or(held).or(slowness);
         }
         if core.links.is_up() {
             if self.route.is_told_closed {
                 return Some(Problem::Closed);
             }
             let is_not_served = self.route.has_tried_all() && self.route.has_asked_in_vain;
-            return awaited.or(is_not_served.then_some(Problem::NotServed));
+            return is_not_served.then_some(Problem::NotServed);
         }
         let (node, why) = core.links.failure?;
         Some(Problem::NoLink(format!("no link to the node at {}: {why}", address(node).unwrap_or_default())))

@@ -156,6 +156,32 @@ pub struct Refused {
     pub time_ms: u64,
     /// Why, for a person to read.
     pub reason: String,
+    /// See [`Refusal::in_doubt`].
+    pub in_doubt: bool,
+}
+
+/// Why a change is on the refused list. It reads as its `reason`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Refusal {
+    /// For a person to read.
+    pub reason: String,
+    /// If false, no node has the change, and only a retry can save it. If true, a node may have taken an earlier offer of
+    /// it. Should the change then turn up in the cluster, it leaves the list and is reported as saved.
+    pub in_doubt: bool,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.reason.fmt(f)
+    }
+}
+
+impl std::ops::Deref for Refusal {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.reason
+    }
 }
 
 /// What became of a local change.
@@ -167,8 +193,8 @@ pub enum SaveState {
     Saved,
     /// No record of it is left. [`crate::Replica::check_shown`] may still find that it is saved.
     Unknown,
-    /// It was refused, for this reason.
-    Refused(String),
+    /// It is on the refused list, or was discarded from there.
+    Refused(Refusal),
 }
 
 /// Which objects to list. They come in order of type, then id.

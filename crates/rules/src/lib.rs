@@ -3,18 +3,22 @@
 //! A [`Pact`] has no clock, no links and no disk, and knows nothing of what is fast. It is told what has happened, asks
 //! [`Facts`] about the log, and says whom the node may work with. `cargo test` has a model checker explore this very
 //! code, in `model`. `docs/starting.md` explains the rule.
+//!
+//! [`OpenOffers`] is a device's rule: when it may call a refusal final.
 
 mod holding;
 #[cfg(test)]
 mod model;
 mod pact;
 mod pledging;
+mod refusal;
 mod release;
 mod sides;
 mod voting;
 
 pub use holding::{Finding, Holders, Holding, Search};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
+pub use refusal::OpenOffers;
 pub use release::Boot;
 pub use sides::{Side, Sides};
 pub use voting::Vote;

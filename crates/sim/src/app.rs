@@ -374,7 +374,8 @@ impl World {
                     .filter(|(tablet, _)| tablet.host == host)
                     .for_each(|(_, app)| app.unsynced.clear());
             }
-            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } | Event::Left { .. } => {}
+            Event::Refused { change, .. } => self.note_refused(change),
+            Event::Changed { .. } | Event::Progress { .. } | Event::Left { .. } => {}
         }
     }
 

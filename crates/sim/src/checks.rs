@@ -84,6 +84,7 @@ impl World {
             self.name(witness)
         );
         for change in self.record.save(change) {
+            self.check_not_refused(change, witness);
             let written = &self.record.changes[&change];
             assert!(
                 written.forbidden_at != Some(self.record.roles_of(written.author).len()),

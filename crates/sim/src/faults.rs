@@ -252,6 +252,8 @@ impl World {
         self.trace(host, format_args!("DISK REPLACED by one of {} bytes", backup.used_bytes()));
         self.disk(host).rewind(backup);
         self.record.excuse(host);
+        // An older folder has not heard of the refusals.
+        self.record.refused.retain(|id| self.record.changes[id].author.host != host);
         for tablet in self.tablets_on(host) {
             self.apps.entry(tablet).and_modify(|app| (app.selections, app.synced) = Default::default());
         }

@@ -20,6 +20,7 @@ mod process;
 mod progress;
 mod random;
 mod record;
+mod refusals;
 mod settle;
 mod wiretap;
 mod world;

@@ -177,6 +177,7 @@ impl World {
         let now = self.clock(host);
         let Some(Process::Device(replica)) = &mut self.machines[host.0].process else { panic!("the device is down") };
         let result = call(replica, now);
+        self.note_retries(host);
         self.wake_soon(host);
         result
     }

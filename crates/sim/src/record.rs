@@ -56,6 +56,8 @@ pub(crate) struct Record {
     pub(crate) lossy_node: Option<Host>,
     /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.
     pub(crate) cluster_restored: bool,
+    /// The changes whose authors have been told that their refusal is final, and have not retried them since.
+    pub(crate) refused: BTreeSet<ChangeId>,
     /// The tablets that have subscribed since the last such restore.
     pub(crate) resubscribed: BTreeSet<Tablet>,
 }

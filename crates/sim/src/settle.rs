@@ -61,6 +61,7 @@ impl World {
         self.note_recovery();
         self.retire_removed_nodes();
         self.spaces.clone().into_iter().for_each(|space| self.check_space(space));
+        self.check_refused_are_on_no_disk();
         took
     }
 

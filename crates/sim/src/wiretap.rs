@@ -87,8 +87,7 @@ impl World {
                     | Verdict::Gone
                     | Verdict::Crowded
                     | Verdict::NoRoom
-                    | Verdict::Outdated(_)
-                    | Verdict::Undecided(_) => {}
+                    | Verdict::Outdated(_) => {}
                 }
             }
         }
@@ -137,6 +136,7 @@ impl World {
                 panic!("{} offered {id:?}, from a write that failed", self.name(device))
             };
             let (author, is_repeat) = (written.author, written.signature.is_some());
+            self.check_not_refused(id, device);
             self.catch_if_map_changes(id);
             if is_repeat {
                 continue;

@@ -303,7 +303,7 @@ pub enum Verdict {
     ParentMissing,
     /// This node cannot take it now. Offer it again, best to another owner.
     Unavailable,
-    /// It will not be saved.
+    /// This offer of it is not logged, and no later one will be while the reason stands. An earlier one may have been.
     Refused(Refusal),
     /// A deletion covers one of its changes. Wait for that deletion, take those changes out, and offer the rest.
     Gone,
@@ -313,9 +313,13 @@ pub enum Verdict {
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
-    /// This node would refuse it, but that owner may have logged it. Offer it again later, to the next owner.
-    /// It names no owner if the change has just reached this node.
-    Undecided(Option<NodeIndex>),
+}
+
+impl Verdict {
+    /// Whether a node gives it only to an offer that it has not logged. `Unavailable` can follow logging.
+    pub fn rules_out_logging(self) -> bool {
+        matches!(self, Self::Refused(_) | Self::Outdated(_) | Self::ParentMissing)
+    }
 }
 
 crate::extensible!(Verdict, unknown = Verdict::Unavailable);

@@ -131,6 +131,7 @@ fn a_revoked_devices_writes_are_refused_listed_and_readable() {
         device.run("refused --json").json()["changes"].get(0).cloned()
     });
     assert_eq!([&refused["object"], &refused["id"]], [&json!(draft.id), &json!(draft.change)]);
+    assert!(refused["in_doubt"] == true && device.run("refused").text().contains("in doubt"));
     assert_eq!(device.run(&format!("get {} --change {}", draft.id, draft.change)).text(), "draft");
     device.run(&format!("refused --discard {}", draft.change)).text();
     assert_eq!(device.run("refused").text(), "");

@@ -127,7 +127,9 @@ fn the_writes_of_a_revoked_device_are_refused_listed_and_readable() {
     device.close().unwrap();
 
     let (_, tablet) = site.open("tablet", only(["note"]));
-    assert!(matches!(tablet.wait_saved(&note, WAIT), Err(Error::Refused(_))));
+    // An earlier process has made the write, and may have offered it.
+    assert!(matches!(tablet.wait_saved(&note, WAIT), Err(Error::Refused(refusal)) if refusal.in_doubt));
+    assert!(tablet.refused(None, 10).unwrap().items[0].in_doubt);
     assert!(matches!(tablet.sync(WAIT), Err(Error::NotPermitted(_))));
     assert!(tablet.status().unwrap().problem.is_some());
     assert_eq!(tablet.refused(None, 10).unwrap().items.iter().map(|it| it.id).collect::<Vec<_>>(), [note.change]);

@@ -94,8 +94,7 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                             | Verdict::Gone
                             | Verdict::Crowded
                             | Verdict::NoRoom
-                            | Verdict::Outdated(_)
-                            | Verdict::Undecided(_) => setback = Some(ClientError::Unavailable),
+                            | Verdict::Outdated(_) => setback = Some(ClientError::Unavailable),
                         }
                     }
                 }

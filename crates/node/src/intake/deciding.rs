@@ -6,7 +6,6 @@ use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
     Intake, Load,
-    refusing::Refused,
     run::Run,
     verdicts::{Decided, Ruling, answer},
 };
@@ -24,8 +23,6 @@ enum Outcome<'a> {
     Log(News<'a>),
     /// To be said once the log as it is now is saved.
     Then(Verdict),
-    /// To be said then too, unless another owner may have logged the batch.
-    Refuse(Refusal),
     /// To be said at once.
     Now(Verdict),
 }
@@ -48,7 +45,6 @@ impl Intake {
     ) {
         let space = cleared.space();
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
-        let mut refused = Vec::new();
         let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
         let outdated = standing.and_then(|seen| self.outdating(shared, conn, space, seen));
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
@@ -60,7 +56,6 @@ impl Intake {
             let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated, most_types), cleared, plan));
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
-                Outcome::Refuse(why) => refused.push(Refused::new(batch, why)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
                     let large: Vec<_> = batch.iter().filter_map(|record| record.large_payload(space)).collect();
@@ -80,8 +75,8 @@ impl Intake {
         run.records.shrink_to(2 * BATCH_BYTES);
         self.run_buffer = run.records;
         answer(shared, cleared, conn, at_once);
-        if !later.is_empty() || !refused.is_empty() {
-            let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later, refused };
+        if !later.is_empty() {
+            let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
         }
     }
@@ -104,7 +99,7 @@ impl Intake {
         plan: Plan<'a>,
     ) -> Result<Outcome<'a>> {
         let space = cleared.space();
-        let refuse = |why| Ok(Outcome::Refuse(why));
+        let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
             // A repeat is answered as the first offer was, even if its author has been revoked since.
             Plan::Fits(new) if new.is_empty() => return Ok(Outcome::Log(new)),

@@ -127,7 +127,7 @@ impl Gathering {
     /// Frees the records of a batch that has been saved or refused.
     pub fn conclude(&mut self, space: SpaceId, last: ChangeId, changes: u32, verdict: Verdict) {
         // It is about to be offered again.
-        if matches!(verdict, Verdict::Outdated(_) | Verdict::Undecided(_)) {
+        if matches!(verdict, Verdict::Outdated(_)) {
             return;
         }
         let key = |bytes, sender| (space, BatchName { last, changes, bytes }, DeviceId([sender; 32]));

@@ -158,11 +158,6 @@ impl Uploads {
         }
     }
 
-    /// The spaces and last changes of the batches that wait.
-    pub fn batches(&self) -> impl Iterator<Item = (SpaceId, ChangeId)> {
-        self.parked.iter().map(|((_, last), batch)| (batch.space, *last))
-    }
-
     pub fn has(&self, key: &PayloadKey) -> bool {
         self.payloads.contains_key(key)
     }

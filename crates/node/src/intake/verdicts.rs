@@ -4,7 +4,7 @@ use instep_model::{ChangeId, SpaceId, TypeName};
 use instep_store::{Found, Offset};
 use instep_wire::{ConnId, Offered, Record, ShortName, Verdict};
 
-use super::{Intake, last_id, refusing::Refused, second_copies::stands, uploads::Parked};
+use super::{Intake, last_id, second_copies::stands, uploads::Parked};
 use crate::{
     Counters,
     clearance::{Clearance, Rebuff},
@@ -33,20 +33,18 @@ pub(super) struct Decided {
     /// The links on which co-owners have said that they hold the batch's large payloads. These must still stand then.
     pub second_copies: Vec<ConnId>,
     pub rulings: Vec<Ruling>,
-    pub refused: Vec<Refused>,
 }
 
 impl Decided {
     fn withdraw(self, shared: &mut Shared, space: SpaceId) {
-        let rulings = self.rulings.iter().chain(self.refused.iter().map(|it| &it.ruling));
-        rebuff(shared, self.conn, space, rulings.map(|it| (it.last, it.changes)), Rebuff::Unavailable);
+        rebuff(shared, self.conn, space, self.rulings.iter().map(|it| (it.last, it.changes)), Rebuff::Unavailable);
     }
 }
 
 impl Intake {
     /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
-    pub fn conclude(&mut self, shared: &mut Shared, peers: &mut Peers) {
-        let (mut all, mut refused) = (std::mem::take(&mut self.decided), Vec::new());
+    pub fn conclude(&mut self, shared: &mut Shared, peers: &Peers) {
+        let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
             let Some(cleared) = Clearance::of(peers, shared, *space) else {
                 queue.drain(..).for_each(|decided| decided.withdraw(shared, *space));
@@ -59,21 +57,13 @@ impl Intake {
                     continue;
                 }
                 self.pronounce(shared, cleared, decided.conn, decided.rulings);
-                refused.extend((!decided.refused.is_empty()).then_some((*space, decided.conn, decided.refused)));
             }
             !queue.is_empty()
         });
         self.decided = all;
-        self.refuse(shared, peers, refused);
     }
 
-    pub(super) fn pronounce(
-        &mut self,
-        shared: &mut Shared,
-        cleared: Clearance<'_>,
-        conn: ConnId,
-        rulings: Vec<Ruling>,
-    ) {
+    fn pronounce(&mut self, shared: &mut Shared, cleared: Clearance<'_>, conn: ConnId, rulings: Vec<Ruling>) {
         for &Ruling { last, changes, verdict } in &rulings {
             self.gathering.conclude(cleared.space(), last, changes, verdict);
         }
@@ -85,10 +75,6 @@ impl Intake {
         let withdrawn: Vec<_> = self.decided.extract_if(.., |space, _| chosen(shared, *space)).collect();
         for (space, queue) in withdrawn {
             queue.into_iter().for_each(|decided| decided.withdraw(shared, space));
-        }
-        let withdrawn: Vec<_> = self.questions.extract_if(.., |space, _| chosen(shared, *space)).collect();
-        for (space, questions) in withdrawn {
-            questions.into_iter().for_each(|question| question.withdraw(shared, space, Rebuff::Unavailable));
         }
     }
 }
@@ -147,7 +133,6 @@ fn count(counters: &mut Counters, verdict: Verdict, changes: u32) {
         | Verdict::Gone
         | Verdict::Crowded
         | Verdict::NoRoom
-        | Verdict::Outdated(_)
-        | Verdict::Undecided(_) => &mut counters.deferred,
+        | Verdict::Outdated(_) => &mut counters.deferred,
     } += u64::from(changes);
 }

@@ -1,4 +1,4 @@
-//! The ledger as releases up to 0.7.0 wrote it. The encoding is positional, so nothing here may change. Whoever changes
+//! The ledger as releases up to 0.8.0 wrote it. The encoding is positional, so nothing here may change. Whoever changes
 //! a type that is used here first copies its old form into this file.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +61,9 @@ enum Source {
     Backup,
 }
 
+/// The end of format 4: the batches that each absent peer may have logged. Nothing waits for those any more.
+type Intents = BTreeMap<NodeIndex, Option<Vec<[u8; 8]>>>;
+
 /// The generation and the ledger, if `body` is of an earlier format.
 pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
     let (_, generation, head, tail): (u8, u64, Head, Tail) = match body.first()? {
@@ -68,6 +71,10 @@ pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
             instep_wire::decode(body).map(|(format, generation, head)| (format, generation, head, Tail::default()))
         }
         3 => instep_wire::decode(body),
+        4 => {
+            let (_, generation, ledger, _): (u8, u64, Ledger, Intents) = instep_wire::decode(body).ok()?;
+            return Some((generation, ledger));
+        }
         _ => return None,
     }
     .ok()?;

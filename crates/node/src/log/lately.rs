@@ -35,12 +35,6 @@ impl Lately {
         self.0.get(at).is_some_and(|there| (there[0] ^ low) | (there[1] ^ high) == 0)
     }
 
-    /// Whether it has an id that starts like this.
-    pub fn has_start(&self, start: [u8; 8]) -> bool {
-        let start = u64::from_le_bytes(start);
-        self.0.get(start as usize % PLACES).is_some_and(|there| there[0] as u64 == start)
-    }
-
     pub fn clear(&mut self) {
         self.0 = Vec::new();
     }

@@ -220,11 +220,6 @@ impl Log {
         self.lately.has(record.change.id())
     }
 
-    /// The same, by the start of its id.
-    pub fn has_lately(&self, start: [u8; 8]) -> bool {
-        self.lately.has_start(start)
-    }
-
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
     pub fn append(&mut self, space: SpaceId, record: &Record, basis: &Basis, via: Option<BootId>) -> Result<()> {
         self.append_tied(space, record, basis, via, Ties::default())

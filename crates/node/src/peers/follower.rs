@@ -10,7 +10,7 @@ use instep_store::{Foreseen, Offset, Result};
 use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record, limits};
 
 use super::{
-    Backfill, Intent, Rhythm, Round,
+    Backfill, Rhythm,
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
     standby::Stopwatch,
@@ -72,10 +72,6 @@ pub(crate) struct Link {
     pub awaits_inventory: bool,
     /// The peer's boot, once it has said `Welcome`.
     pub boot: Option<BootId>,
-    /// What the next `Ping` has to name.
-    pub intents: Vec<Intent>,
-    /// That of the last `Pong` behind which all is durable.
-    pub renewed: Round,
     /// Whether a `Pong` on this link has been taken in.
     answered: bool,
     /// Whether the last one showed that the stream lacks nothing.
@@ -173,8 +169,6 @@ impl Follower {
             heard: now,
             awaits_inventory: false,
             boot: None,
-            intents: Vec::new(),
-            renewed: 0,
             answered: false,
             is_whole: false,
             inbox: VecDeque::new(),

@@ -5,7 +5,6 @@
 mod backfill;
 mod follower;
 mod handshake;
-mod intents;
 mod marks;
 mod need;
 mod pace;
@@ -34,8 +33,6 @@ pub(crate) use handshake::Dial;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
-use intents::Register;
-pub(crate) use intents::{Intent, Intents, Prospect, Undecided};
 use pace::Pace;
 pub use pace::TICK;
 pub(crate) use parts::Parts;
@@ -113,7 +110,6 @@ pub(crate) struct Peers {
     pub departure_known_to: BTreeSet<NodeIndex>,
     stage_began: Now,
     pinged: Round,
-    pub register: Register,
     recency: Recency,
     pub round_starts: round_starts::RoundStarts,
     pub pace: Pace,
@@ -149,7 +145,6 @@ impl Peers {
             guessing: BTreeSet::new(),
             stage_began: shared.now,
             pinged: 0,
-            register: Register::default(),
             recency: Recency::default(),
             round_starts: Default::default(),
             pace: Pace::new(shared.config.stream_after),
@@ -158,7 +153,6 @@ impl Peers {
             heartbeat_at: shared.now,
             dials: 0,
         };
-        peers.hear_intents(shared, shared.ledger.intents.clone());
         peers.await_again(shared);
         peers
     }
@@ -366,13 +360,7 @@ impl Peers {
     }
 
     /// Takes a `Ping` from the follower on `lane`.
-    pub fn pinged(
-        &mut self,
-        shared: &mut Shared,
-        lane: LaneOf,
-        (number, absorbed, questions): (Round, Vec<Position>, Vec<Intent>),
-        own: &impl Undecided,
-    ) {
+    pub fn pinged(&mut self, shared: &mut Shared, lane: LaneOf, number: Round, absorbed: Vec<Position>) {
         // What such a peer has lost may be in a log that was set apart, and nowhere else.
         if shared.salvaged == Salvaged::NotYet && !self.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
             return;
@@ -388,10 +376,7 @@ impl Peers {
         let (abstains, lacks) = (self.votes.pongs_barred(lane.0).to_vec(), self.votes.lacked_beside(lane.0).to_vec());
         let standing = Standing { abstains, lacks, ..self.standing.clone() };
         let cannot_write = self.disk_failing_since().is_some();
-        let renewed = self.tell_intents(shared, lane, number, own);
-        let intended = self.answer_questions(shared, lane.0, questions, own);
-        let pong =
-            Pong { number, standing, after: self.exchange.stamp(lane.0), covers, cannot_write, renewed, intended };
+        let pong = Pong { number, standing, after: self.exchange.stamp(lane.0), covers, cannot_write };
         self.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 
@@ -432,7 +417,6 @@ impl Peers {
     }
 
     fn note_read(&mut self, shared: &mut Shared, lane: LaneOf, pong: Pong) {
-        self.release_intents(shared, lane, pong.renewed);
         self.has_heard_of_loss |= pong.standing.seal.past == Past::Lost;
         if let Some(withheld) = self.followers.get(&lane).map(|it| &it.withheld).filter(|it| !it.is_empty()) {
             if lane.1 == Lane::Kept && withheld.len() <= NAMED_SPACES {
@@ -525,11 +509,9 @@ impl Peers {
         let Some(conn) = follower.conn() else { return };
         follower.pongs.asked(self.pinged, shared.now);
         let news = std::mem::take(&mut follower.news);
-        let intents = follower.link.as_mut().map(|link| std::mem::take(&mut link.intents)).unwrap_or_default();
         let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.whole;
         let absorbed = all.unwrap_or_else(|| news.iter().filter_map(latest).collect());
-        let (number, synced, questions) = (self.pinged, shared.log.synced(), self.questions_for(shared, lane.0));
-        shared.ready.send(conn, &Message::Ping { number, synced, absorbed, intents, questions });
+        shared.ready.send(conn, &Message::Ping { number: self.pinged, synced: shared.log.synced(), absorbed });
     }
 
     /// Closes silent links, and dials.

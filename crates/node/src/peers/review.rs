@@ -202,11 +202,6 @@ impl Peers {
         }
         if has_changed {
             shared.ledger.pledges.log_change();
-            shared.ledger.intents = self.intents_of_absentees(shared);
-            // A full disk may have no room for a longer ledger.
-            if self.disk_failing_since().is_some() {
-                shared.ledger.intents.blur();
-            }
             shared.ready.persist_ledger();
         } else if shared.ledger.owed.len() < owed {
             // A node that has reported itself recovered should not be found recovering again after a restart.

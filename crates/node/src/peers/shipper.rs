@@ -12,7 +12,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
-    Follower, HEARTBEAT, LULL, LaneOf, Rhythm, Round, Stamp, Trust,
+    Follower, HEARTBEAT, LULL, LaneOf, Rhythm, Trust,
     need::Need,
     pace::{TICK, floor},
     parts::Parts,
@@ -58,10 +58,6 @@ pub(crate) struct Shipper {
     pub is_held_back: bool,
     /// Times the acknowledgements of changes.
     pub acks: Stopwatch,
-    /// The last `Ping` on which the follower was told all of this node's intents, and when that came.
-    pub renewal: Option<(Round, Now)>,
-    /// This node's words when the follower was last told those of absent nodes.
-    pub words: Option<Stamp>,
     spoke: Now,
     shipped_at: Now,
     /// The next record to look at.
@@ -110,8 +106,6 @@ impl Shipper {
             barred: Vec::new(),
             is_held_back: true,
             acks: Stopwatch::default(),
-            renewal: None,
-            words: None,
             shipped_at: shared.now,
             spoke: shared.now,
             next: 0,

@@ -125,7 +125,7 @@ impl Space {
         };
         match first {
             Some((_, change)) if self.refused.changes.contains_key(&change) => {
-                Err(Error::KeyRefused(change, self.refused.changes[&change].reason.text()))
+                Err(Error::KeyRefused(change, self.refused.changes[&change].refusal(&core.store)))
             }
             // The first write may still be waiting for its fsync.
             Some((object, change)) => {

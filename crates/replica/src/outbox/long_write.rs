@@ -80,7 +80,7 @@ impl LongWrite {
 
     fn queue(&mut self, Signed { record, .. }: Signed) {
         let encoded = encode_tagged(&record, self.tag);
-        let queued = Queued { overlaid: true, ..Queued::new(self.space, &record, split_tag(&encoded).1.len(), 0) };
+        let queued = Queued::written(self.space, &record, split_tag(&encoded).1.len());
         if self.apart.seqs.contains_key(&queued.id) {
             return;
         }

@@ -4,6 +4,7 @@
 
 mod batches;
 mod buried;
+mod discards;
 mod keyed;
 mod leaving;
 mod long_write;
@@ -14,6 +15,7 @@ mod refusing;
 mod retry;
 mod settle;
 mod sign;
+mod turning_up;
 mod withdraw;
 mod write;
 
@@ -25,8 +27,10 @@ use std::{
 
 use batches::{Batches, Size};
 use buried::Buried;
+use discards::Discard;
 use foldhash::HashMap;
 use instep_model::{ChangeId, DeviceId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_rules::OpenOffers;
 use instep_store::{Offset, Stub, device::Store};
 use instep_wire::{PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
@@ -41,7 +45,7 @@ pub use write::{Edit, Target, Written};
 use crate::{
     Error, Result,
     core::{Claim, Core},
-    meta::{self, Table},
+    meta::Table,
     space::Space,
 };
 
@@ -89,6 +93,7 @@ pub(crate) struct Queued {
     pub overlaid: bool,
     /// Whether the index covers it. It then stays only for a verdict, on itself or on a change that it follows.
     is_covered: bool,
+    open_offers: OpenOffers,
 }
 
 impl Queued {
@@ -106,7 +111,13 @@ impl Queued {
             commit,
             overlaid: false,
             is_covered: false,
+            open_offers: OpenOffers::UNKNOWN,
         }
+    }
+
+    /// A change that is being written.
+    fn written(space: SpaceId, record: &Record, bytes: usize) -> Self {
+        Self { overlaid: true, open_offers: OpenOffers::NONE, ..Self::new(space, record, bytes, 0) }
     }
 
     fn claim(&self) -> Claim {
@@ -271,8 +282,9 @@ impl Outbox {
     fn load(store: &Store, (space, me): (SpaceId, DeviceId), earlier: &Self, marks: &mut Marks) -> Result<Self> {
         let unused = store.committed().min(1 << (LANE_BITS - 1 - NUMBER_BITS_PER_BYTE)) << NUMBER_BITS_PER_BYTE;
         let mut outbox = Self { taken: earlier.taken.map(|taken| taken.max(unused)), ..Self::default() };
-        let discards =
-            Table::Discarded.scan(store, space).map(|entry| entry.map(|(id, it)| (id, meta::decode(&it).ok())));
+        let discards = Table::Discarded
+            .scan(store, space)
+            .map(|entry| entry.map(|(id, it)| (id, Discard::decode(&it).map(|it| it.seq))));
         let discards: HashMap<Vec<u8>, Option<Seq>> = discards.collect::<Result<_>>()?;
         let mut entries = Table::Outbox.scan(store, space).peekable();
         let unsynced = if entries.peek().is_some() { store.unsynced_meta_keys()? } else { BTreeSet::new() };
@@ -503,6 +515,15 @@ impl Outbox {
     /// The changes of the batch that ends with `last`, in order.
     fn members(&self, last: Seq) -> impl Iterator<Item = Seq> {
         self.runs(last).flatten()
+    }
+
+    /// Updates what is known of the offers of a batch.
+    fn count_offers(&mut self, last: Seq, count: impl Fn(&mut OpenOffers)) {
+        for run in Vec::from_iter(self.runs(last)) {
+            for (_, queued) in self.changes.range_mut(run) {
+                count(&mut queued.open_offers);
+            }
+        }
     }
 
     fn runs(&self, last: Seq) -> impl DoubleEndedIterator<Item = Range<Seq>> {

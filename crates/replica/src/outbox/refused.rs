@@ -1,6 +1,8 @@
 //! Changes that the cluster refused. They stay readable, outside the heads and the digest, until they are retried or
 //! discarded. Each keeps its number and its batch, so a retry offers them as they were written. `refusing`
 //! brings them here, and `retry` takes them back.
+//!
+//! A refusal is final only by the rule of [`OpenOffers`]. Any other change here is *in doubt*, and may be `turning_up`.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
@@ -8,14 +10,15 @@ use std::{
 };
 
 use instep_model::{ChangeId, DeviceId, Heads, SpaceId, TreeId, parents_first};
+use instep_rules::OpenOffers;
 use instep_store::device::Store;
-use instep_wire::{PayloadKey, Record, Refusal, limits::BATCH_CHANGES};
+use instep_wire::{PayloadKey, Record, limits::BATCH_CHANGES};
 
-use super::{Lane, Outbox, Seq, decode_record, refusing::Doomed};
+use super::{Discard, Lane, Outbox, Seq, decode_record, refusing::Doomed};
 use crate::{
-    Commit, Error, Event, Refused, Result,
+    Commit, Error, Event, Refusal, Refused, Result,
     core::Core,
-    meta::{self, Table, undamaged},
+    meta::{Table, undamaged},
     reclaim::store_dropped_payload,
     space::Space,
 };
@@ -25,6 +28,9 @@ const NUMBERED: u8 = 0x80;
 
 /// Set if the length of its batch follows those. Up to 0.7.0 that was not stored.
 const SIZED: u8 = 0x40;
+
+/// Set if the refusal is final. Up to 0.8.0 the device did not know, so what it listed then is in doubt.
+const FINAL: u8 = 0x20;
 
 /// Why a change was refused. The numbers are stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,14 +64,40 @@ const REASONS: [(Reason, &str); 11] = [
     (Reason::InDoubt, "damage on this device has left it unknown whether it was refused or discarded before"),
 ];
 
-impl Reason {
-    pub fn text(self) -> String {
-        REASONS[self as usize].1.to_owned()
+/// What the application is told of a refusal.
+pub(super) fn refusal(cause: &str, is_final: bool) -> Refusal {
+    let doubt = if is_final { "" } else { " (in doubt: a node may have it from an earlier offer)" };
+    Refusal { reason: format!("{cause}{doubt}"), in_doubt: !is_final }
+}
+
+/// Why a change is listed, and how certain it is that no node has it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Ruling {
+    pub reason: Reason,
+    is_final: bool,
+    /// Until this commit is durable, a power cut would put the change back in the outbox.
+    commit: u64,
+    /// What a retry goes on counting from. It is not stored.
+    pub(super) open_offers: OpenOffers,
+}
+
+impl Ruling {
+    fn new(reason: Reason, open_offers: OpenOffers, commit: u64) -> Self {
+        // A change that has lost its parent is offered again without the application's asking.
+        let is_final = open_offers.is_refusal_final() && reason != Reason::ParentLost;
+        // Verdicts are not counted while it is listed.
+        let open_offers = if open_offers.is_refusal_final() { open_offers } else { OpenOffers::UNKNOWN };
+        Self { reason, is_final, commit, open_offers }
+    }
+
+    fn refusal(self) -> Refusal {
+        refusal(REASONS[self.reason as usize].1, self.is_final)
     }
 }
 
-impl From<Refusal> for Reason {
-    fn from(refusal: Refusal) -> Self {
+impl From<instep_wire::Refusal> for Reason {
+    fn from(refusal: instep_wire::Refusal) -> Self {
+        use instep_wire::Refusal;
         match refusal {
             Refusal::NotPermitted => Self::NotPermitted,
             Refusal::Invalid => Self::Invalid,
@@ -77,10 +109,16 @@ impl From<Refusal> for Reason {
 #[derive(Debug)]
 pub(crate) struct Rejection {
     pub tree: TreeId,
-    pub reason: Reason,
+    pub ruling: Ruling,
     pub(super) place: Place,
     is_first: bool,
-    large: Option<Box<PayloadKey>>,
+    pub(super) large: Option<Box<PayloadKey>>,
+}
+
+impl Rejection {
+    pub fn refusal(&self, store: &Store) -> Refusal {
+        Ruling { is_final: self.ruling.is_final && self.ruling.commit <= store.synced(), ..self.ruling }.refusal()
+    }
 }
 
 /// Where a change stood in the outbox.
@@ -117,6 +155,8 @@ pub(crate) struct RefusedList {
     lost_parents: BTreeSet<ChangeId>,
     /// Those parents that a node has been seen to have, by era. Not all were lost, so each is a reason for one offer only.
     found_parents: BTreeSet<(u64, ChangeId)>,
+    /// The changes that have been offered again because they had turned up. Each gets one such offer.
+    pub(super) turned_up: BTreeSet<ChangeId>,
     pub(super) doomed: Doomed,
 }
 
@@ -124,26 +164,26 @@ impl RefusedList {
     /// Reads a space's list, and keeps the `outbox` from giving out its numbers again.
     pub(super) fn load(store: &Store, (space, me): (SpaceId, DeviceId), outbox: &mut Outbox) -> Result<Self> {
         // Only what has come back from the held content is known to have been saved.
-        let or_foreign = |(reason, record, place): (Reason, Record, Option<Place>)| {
+        let or_foreign = |(ruling, record, place): (Ruling, Record, Option<Place>)| {
             let is_foreign = record.change.author != me && place.is_none_or(|place| Lane::of(place.seq) == Lane::Local);
-            (if is_foreign { Reason::Foreign } else { reason }, record, place)
+            (if is_foreign { Ruling { reason: Reason::Foreign, ..ruling } } else { ruling }, record, place)
         };
         let (mut list, mut unnumbered) = (Self::default(), Vec::new());
         for entry in Table::Refused.scan(store, space) {
             match Self::decode(&entry?.1, space).map(or_foreign) {
-                Ok((reason, record, Some(place))) => {
+                Ok((ruling, record, Some(place))) => {
                     outbox.note_taken(place.last);
-                    list.add(space, &record, reason, place);
+                    list.add(space, &record, ruling, place);
                 }
-                Ok((reason, record, None)) => unnumbered.push((reason, record)),
+                Ok((ruling, record, None)) => unnumbered.push((ruling, record)),
                 Err(_) => {}
             }
         }
         // They are older than all local writes, and only their parents and the clock tell their order.
         unnumbered.sort_by_key(|(_, record)| record.change.time_ms);
         for at in parents_first(unnumbered.iter().map(|(_, it)| (it.change.id(), &it.change.parents)), |_| ()) {
-            let (seq, (reason, record)) = (outbox.take_seq(Lane::Lost), &unnumbered[at]);
-            list.add(space, record, *reason, Place::alone(seq));
+            let (seq, (ruling, record)) = (outbox.take_seq(Lane::Lost), &unnumbered[at]);
+            list.add(space, record, *ruling, Place::alone(seq));
         }
         list.doubt_earlier_discards(store, space)?;
         Ok(list)
@@ -154,7 +194,7 @@ impl RefusedList {
     fn doubt_earlier_discards(&mut self, store: &Store, space: SpaceId) -> Result<()> {
         for entry in Table::Discarded.scan(store, space) {
             let (name, value) = entry?;
-            let Ok(seq) = meta::decode::<Seq>(&value) else { continue };
+            let Some(Discard { seq, .. }) = Discard::decode(&value) else { continue };
             let Some(next) = self.unsized_after(seq).filter(|_| self.members(seq).next().is_none()) else { continue };
             if undamaged(store.meta(&Table::DiscardedApart.key(space, &name)))?.flatten().is_none() {
                 self.changes.entry(next).and_modify(|it| it.place.changes = Some(0));
@@ -169,10 +209,10 @@ impl RefusedList {
         (*next == seq + 1 && self.changes[id].place.changes.is_none()).then_some(*id)
     }
 
-    fn add(&mut self, space: SpaceId, record: &Record, reason: Reason, place: Place) {
+    fn add(&mut self, space: SpaceId, record: &Record, ruling: Ruling, place: Place) {
         let (id, tree, large) = (record.change.id(), record.change.tree(), record.large_payload(space));
         self.forget(&id);
-        if reason == Reason::ParentLost {
+        if ruling.reason == Reason::ParentLost {
             self.orphans.insert((tree, id), record.change.parents.clone());
             self.lost_parents.extend(record.change.parents.iter());
         }
@@ -182,7 +222,7 @@ impl RefusedList {
         self.by_tree.insert((tree, id));
         self.unchecked.insert((tree, id));
         let is_first = record.change.is_first();
-        self.changes.insert(id, Rejection { tree, reason, place, is_first, large: large.map(Box::new) });
+        self.changes.insert(id, Rejection { tree, ruling, place, is_first, large: large.map(Box::new) });
     }
 
     pub(super) fn forget(&mut self, id: &ChangeId) -> Option<Rejection> {
@@ -222,7 +262,7 @@ impl RefusedList {
         let is_gapless = members.last().is_some_and(|it| it.place.seq == last) && !members.windows(2).any(has_gap);
         members.iter().all(|it| match it.place.changes {
             Some(changes) => changes as usize == members.len(),
-            None => is_gapless && !matches!(it.reason, Reason::BatchDamaged | Reason::BatchInDoubt),
+            None => is_gapless && !matches!(it.ruling.reason, Reason::BatchDamaged | Reason::BatchInDoubt),
         })
     }
 
@@ -260,7 +300,7 @@ impl RefusedList {
         listed.map(|(_, id)| *id).find(|id| self.changes[id].is_first)
     }
 
-    pub fn decode(value: &[u8], space: SpaceId) -> Result<(Reason, Record, Option<Place>)> {
+    pub fn decode(value: &[u8], space: SpaceId) -> Result<(Ruling, Record, Option<Place>)> {
         let (number, mut record) = value.split_first().ok_or(Error::Damaged)?;
         fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
             let (first, rest) = bytes.split_first_chunk().ok_or(Error::Damaged)?;
@@ -273,13 +313,16 @@ impl RefusedList {
             let changes = (number & SIZED != 0).then(|| take(&mut record).map(u32::from_be_bytes)).transpose()?;
             place = Some(Place { seq, last, changes });
         }
-        let (reason, _) = REASONS.get(usize::from(number & !(NUMBERED | SIZED))).ok_or(Error::Damaged)?;
-        Ok((*reason, decode_record(record, space)?, place))
+        let (reason, _) = REASONS.get(usize::from(number & !(NUMBERED | SIZED | FINAL))).ok_or(Error::Damaged)?;
+        let ruling =
+            Ruling { reason: *reason, is_final: number & FINAL != 0, commit: 0, open_offers: OpenOffers::UNKNOWN };
+        Ok((ruling, decode_record(record, space)?, place))
     }
 
-    fn store(store: &mut Store, space: SpaceId, record: &Record, reason: Reason, place: Place) -> Result<()> {
+    fn store(store: &mut Store, space: SpaceId, record: &Record, ruling: Ruling, place: Place) -> Result<()> {
         let (seq, last, changes) = (place.seq.to_be_bytes(), place.last.to_be_bytes(), place.changes.unwrap_or(0));
-        let mut value = [&[reason as u8 | NUMBERED | SIZED][..], &seq, &last, &changes.to_be_bytes()].concat();
+        let flags = NUMBERED | SIZED | if ruling.is_final { FINAL } else { 0 };
+        let mut value = [&[ruling.reason as u8 | flags][..], &seq, &last, &changes.to_be_bytes()].concat();
         record.encode(&mut value);
         Ok(store.put_meta(&Table::Refused.key(space, &record.change.id().0), &value)?)
     }
@@ -295,14 +338,13 @@ impl Space {
         let mut from = Bound::Unbounded;
         if let Some(id) = after {
             let listed = self.refused.changes.get(&id).map(|rejection| rejection.place.seq);
-            let discarded =
-                core.store.meta(&Table::Discarded.key(self.id, &id.0))?.and_then(|it| meta::decode(&it).ok());
+            let discarded = Discard::read(&core.store, self.id, id)?.map(|discard| discard.seq);
             let seq = listed.or(self.outbox.seqs.get(&id).copied()).or(discarded);
             from = seq.map_or(from, |seq| Bound::Excluded((seq, id)));
         }
         Ok(self.refused.order.range((from, Bound::Unbounded)).map(|&(_, id)| {
-            let (Record { ty, change, .. }, reason) =
-                (RefusedList::read(&core.store, self.id, id)?, self.refused.changes[&id].reason.text());
+            let Record { ty, change, .. } = RefusedList::read(&core.store, self.id, id)?;
+            let Refusal { reason, in_doubt } = self.refused.changes[&id].refusal(&core.store);
             Ok(Refused {
                 id,
                 object: change.tree(),
@@ -310,6 +352,7 @@ impl Space {
                 parents: change.parents.clone(),
                 time_ms: change.time_ms,
                 reason,
+                in_doubt,
             })
         }))
     }
@@ -330,9 +373,15 @@ impl Space {
         place: Place,
     ) -> Result<()> {
         let (change, object) = (record.change.id(), record.change.tree());
-        RefusedList::store(&mut core.store, self.id, record, reason, place)?;
-        self.refused.add(self.id, record, reason, place);
-        self.uncommitted.events.push(Event::Refused { space: self.id, object, change, reason: reason.text() });
+        // The same edit at the same time is the same change, whose earlier offers the new write has not counted.
+        let is_written_again = self.refused.changes.contains_key(&change)
+            || undamaged(Discard::read(&core.store, self.id, change))?.is_none_or(|it| it.is_some());
+        let queued = self.outbox.find(&change).filter(|_| !is_written_again);
+        let open_offers = queued.map_or(OpenOffers::UNKNOWN, |(_, queued)| queued.open_offers);
+        let ruling = Ruling::new(reason, open_offers, core.store.committed() + 1);
+        RefusedList::store(&mut core.store, self.id, record, ruling, place)?;
+        self.refused.add(self.id, record, ruling, place);
+        self.uncommitted.events.push(Event::Refused { space: self.id, object, change, reason: ruling.refusal() });
         self.uncommitted.changed(&record.ty, object);
         self.meter.moved = true;
         Ok(())
@@ -348,32 +397,24 @@ impl Space {
 
     /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.
     pub fn pardon(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
-        self.unlist_saved(core, id)?;
+        self.take_turned_up(core, id)?;
         if !self.refused.lost_parents.contains(&id) {
             return Ok(());
         }
         // Batches tie trees together, so all go back. Those that still lack a parent are set aside again.
         self.refused.lost_parents.clear();
         let orphans = self.refused.orphans.keys().map(|(_, id)| self.refused.changes[id].place.last);
-        self.take_up(core, &mut orphans.collect(), usize::MAX)
+        let is_open = |last: &Seq| self.refused.members(*last).all(|(_, it)| !it.ruling.is_final);
+        self.take_up(core, &mut orphans.filter(is_open).collect(), usize::MAX)
     }
 
-    /// Takes a change that has turned out to be saved off the list, with its ancestors there.
-    fn unlist_saved(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
-        let mut saved = Vec::from_iter(self.refused.changes.contains_key(&id).then_some(id));
-        while let Some(change) = saved.pop() {
-            let Some(Rejection { tree, place, .. }) = self.refused.forget(&change) else { continue };
-            saved.extend(RefusedList::read(&core.store, self.id, change)?.change.parents.iter());
-            Table::Refused.remove(&mut core.store, self.id, &change.0)?;
-            core.lately_saved.add(self.id, tree, change);
-            self.uncommitted.events.push(Event::Saved { space: self.id, object: tree, change });
-            // The cluster has had all of its batch, so no retry can leave it with less of that than it has now.
-            let mates = Vec::from_iter(self.refused.members(place.last).map(|(id, it)| (id, it.reason, it.place.seq)));
-            for (mate, reason, seq) in mates {
-                let record = RefusedList::read(&core.store, self.id, mate)?;
-                RefusedList::store(&mut core.store, self.id, &record, reason, Place::alone(seq))?;
-                self.refused.add(self.id, &record, reason, Place::alone(seq));
-            }
+    /// Lets each listed change of a batch stand alone.
+    pub(super) fn split_refused(&mut self, core: &mut Core, last: Seq) -> Result<()> {
+        let members = Vec::from_iter(self.refused.members(last).map(|(id, it)| (id, it.ruling, it.place)));
+        for (id, ruling, place) in members.into_iter().filter(|(.., place)| place.changes != Some(1)) {
+            let record = RefusedList::read(&core.store, self.id, id)?;
+            RefusedList::store(&mut core.store, self.id, &record, ruling, Place::alone(place.seq))?;
+            self.refused.add(self.id, &record, ruling, Place::alone(place.seq));
         }
         Ok(())
     }
@@ -397,23 +438,26 @@ impl Space {
         let mate = self.refused.members(rejection.place.last).rfind(|(other, _)| *other != id);
         let mate = mate.filter(|(_, it)| it.place.changes.is_none()).map(|(other, it)| {
             let record = RefusedList::read(&core.store, self.id, other)?;
-            Ok::<_, Error>((record, it.reason, Place { changes: Some(0), ..it.place }))
+            Ok::<_, Error>((record, it.ruling, Place { changes: Some(0), ..it.place }))
         });
         let mate = undamaged(mate.transpose())?.flatten();
         let commit = core.transact_freeing(|core| {
-            if let Some((record, reason, place)) = &mate {
-                RefusedList::store(&mut core.store, self.id, record, *reason, *place)?;
+            if let Some((record, ruling, place)) = &mate {
+                RefusedList::store(&mut core.store, self.id, record, *ruling, *place)?;
             }
             store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
             if self.refused.unsized_after(rejection.place.seq).is_some() {
                 Table::DiscardedApart.put(&mut core.store, self.id, &id.0, &())?;
             }
-            Table::Discarded.put(&mut core.store, self.id, &id.0, &rejection.place.seq)?;
+            let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
+            Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
         })?;
         self.reclaim.note_payload(rejection.large.as_deref());
         self.refused.forget(&id);
-        mate.into_iter().for_each(|(record, reason, place)| self.refused.add(self.id, &record, reason, place));
+        if let Some((record, ruling, place)) = mate {
+            self.refused.add(self.id, &record, ruling, place);
+        }
         self.meter.moved = true;
         Ok(commit)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use instep_model::SpaceId;
+use instep_rules::OpenOffers;
 use instep_wire::{Now, Record};
 
 use super::{Lane, Reason, RefusedList, Seq, batches::Binder, refusing::SLICE_BYTES};
@@ -73,42 +74,54 @@ impl Space {
         while bytes < most_bytes
             && let Some(last) = batches.pop_first()
         {
-            let mut binder = Binder::default();
-            for (mut seq, record) in self.read_whole_batch(core, last)? {
-                let id = record.change.id();
-                self.refused.forget(&id);
-                Table::Refused.remove(&mut core.store, self.id, &id.0)?;
-                if self.outbox.find(&id).is_some() {
-                    continue;
-                }
-                // Lost content may have been numbered anew, and has to stay behind its parents.
-                if seq < Lane::Local.start() || self.outbox.changes.contains_key(&seq) {
-                    seq = self.outbox.take_seq(Lane::of(seq));
-                }
-                self.requeue(core, seq, &record)?;
-                // A power cut could otherwise put it back on the list after it has been offered.
-                self.outbox.changes.entry(seq).and_modify(|queued| queued.commit = core.store.committed() + 1);
-                binder.add(seq, &self.outbox.changes[&seq]);
+            let batch = self.read_whole_batch(core, last)?;
+            for seq in self.move_to_outbox(core, batch)? {
                 bytes += self.outbox.changes[&seq].bytes as usize;
-                self.uncommitted.changed(&record.ty, record.change.tree());
                 taken.push(seq);
             }
-            binder.store(&mut core.store, self.id)?;
-            self.outbox.batches.bind(&binder);
         }
         let (mut orphaned, mut bare) = (Vec::new(), Vec::new());
         for seq in taken {
             orphaned.extend(self.follows_refused(core, seq)?.then_some(seq));
             bare.extend(self.outbox.changes[&seq].large.iter().filter(|key| core.files.lacks(key)).map(|_| seq));
         }
-        self.meter.moved = true;
         self.refuse(core, bare, Reason::PayloadLost)?;
         self.refuse(core, orphaned, Reason::Ancestor)
     }
 
+    /// Moves listed changes to the outbox as one batch, and gives their numbers there.
+    pub(super) fn move_to_outbox(&mut self, core: &mut Core, batch: Vec<(Seq, Record)>) -> Result<Vec<Seq>> {
+        let (mut binder, mut taken) = (Binder::default(), Vec::new());
+        for (mut seq, record) in batch {
+            let id = record.change.id();
+            let open_offers = self.refused.forget(&id).map_or(OpenOffers::UNKNOWN, |it| it.ruling.open_offers);
+            Table::Refused.remove(&mut core.store, self.id, &id.0)?;
+            if self.outbox.find(&id).is_some() {
+                continue;
+            }
+            // Lost content may have been numbered anew, and has to stay behind its parents.
+            if seq < Lane::Local.start() || self.outbox.changes.contains_key(&seq) {
+                seq = self.outbox.take_seq(Lane::of(seq));
+            }
+            self.requeue(core, seq, &record)?;
+            let queued = self.outbox.changes.get_mut(&seq).expect("it has just been queued");
+            // A power cut could otherwise put it back on the list after it has been offered.
+            queued.commit = core.store.committed() + 1;
+            queued.open_offers = open_offers;
+            binder.add(seq, queued);
+            self.uncommitted.changed(&record.ty, record.change.tree());
+            taken.push(seq);
+        }
+        binder.store(&mut core.store, self.id)?;
+        self.outbox.batches.bind(&binder);
+        self.meter.moved = true;
+        Ok(taken)
+    }
+
     /// The numbers and records of a refused batch, or none if it is not whole or not this device's to offer.
-    fn read_whole_batch(&self, core: &Core, last: Seq) -> Result<Vec<(Seq, Record)>> {
-        if !self.refused.is_whole(last) || self.refused.members(last).any(|(_, it)| it.reason == Reason::Foreign) {
+    pub(super) fn read_whole_batch(&self, core: &Core, last: Seq) -> Result<Vec<(Seq, Record)>> {
+        if !self.refused.is_whole(last) || self.refused.members(last).any(|(_, it)| it.ruling.reason == Reason::Foreign)
+        {
             return Ok(Vec::new());
         }
         let members = self.refused.members(last);

@@ -212,7 +212,7 @@ impl Space {
         }
         let (seq, encoded) = (self.outbox.take_seq(Lane::Local), encode_record(record));
         put_record(&mut core.store, self.id, seq, &encoded)?;
-        let queued = Queued { overlaid: true, ..Queued::new(self.id, record, encoded.len(), 0) };
+        let queued = Queued::written(self.id, record, encoded.len());
         overlay.add(&queued);
         batch.binder.add(seq, &queued);
         batch.queued.push((seq, queued));

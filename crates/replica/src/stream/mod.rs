@@ -487,7 +487,7 @@ impl Space {
         let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
         // Verdicts on the outbox come in between, and say nothing of the appeal.
         for (id, verdict) in verdicts {
-            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided(_));
+            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded);
             if denial.appealed.remove(id) && is_put_off {
                 return denial.appealed.clear();
             }

@@ -6,13 +6,14 @@
 //!
 //! The pacts are the node's own code. Logs, links and the stages of a change of owners are stand-ins: `world` is their
 //! state, and `steps` what they do. `properties` says what must hold, and `flaws` takes one part of the rule out.
-//! `payloads` is a world of its own, for when a node may go on without a payload.
+//! `payloads` is a world of its own, for when a node may go on without a payload. So is `refusals`, for when a refusal is final.
 
 mod explore;
 mod flaws;
 mod owners;
 mod payloads;
 mod properties;
+mod refusals;
 mod steps;
 mod world;
 

@@ -1,7 +1,9 @@
-//! A write is refused or saved, never both, although an absent owner may have logged it.
+//! No refused change is ever on a node's disk. One that an absent owner may have logged is in doubt, and waits for nobody.
+//!
+//! The world checks the first of those at every step. Random seeds hardly reach the races, so they are scripted here.
 
 use instep_model::{ChangeId, Role, SpaceId};
-use instep_replica::{Problem, SaveState, Target};
+use instep_replica::{SaveState, Target};
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 use crate::cluster;
@@ -44,28 +46,41 @@ impl Stranded {
         Self { world, space, tablet, write, later, absent, others }
     }
 
-    fn is_refused(&self, change: ChangeId) -> bool {
-        matches!(self.world.replica(self.tablet).save_state(self.space, change), Ok(SaveState::Refused(_)))
-    }
-
-    /// Has the tablet offer its writes to one node. Only the one that the absent owner has heard of has to wait.
+    /// Has the tablet offer its writes to one node. Neither waits for the absent owner.
     fn offer_to(&mut self, node: Host) {
-        self.world.reach_only(self.tablet, node);
-        self.world.run_for(secs(30));
-        assert!(self.is_refused(self.later));
-        assert!(!self.is_refused(self.write), "the write is refused, although an owner has logged it");
+        let (world, tablet) = (&mut self.world, self.tablet);
+        world.reach_only(tablet, node);
+        world.wait_until("both are listed", secs(30), |world| world.status(tablet).refused == 2);
+        world.run_for(secs(2));
+        assert!(world.is_in_doubt(self.write), "the write is not in doubt, although an owner has logged it");
+        assert_eq!(world.status(tablet).unsaved, 0);
     }
 
-    fn see_it_saved(mut self) {
+    fn bring_back(&mut self) {
         self.world.heal();
         self.world.set_paused(self.absent, false);
         self.world.settle();
-        assert!(self.world.is_saved(self.write) && !self.is_refused(self.write));
+    }
+
+    /// Brings the absent owner back, and sees that the tablet learns of the save.
+    fn see_it_saved(mut self) {
+        self.bring_back();
+        assert!(self.world.is_saved(self.write) && !self.world.is_saved(self.later));
+        self.see_the_truth_told();
+    }
+
+    fn see_the_truth_told(&mut self) {
+        let Self { world, space, tablet, write, .. } = self;
+        world.settle();
+        let is_told = world.replica(*tablet).save_state(*space, *write).unwrap() == SaveState::Saved;
+        assert_eq!(is_told, world.is_saved(*write));
+        assert_eq!(world.is_in_doubt(*write), !is_told);
+        assert_eq!(world.status(*tablet).refused, if is_told { 1 } else { 2 });
     }
 }
 
 #[test]
-fn a_write_that_only_an_absent_owner_has_logged_waits_for_that_owner_whoever_has_heard_of_it() {
+fn a_write_that_only_an_absent_owner_has_logged_is_in_doubt_until_it_turns_up_saved() {
     for (bytes, witnesses) in [(None, &[0, 1][..]), (None, &[0]), (None, &[1]), (Some(100_000), &[1])] {
         let mut story = Stranded::new(bytes, witnesses);
         story.offer_to(story.others[0]);
@@ -74,46 +89,78 @@ fn a_write_that_only_an_absent_owner_has_logged_waits_for_that_owner_whoever_has
 }
 
 #[test]
-fn its_author_is_told_for_which_owner_it_waits_until_that_is_back() {
-    for is_member in [true, false] {
-        let mut story = Stranded::new(None, &[0]);
-        let (world, tablet) = (&mut story.world, story.tablet);
-        if !is_member {
-            let revocation = world.grant(&[tablet], None);
-            world.wait_saved(revocation);
+fn it_is_in_doubt_if_its_author_restarts_before_or_after_the_refusal() {
+    for restarts_first in [true, false] {
+        let mut story = Stranded::new(None, &[0, 1]);
+        let restart = |story: &mut Stranded| story.world.crash_for(story.tablet, Crash::Kill, secs(1));
+        if restarts_first {
+            restart(&mut story);
+            story.world.run_for(secs(2));
         }
-        let address = world.map().node(world.map().owners(&story.space)[0]).unwrap().address.clone();
         story.offer_to(story.others[0]);
-        for _ in 0..60 {
-            story.world.run_for(secs(1));
-            assert_eq!(story.world.status(tablet).problem, Some(Problem::AwaitsOwner(address.clone())));
+        restart(&mut story);
+        story.world.run_for(secs(2));
+        assert!(story.world.is_in_doubt(story.write));
+        story.see_it_saved();
+    }
+}
+
+#[test]
+fn it_is_still_in_doubt_once_a_retry_has_been_refused_too() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    story.offer_to(story.others[0]);
+    let space = story.space;
+    story.world.call(story.tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
+    story.offer_to(story.others[0]);
+    story.see_it_saved();
+}
+
+#[test]
+fn it_is_still_in_doubt_once_it_is_discarded() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    story.offer_to(story.others[0]);
+    let Stranded { world, space, tablet, write, .. } = &mut story;
+    world.call(*tablet, |replica, _| replica.discard_refused(*space, *write)).unwrap();
+    assert!(world.is_in_doubt(*write));
+    story.bring_back();
+    assert!(story.world.is_saved(story.write));
+}
+
+#[test]
+fn a_revoked_author_learns_by_a_retry_that_it_is_saved() {
+    let mut story = Stranded::new(None, &[0, 1]);
+    let revocation = story.world.grant(&[story.tablet], None);
+    story.world.wait_saved(revocation);
+    story.offer_to(story.others[0]);
+    story.bring_back();
+    let space = story.space;
+    story.world.call(story.tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
+    story.world.run_for(secs(30));
+    assert!(story.world.is_saved(story.write));
+    story.see_the_truth_told();
+}
+
+/// A node can show a change whose payload has a single copy.
+#[test]
+fn a_photo_that_turns_up_is_called_saved_only_on_a_verdict() {
+    let mut story = Stranded::new(Some(100_000), &[1]);
+    story.offer_to(story.others[0]);
+    let Stranded { world, space, tablet, write, absent, .. } = &mut story;
+    world.intercept(*tablet, |message| {
+        if let instep_wire::ToDevice::Verdicts { verdicts, .. } = message {
+            verdicts.clear();
         }
-        story.world.heal();
-        story.world.set_paused(story.absent, false);
-        story.world.wait_until("it says so no more", secs(30), |world| world.status(tablet).problem.is_none());
-    }
+    });
+    world.heal();
+    world.set_paused(*absent, false);
+    world.wait_until("it has turned up", secs(30), |world| world.status(*tablet).refused == 1);
+    world.run_for(secs(10));
+    assert_eq!(world.replica(*tablet).save_state(*space, *write).unwrap(), SaveState::Unsaved);
+    story.see_it_saved();
 }
 
 #[test]
-fn an_upload_no_longer_waits_for_that_owner_once_its_author_may_write_again() {
-    for role in [Some(Role::Reader), None] {
-        let mut story = Stranded::new(Some(2_000_000), &[0]);
-        let (world, tablet) = (&mut story.world, story.tablet);
-        let demotion = world.grant(&[tablet], role);
-        world.wait_saved(demotion);
-        story.offer_to(story.others[1]);
-        let world = &mut story.world;
-        let waits = |world: &mut World| matches!(world.status(tablet).problem, Some(Problem::AwaitsOwner(_)));
-        assert!(waits(world));
-        story.others.into_iter().for_each(|node| world.hold_jobs(node, Some("sync payloads")));
-        let grant = world.grant(&[tablet], Some(Role::Writer));
-        world.wait_saved(grant);
-        world.wait_until("it says so no more", secs(12), |world| !waits(world));
-    }
-}
-
-#[test]
-fn it_still_waits_after_the_other_owners_have_restarted_together_or_lost_their_disks_in_turn() {
+fn it_is_in_doubt_after_the_other_owners_have_restarted_together_or_lost_their_disks_in_turn() {
     for loses_disks in [false, true] {
         let mut story = Stranded::new(None, &[0]);
         story.world.run_for(secs(70));
@@ -133,7 +180,7 @@ fn it_still_waits_after_the_other_owners_have_restarted_together_or_lost_their_d
 
 /// A pledged owner starts again without reading the third, which may be the only one that it had shipped the write to.
 #[test]
-fn it_waits_for_the_third_owner_if_the_one_that_logged_it_has_lost_its_disk() {
+fn it_is_in_doubt_if_only_the_third_owner_has_it_since_the_one_that_logged_it_has_lost_its_disk() {
     let (mut world, space, [origin, partner, third]) = cluster(Options::large(5));
     let tablet = world.join(space, &["order"]);
     world.reach_only(tablet, origin);
@@ -161,7 +208,7 @@ fn it_waits_for_the_third_owner_if_the_one_that_logged_it_has_lost_its_disk() {
 }
 
 #[test]
-fn it_is_refused_once_that_owner_is_replaced_or_has_come_back_without_it() {
+fn it_stays_listed_once_that_owner_is_replaced_or_has_come_back_without_it() {
     for is_replaced in [true, false] {
         let mut story = Stranded::new(None, &[0, 1]);
         story.offer_to(story.others[0]);
@@ -174,7 +221,7 @@ fn it_is_refused_once_that_owner_is_replaced_or_has_come_back_without_it() {
             story.world.start(story.absent);
         }
         story.world.settle();
-        assert!(story.is_refused(story.write) && !story.world.is_saved(story.write));
+        assert!(story.world.is_in_doubt(story.write) && !story.world.is_saved(story.write));
     }
 }
 
@@ -200,7 +247,7 @@ impl Stranded {
 
 /// That owner sees neither change, so it keeps its records.
 #[test]
-fn it_waits_although_the_space_has_moved_off_that_owner_since_it_may_move_back() {
+fn it_is_in_doubt_although_the_space_has_moved_off_that_owner_since_it_may_move_back() {
     let mut story = Stranded::new(None, &[0, 1]);
     let added = story.move_the_space_off_the_absent_owner();
     story.world.heal();
@@ -213,22 +260,22 @@ fn it_waits_although_the_space_has_moved_off_that_owner_since_it_may_move_back()
 }
 
 #[test]
-fn it_is_refused_for_good_once_that_owner_has_learnt_that_the_space_has_moved() {
+fn it_is_not_saved_once_that_owner_has_learnt_that_the_space_has_moved() {
     let mut story = Stranded::new(None, &[0, 1]);
     let added = story.move_the_space_off_the_absent_owner();
     story.world.start(story.absent);
     story.world.settle();
-    assert!(story.is_refused(story.write));
+    assert!(story.world.is_in_doubt(story.write));
     story.world.crash(story.absent, Crash::WorstPowerLoss);
     story.world.propose_map(false, Some(added));
     story.world.run_for(secs(90));
     story.world.start(story.absent);
     story.world.settle();
-    assert!(story.is_refused(story.write) && !story.world.is_saved(story.write));
+    assert!(story.world.is_in_doubt(story.write) && !story.world.is_saved(story.write));
 }
 
 #[test]
-fn it_waits_at_each_owner_while_it_lies_in_a_log_that_is_set_apart() {
+fn it_is_in_doubt_at_each_owner_while_it_lies_in_a_log_that_is_set_apart() {
     for (asked, others_restart) in (0..3).flat_map(|asked| [(asked, false), (asked, true)]) {
         let options =
             Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(5) };
@@ -260,8 +307,7 @@ fn it_waits_at_each_owner_while_it_lies_in_a_log_that_is_set_apart() {
 }
 
 #[test]
-#[should_panic(expected = "the refused write is saved")]
-fn it_stays_refused_if_that_owner_then_gets_its_old_folder_back() {
+fn its_author_learns_its_fate_if_that_owner_then_gets_its_old_folder_back() {
     let mut story = Stranded::new(None, &[0, 1]);
     let (world, absent) = (&mut story.world, story.absent);
     world.crash(absent, Crash::Kill);
@@ -271,17 +317,15 @@ fn it_stays_refused_if_that_owner_then_gets_its_old_folder_back() {
     world.wipe(absent);
     world.start(absent);
     world.settle();
-    assert!(story.is_refused(story.write));
+    assert!(story.world.is_in_doubt(story.write));
     story.world.restore(absent, &folder, false);
     story.world.start(absent);
     story.world.run_for(secs(20));
-    let has_it = |node: Host| story.world.is_durable_on(story.write, node);
-    assert!(!story.others.into_iter().any(has_it), "the refused write is saved");
+    story.see_the_truth_told();
 }
 
 #[test]
-#[should_panic(expected = "the refused write is saved")]
-fn it_stays_refused_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
+fn its_author_learns_its_fate_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
     let options = Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(5) };
     let (mut world, space, owners) = cluster(options);
     let office = world.join(space, &["order"]);
@@ -293,7 +337,7 @@ fn it_stays_refused_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
     let (added, absent) = (story.move_the_space_off_the_absent_owner(), story.absent);
     story.world.start(absent);
     story.world.settle();
-    assert!(story.is_refused(story.write));
+    assert!(story.world.is_in_doubt(story.write));
     let world = &mut story.world;
     world.crash(absent, Crash::Kill);
     world.spoil_record(absent, earlier);
@@ -301,31 +345,28 @@ fn it_stays_refused_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
     world.propose_map(false, Some(added));
     world.run_for(secs(90));
     world.start(absent);
-    let others = world.owners(space).into_iter().filter(|node| *node != absent);
-    let has_it = |world: &mut World| others.clone().any(|node| world.is_durable_on(story.write, node));
-    assert_eq!(world.run_until(secs(20), has_it), None, "the refused write is saved");
+    world.run_for(secs(20));
+    story.see_the_truth_told();
 }
 
 #[test]
-#[should_panic(expected = "the refused write is saved")]
-fn it_stays_refused_if_that_owner_loses_the_space_and_then_both_its_ledgers() {
+fn its_author_learns_its_fate_if_that_owner_loses_the_space_and_then_both_its_ledgers() {
     let mut story = Stranded::new(None, &[0, 1]);
     story.move_the_space_off_the_absent_owner();
     story.world.start(story.absent);
     story.world.settle();
-    assert!(story.is_refused(story.write));
-    let Stranded { mut world, space, write, absent, .. } = story;
+    assert!(story.world.is_in_doubt(story.write));
+    let (world, absent) = (&mut story.world, story.absent);
     world.crash(absent, Crash::Kill);
     for path in ["ledger-0", "ledger-1"] {
         instep_disk::Disk::remove(world.disk(absent), path).unwrap();
     }
     world.start(absent);
-    let has_it = |world: &mut World| world.owners(space).into_iter().any(|node| world.is_durable_on(write, node));
-    assert_eq!(world.run_until(secs(60), has_it), None, "the refused write is saved");
+    world.open_once_closed(&[absent]);
+    story.see_the_truth_told();
 }
 
 #[test]
-#[should_panic(expected = "it waits for a node that never heard of it")]
 fn an_upload_is_refused_beside_a_dead_node_although_its_owner_has_restarted() {
     let (mut world, space, [origin, partner, dead]) = cluster(Options::large(5));
     let tablet = world.join(space, &["order"]);
@@ -348,26 +389,23 @@ fn an_upload_is_refused_beside_a_dead_node_although_its_owner_has_restarted() {
 }
 
 #[test]
-fn a_device_leaves_an_owner_that_cannot_decide_for_one_that_can() {
-    let (mut world, space, [origin, undecided, _]) = cluster(Options::large(5));
+fn an_owner_refuses_an_upload_although_it_is_cut_off_from_the_one_that_had_it_in_hand() {
+    let (mut world, space, [origin, other, _]) = cluster(Options::large(5));
     let tablet = world.join(space, &["order"]);
     world.reach_only(tablet, origin);
     world.set_link(tablet, Link { bits_per_second: 400_000, ..Link::LAN });
     world.try_create(tablet, "order", Some(5_000_000)).unwrap();
     world.run_for(secs(5));
-    world.separate(origin, &[undecided]);
+    world.separate(origin, &[other]);
     world.isolate(tablet);
     let demotion = world.grant(&[tablet], Some(Role::Reader));
     world.wait_saved(demotion);
-    world.reach_only(tablet, undecided);
-    world.run_for(secs(20));
-    assert_eq!(world.status(tablet).refused, 0);
-    world.reconnect(tablet);
-    world.wait_until("it is refused", secs(40), |world| world.status(tablet).refused == 1);
+    world.reach_only(tablet, other);
+    world.wait_until("it is refused", secs(20), |world| world.status(tablet).refused == 1);
 }
 
 /// A reader with 64 changes that it did `write` before its demotion, and that an owner had in hand when it died.
-fn backlog_at_a_dead_owner(write: fn(&mut World, Tablet)) -> (World, Tablet, Host) {
+fn backlog_at_a_dead_owner(write: fn(&mut World, Tablet)) -> (World, Tablet) {
     let (mut world, space, [absent, ..]) = cluster(Options::large(5));
     let tablet = world.join(space, &["order"]);
     world.reach_only(tablet, absent);
@@ -382,11 +420,11 @@ fn backlog_at_a_dead_owner(write: fn(&mut World, Tablet)) -> (World, Tablet, Hos
     world.wait_saved(demotion);
     world.heal();
     world.run_for(secs(60));
-    (world, tablet, absent)
+    (world, tablet)
 }
 
 #[test]
-fn writes_that_wait_for_an_absent_owner_cost_little_traffic_and_are_all_decided_once_it_is_back() {
+fn writes_that_a_dead_owner_had_in_hand_are_in_doubt_and_hold_up_no_sync() {
     fn create() -> (Target, Option<usize>) {
         (Target::Create("order".parse().unwrap()), Some(8000))
     }
@@ -399,29 +437,12 @@ fn writes_that_wait_for_an_absent_owner_cost_little_traffic_and_are_all_decided_
         (1..64).for_each(|_| _ = world.write_batch(tablet, vec![edit.clone()]).unwrap());
     };
     for write in [apart, together, in_a_row] {
-        let (mut world, tablet, absent) = backlog_at_a_dead_owner(write);
-        let before = world.traffic(tablet).bytes_up;
-        world.run_for(secs(60));
-        let bytes = world.traffic(tablet).bytes_up - before;
-        assert_eq!(world.status(tablet).unsaved, 64);
-        assert!(bytes < 60 * 8000, "it has sent {bytes} bytes in a minute");
-        world.start(absent);
-        world.wait_until("all are refused", secs(15), |world| world.status(tablet).refused == 64);
+        let (mut world, tablet) = backlog_at_a_dead_owner(write);
+        let listed = world.replica(tablet).refused(tablet.space, None, 100).unwrap().items;
+        assert_eq!((listed.len(), world.status(tablet).unsaved), (64, 0));
+        assert!(listed[0].in_doubt);
+        world.sync(tablet);
     }
-}
-
-/// Each subscription offers the backlog again, so its verdicts come among those on the appeal.
-#[test]
-fn a_device_whose_writes_wait_for_an_absent_owner_is_told_that_it_is_revoked() {
-    let (mut world, tablet, _) =
-        backlog_at_a_dead_owner(|world, tablet| (0..64).for_each(|_| _ = world.create(tablet, "order")));
-    world.isolate(tablet);
-    world.drop_connections(tablet, None);
-    let revocation = world.grant(&[tablet], None);
-    world.wait_saved(revocation);
-    world.heal();
-    let is_told = |world: &mut World| matches!(world.status(tablet).link, instep_replica::Link::Denied(_));
-    world.wait_until("it is told", secs(10), is_told);
 }
 
 #[test]
@@ -440,4 +461,96 @@ fn an_offer_that_its_owner_had_turned_away_before_it_died_is_refused() {
     world.wait_saved(demotion);
     world.heal();
     world.wait_until("it is refused", secs(30), |world| world.status(tablet).refused == 1);
+}
+
+/// A tablet that has lost its role while it was offline, and has done `write` since.
+fn demoted_unawares<T>(
+    role: Option<Role>,
+    write: impl FnOnce(&mut World, Tablet) -> T,
+) -> (World, Tablet, [Host; 3], T) {
+    let (mut world, space, owners) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    world.isolate(tablet);
+    world.drop_connections(tablet, None);
+    let demotion = world.grant(&[tablet], role);
+    world.wait_saved(demotion);
+    let written = write(&mut world, tablet);
+    (world, tablet, owners, written)
+}
+
+#[test]
+fn a_refusal_is_final_if_each_offer_was_turned_down_and_stays_so_through_a_retry_a_restart_and_a_discard() {
+    for role in [Some(Role::Reader), None] {
+        let (mut world, tablet, [.., dead], changes) = demoted_unawares(role, |world, tablet| {
+            let first = world.create(tablet, "order");
+            let photo = world.try_create(tablet, "order", Some(100_000)).unwrap();
+            [first.change, world.edit(tablet, first.object), photo.change]
+        });
+        world.crash(dead, Crash::Kill);
+        world.heal();
+        let are_final = |world: &mut World| changes.iter().all(|id| world.is_refused_for_certain(*id));
+        world.wait_until("they are refused", secs(30), are_final);
+        world.call(tablet, |replica, now| replica.retry_refused(tablet.space, now)).unwrap();
+        world.wait_until("they are refused again", secs(30), are_final);
+        world.call(tablet, |replica, _| replica.discard_refused(tablet.space, changes[2])).unwrap();
+        world.run_for(secs(2));
+        world.crash(tablet, Crash::Kill);
+        world.start(tablet);
+        assert!(are_final(&mut world));
+        world.settle();
+    }
+}
+
+/// The owner has logged the write, and withdraws its verdict when it loses its co-owners.
+#[test]
+fn a_write_that_was_answered_unavailable_is_in_doubt() {
+    let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, absent);
+    world.sync(tablet);
+    world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
+    let write = world.create(tablet, "order").change;
+    assert!(world.run_until_logged(absent));
+    world.separate(absent, &others);
+    for other in others {
+        world.drop_connections(absent, Some(other));
+    }
+    world.run_for(secs(5));
+    let later = world.create(tablet, "order").change;
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    let mut story = Stranded { world, space, tablet, write, later, absent, others };
+    story.offer_to(others[0]);
+    story.see_it_saved();
+}
+
+/// Such a batch gets a verdict for each question about it, so verdicts cannot be counted against offers.
+#[test]
+fn a_batch_that_an_absent_owner_has_logged_from_parts_is_in_doubt_and_turns_up_whole() {
+    let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, absent);
+    world.sync(tablet);
+    world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
+    let batch = world.write_batch(tablet, vec![(Target::Create("order".parse().unwrap()), Some(8000)); 200]).unwrap();
+    assert!(world.run_until_logged(absent));
+    world.isolate(absent);
+    for other in others {
+        world.drop_connections(absent, Some(other));
+    }
+    world.set_paused(absent, true);
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.reach_only(tablet, others[0]);
+    world.wait_until("all are in doubt", secs(30), |world| batch.iter().all(|it| world.is_in_doubt(it.change)));
+    world.heal();
+    world.set_paused(absent, false);
+    world.wait_until("it has turned up", secs(30), |world| {
+        let listed = world.status(tablet).refused;
+        assert!(listed == 0 || listed == 200, "{listed} of the batch are listed");
+        listed == 0
+    });
+    world.settle();
+    assert!(batch.iter().all(|it| world.is_saved(it.change)));
 }

@@ -55,8 +55,6 @@ pub(super) struct Hedging {
     hedged_at: Now,
     /// Hedges since the last answer.
     stalls: u32,
-    /// Whether the last verdict was that its node cannot decide.
-    pub is_undecided: bool,
     /// The last answer, or the first offer after a lull.
     progress_at: Now,
     usual_wait: Duration,
@@ -329,8 +327,8 @@ impl Space {
             return core.links.heard_from(keeper.node, now);
         }
         let home_is_heard = core.links.heard_from(self.route.owner(0), now).is_some();
-        // Probes and undecided batches are further apart than that, and would all go to the same node.
-        let may_return = home_is_heard && !self.offers.probing.is_on() && !hedging.is_undecided;
+        // Probes are further apart than that, and would all go to the same node.
+        let may_return = home_is_heard && !self.offers.probing.is_on();
         if hedging.hedges > 0 && may_return && hedging.stalls == 0 && now > hedging.hedged_at + HEDGE_LINGER {
             (hedging.hedges, hedging.saver) = (0, None);
         }

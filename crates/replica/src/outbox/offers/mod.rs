@@ -14,7 +14,6 @@ mod probing;
 mod sending;
 mod stored_verdicts;
 mod turns;
-mod undecided;
 mod uploads;
 mod verdicts;
 mod vouching;
@@ -34,7 +33,6 @@ use probing::Probing;
 pub(crate) use stored_verdicts::LatelySaved;
 use stored_verdicts::Unstored;
 use turns::Turns;
-use undecided::Undecided;
 use uploads::Uploads;
 use window::Window;
 
@@ -141,10 +139,9 @@ pub(crate) struct Offers {
     vouched: Option<(ConnId, Now)>,
 
     hedging: Hedging,
-    /// These three outlast connections, since a cluster that cannot save mostly ends its streams too.
+    /// These two outlast connections, since a cluster that cannot save mostly ends its streams too.
     probing: Probing,
     aside: Aside,
-    undecided: Undecided,
     /// The standing that a node has told of, after the one that the held membership gave then.
     told_standing: Option<(Standing, Standing)>,
 }
@@ -179,14 +176,9 @@ impl Offers {
         self.aside.lacks_room_for()
     }
 
-    /// The owner without which a batch can be neither saved nor refused.
-    pub fn awaited_owner(&self) -> Option<NodeIndex> {
-        self.undecided.awaited()
-    }
-
     /// Whether a batch is only tried every few seconds, maybe for days.
     fn is_set_aside(&self, last: Seq) -> bool {
-        self.aside.has(last) || self.undecided.has(last)
+        self.aside.has(last)
     }
 
     pub fn offer_again(&mut self, seq: Seq) {
@@ -260,7 +252,7 @@ impl Offers {
     fn note_decided(&mut self, seq: Seq) {
         self.again.remove(&seq);
         self.turns.remove(seq);
-        self.again.extend(self.aside.note_decided(seq).chain(self.undecided.note_decided(seq)));
+        self.again.extend(self.aside.note_decided(seq));
         self.orphaned.remove(&seq);
         self.lingering.note_decided(seq);
         self.unanswered.remove(&seq);

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use instep_rules::OpenOffers;
 use instep_wire::{BatchName, ConnId, ToNode, encode};
 
 use super::{Offers, Seq, Size, Stage, choosing::Round, read_encoded};
@@ -85,6 +86,8 @@ impl Offers {
 impl Space {
     /// Begins with the first part, or by asking how far the node is if it has been sent some before.
     pub(super) fn begin_parts(&mut self, core: &mut Core, round: &Round, last: Seq) {
+        // A node keeps the parts, and decides again at each question about them.
+        self.outbox.count_offers(last, |open| *open = OpenOffers::UNKNOWN);
         let (size, begun_at) = (self.outbox.size(last), self.offers.begun.insert(last, round.node));
         // Probes go round the owners, which keep what they have been sent. So do batches that are set aside.
         let goes_round = self.offers.probing.is_on() || self.offers.is_set_aside(last);

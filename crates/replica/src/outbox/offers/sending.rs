@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use instep_model::TypeName;
+use instep_rules::OpenOffers;
 use instep_wire::{ConnId, Now, Offered, PayloadKey, ShortName, Standing, ToNode, encode, limits::OFFER_CHANGES};
 
 use super::{LOOKS, Offers, Seq, Stage, choosing::Round, parts::goes_in_parts, read_encoded};
@@ -45,11 +46,6 @@ impl Space {
             self.offers.again.extend(self.offers.resting.drain(..));
         }
         self.offers.again.extend(self.offers.aside.take_due(core));
-        if !self.offers.undecided.is_empty() {
-            let (standing, offers) = (self.standing(core, &[]), &mut self.offers);
-            offers.again.extend(offers.undecided.take_outdated(standing));
-            offers.again.extend(offers.undecided.take_due(core, &self.outbox));
-        }
         let is_disk_stuck = core.check_disk().is_err();
         if !is_disk_stuck {
             self.offers.again.extend(std::mem::take(&mut self.offers.stranded));
@@ -183,6 +179,7 @@ impl Space {
             for seq in self.outbox.members(last) {
                 records.extend_from_slice(&read_encoded(&core.store, self.id, seq)?);
             }
+            self.outbox.count_offers(last, OpenOffers::note_offer);
             self.offers.note_sent(last, round.sent(size, Stage::Offered));
             lasts.push(last);
         }

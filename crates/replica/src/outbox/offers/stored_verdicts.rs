@@ -11,10 +11,10 @@ use instep_wire::Now;
 
 use super::Seq;
 use crate::{
-    Error, Event, Replica, Result, SaveState, State,
+    Error, Event, Refusal, Replica, Result, SaveState, State,
     core::Core,
     meta::{self, Table},
-    outbox::Outbox,
+    outbox::{Discard, Outbox},
     space::Space,
 };
 
@@ -133,17 +133,17 @@ impl Replica {
             Some(_) if core.is_telling(|event| matches!(event, Event::Refused { change: it, .. } if *it == change)) => {
                 SaveState::Unsaved
             }
-            Some(rejection) => SaveState::Refused(rejection.reason.text()),
+            Some(rejection) => SaveState::Refused(rejection.refusal(&core.store)),
             None if space.outbox.find(&change).is_some() || core.lately_saved.object_of(space.id, change).is_some() => {
                 SaveState::Saved
             }
             None if space.refused.withdrawn.contains(&change) => {
-                SaveState::Refused("the disk failed to store it".into())
+                SaveState::Refused(Refusal { reason: "the disk failed to store it".into(), in_doubt: false })
             }
-            None if core.store.meta(&Table::Discarded.key(space.id, &change.0))?.is_some() => {
-                SaveState::Refused("it was refused, and has been discarded".into())
-            }
-            None => SaveState::Unknown,
+            None => match Discard::read(&core.store, space.id, change)? {
+                Some(discard) => SaveState::Refused(discard.refusal()),
+                None => SaveState::Unknown,
+            },
         })
     }
 

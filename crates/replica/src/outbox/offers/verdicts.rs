@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use instep_model::ChangeId;
+use instep_rules::OpenOffers;
 use instep_wire::{ConnId, Now, Refusal, RequestId, Standing, Verdict};
 
 use super::{Offers, Seq, Stage};
@@ -34,6 +35,12 @@ impl Space {
     pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
         let now = core.clock.now;
         let (mut unavailable, mut is_for_another_owner, mut is_answer) = (false, false, false);
+        // All are counted first, since a refusal takes the batches that follow it along.
+        for (id, _) in verdicts.iter().filter(|(_, verdict)| verdict.rules_out_logging()) {
+            if let Some((seq, _)) = self.outbox.find(id) {
+                self.outbox.count_offers(self.outbox.batches.last_of(seq), OpenOffers::note_turned_down);
+            }
+        }
         for &(id, verdict) in verdicts {
             let Some((seq, _)) = self.outbox.find(&id) else {
                 if verdict == Verdict::Saved {
@@ -53,7 +60,6 @@ impl Space {
             let offers = &mut self.offers;
             let sent = offers.sent.get(&last).filter(|sent| sent.conn == conn);
             sent.inspect(|sent| offers.hedging.note_verdict(sent, verdict == Verdict::Saved, now));
-            offers.hedging.is_undecided = matches!(verdict, Verdict::Undecided(_));
             // A late refusal from a node that was left must not cut short the patience with the next.
             is_answer |= sent.is_some() || verdict == Verdict::Saved;
             match (verdict, sent) {
@@ -66,9 +72,7 @@ impl Space {
                 (Verdict::Refused(Refusal::NotPermitted), Some(sent)) if !sent.membership_agreed => {
                     offers.probing.note_failed(sent)
                 }
-                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Undecided(_), _) => {
-                    offers.probing.note_decided()
-                }
+                (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => offers.probing.note_decided(),
                 (Verdict::ParentMissing, Some(sent)) => offers.probing.note_parent_missing(sent),
                 (Verdict::Unavailable, Some(sent)) => offers.probing.note_failed(sent),
                 _ => {}
@@ -94,16 +98,6 @@ impl Space {
                     offers.told_standing = Some((Standing::of(&self.members, &core.config.key.id()), standing));
                     offers.forget(last);
                     offers.again.insert(last);
-                }
-                (Verdict::Undecided(owner), _) => {
-                    offers.forget(last);
-                    // If it was tried for the uploads that are set aside, those must not wait for its outcome.
-                    offers.again.extend(offers.aside.note_decided(last));
-                    if !offers.undecided.note_undecided(last, owner) {
-                        offers.put_to_rest(core, last);
-                    }
-                    // Another owner may be in touch with the one that this one misses.
-                    is_for_another_owner = true;
                 }
                 (Verdict::ParentMissing | Verdict::Gone, _)
                 | (Verdict::Refused(Refusal::NotPermitted), Some(false)) => {
