@@ -5,7 +5,9 @@
 //! code, in `model`. `docs/starting.md` explains the rule.
 //!
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.
+//! [`Deletions`] says what is dead, and when its records may go.
 
+mod deletions;
 mod holding;
 #[cfg(test)]
 mod model;
@@ -16,6 +18,7 @@ mod release;
 mod sides;
 mod voting;
 
+pub use deletions::{Deletions, Listing, Reliance, Subject};
 pub use holding::{Finding, Holders, Holding, Search};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use refusal::OpenOffers;

@@ -7,7 +7,9 @@
 //! The pacts are the node's own code. Logs, links and the stages of a change of owners are stand-ins: `world` is their
 //! state, and `steps` what they do. `properties` says what must hold, and `flaws` takes one part of the rule out.
 //! `payloads` is a world of its own, for when a node may go on without a payload. So is `refusals`, for when a refusal is final.
+//! And so is `deletions`, for when a dead record may go.
 
+mod deletions;
 mod explore;
 mod flaws;
 mod owners;
