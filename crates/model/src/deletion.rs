@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, DeviceId, Extension, TreeId, TypeName};
+use crate::{Body, Extension, Root, SpaceId, TreeId, TypeName};
 
 /// What a change deletes in its space.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,15 +21,16 @@ pub enum Deletion {
 }
 
 impl Deletion {
-    /// The deletion that a valid change to a tree of `ty` makes, if any. `admin` is the cluster's admin key.
-    pub fn of(change: &Body, ty: &TypeName, admin: &DeviceId) -> Option<Self> {
+    /// The deletion that a valid change makes, if any. It is a change to `tree`, which is of this space and type.
+    pub fn of(space: SpaceId, ty: &TypeName, tree: TreeId, change: &Body) -> Option<Self> {
         match Extension::of(change)?.ok()? {
-            Extension::Purge(root) if root.ty == *ty && !ty.is_members() => Some(Self::Purge(root.id())),
+            Extension::Purge(root) if root.space == space && root.ty == *ty => Some(Self::Purge(tree)),
             _ if !ty.is_members() => None,
             Extension::Expire { ty, now_ms, cutoff_ms: Some(end_ms) } if ty.is_plain() && end_ms < now_ms => {
                 Some(Self::Cutoff { ty, end_ms })
             }
-            Extension::DeleteSpace if change.author == *admin => Some(Self::Space),
+            // The cluster's admin is the author of the membership tree's root.
+            Extension::DeleteSpace if Root::members(space, change.author).id() == tree => Some(Self::Space),
             _ => None,
         }
     }

@@ -196,7 +196,7 @@ impl Members {
             }
             _ => {}
         }
-        match Deletion::of(change, &TypeName::members(), &self.admin) {
+        match Deletion::of(self.space, &TypeName::members(), change.tree(), change) {
             Some(Deletion::Cutoff { ty, end_ms }) => self.retention.entry(ty).or_default().cut_off(end_ms),
             Some(Deletion::Space) => self.is_deleted = true,
             Some(Deletion::Purge(_)) | None => {}

@@ -75,8 +75,8 @@ fn a_purge_has_one_id_whoever_signs_and_becomes_the_only_head() {
     let [one, other] = [1, 5].map(|seed| Change::purge(&key(seed), &root()).unwrap());
     assert_eq!([one.id(), other.id()], [root().id().erased_head(); 2]);
     assert!(one.is_signed() && other.is_signed() && one.is_purge() && !one.is_first());
-    assert_eq!(Deletion::of(&one, &photo(), &key(1).id()), Some(Deletion::Purge(root().id())));
-    assert_eq!(Deletion::of(&one, &photo().in_period(1), &key(1).id()), None);
+    assert_eq!(Deletion::of(SPACE, &photo(), one.tree(), &one), Some(Deletion::Purge(root().id())));
+    assert_eq!(Deletion::of(SPACE, &photo().in_period(1), one.tree(), &one), None);
 
     let mut heads = Heads::from_iter([1, 2].map(|byte| instep_model::ChangeId([byte; 32])));
     heads.advance(&one);

@@ -356,6 +356,10 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
             let change = match record.map(|record| record.entry) {
                 Some(Entry::Change(logged, body)) => record_of(&logged, body).ok().map(|record| (logged, record)),
                 Some(Entry::Note(_)) => continue,
+                Some(Entry::Dead { is_in_batch: goes_on, .. }) => {
+                    is_in_batch = follows && goes_on;
+                    continue;
+                }
                 Some(Entry::Damaged) | None => None,
             };
             let Some((Logged { space, ties, .. }, record)) = change else {

@@ -42,7 +42,7 @@ impl Suspect {
             let Ok(record) = record else { return is_damage(&record).then_some(range.start) };
             let (is_sound, is_in_batch) = match record.entry {
                 Entry::Change(logged, body) => (record_of(&logged, body).is_ok(), logged.ties.to_next),
-                entry => (entry != Entry::Damaged, false),
+                entry => (entry != Entry::Damaged, entry.is_in_batch()),
             };
             if !is_sound {
                 return Some(range.start);

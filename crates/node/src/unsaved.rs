@@ -132,6 +132,7 @@ fn a_frontier_inside_a_batch_counts_none_of_it() {
             tag,
             ties,
             has_large_payload: false,
+            is_extension: false,
         });
     }
     assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|frontier| unsaved.count_to(frontier)), [0, 1, 1, 1, 4, 4, 6]);

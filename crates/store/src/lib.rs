@@ -1,4 +1,4 @@
-//! What a node or a device keeps on disk. Depends on the model and the disk trait; has no clock, thread or randomness.
+//! What a node or a device keeps on disk. Depends on the model, the rules and the disk trait; has no clock, thread or randomness.
 //!
 //! Every write is readable at once. [`Store::commit`] makes all writes since the last commit one atomic unit, and
 //! [`Store::sync`] makes all commits durable. A crash keeps some prefix of the commits. After any error from a write,
@@ -9,6 +9,7 @@
 //! changes. The other modules each add one family of operations to one or both. `docs/disk-format.md` has the bytes.
 
 mod copy;
+mod deletions;
 pub mod device;
 mod entries;
 mod error;
@@ -23,6 +24,7 @@ mod metadata;
 mod node_log;
 mod places;
 mod record;
+mod scan;
 mod scrub;
 mod set_apart;
 mod side;
@@ -37,6 +39,7 @@ mod verify;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use copy::{Baseline, Build, Built, Export, Import, Installed, Mark, Pace, Records, Shown, Taken, Tally};
+pub use deletions::Listed;
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout};

@@ -2,20 +2,22 @@
 
 mod accord;
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use instep_disk::{Job, PAGE_BYTES};
-use instep_model::{Change, Payload, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Kind, Payload, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
 use crate::{
     Entry, Error, Layout, Logged, Offset, Record, Result, StoreOf, StoredChange, Stub, Ties, Tip,
     copy::DRAFTS,
+    deletions::{DeletionList, Omissions},
     folder::Folder,
     history::Walk,
     index::{Index, Reach, Section, SyncJob, TableId, sync_job_then},
     log::{HEADER_BYTES, Log, Parity, Segments, View},
     record::{Address, COPY, Link, NOTE, Repairs},
+    scan::Scan,
     set_apart,
     side::Keeper,
     stub::prefix_key,
@@ -36,6 +38,7 @@ pub type Store = StoreOf<NodeLog>;
 #[derive(Debug)]
 pub struct NodeLog {
     pub(crate) log: Log,
+    pub(crate) deletions: DeletionList,
     /// Whether an earlier version has repaired a history in it.
     has_repairs: bool,
     /// The index knows that the log is durable up to here.
@@ -53,12 +56,20 @@ pub struct NodeLog {
 
 /// The start of a node's log, as far as it was durable at [`Store::durable_log`].
 #[derive(Debug)]
-pub struct DurableLog(Log);
+pub struct DurableLog {
+    pub(crate) log: Log,
+    omissions: Omissions,
+}
 
 impl DurableLog {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        read_records(self.0.view(), from, Repairs::AreDamage)
+        Scan::new(self.log.view(), self.omissions.clone(), from).decoded(Repairs::AreDamage)
+    }
+
+    /// A scan for a reader who stops soon after the end of `range`.
+    pub(crate) fn scan(&self, range: &Range<Offset>) -> Scan<'_> {
+        Scan::new(self.log.view().near(range.end), self.omissions.clone(), range.start)
     }
 
     /// [`Store::history`], except that it reports no damage to the store.
@@ -69,23 +80,8 @@ impl DurableLog {
         tree: TreeId,
         tip: &Tip,
     ) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
-        Walk::apart(self.0.view(), space, ty, tree, tip.last).changes()
+        Walk::apart(self.log.view(), space, ty, tree, tip.last).changes()
     }
-}
-
-pub fn read_records(log: View<'_>, from: Offset, repairs: Repairs) -> impl Iterator<Item = Result<Record>> {
-    let mut records = Some(log.records(from));
-    std::iter::from_fn(move || match records.as_mut()?.next() {
-        Ok(record) => record.map(|record| {
-            let body = record.body.filter(|body| body[0] != COPY || repairs == Repairs::AreChanges);
-            let entry = body.and_then(|body| Entry::decode(body, record.origin, record.offset, record.end).ok());
-            Ok(Record { offset: record.offset, end: record.end, entry: entry.unwrap_or(Entry::Damaged) })
-        }),
-        Err(error) => {
-            records = None;
-            Some(Err(error.into()))
-        }
-    })
 }
 
 /// The files of the log that is under `dir`.
@@ -108,13 +104,13 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
         match () {
             () if lost || index.holes() > 0 => Err(Error::Damaged("part of the index is lost")),
             () if has_lost_its_end => Err(Error::Damaged("the log is shorter than the index says")),
-            () => Ok((accord::check(&index, &files)?, index, marked, has_repairs, false)),
+            () => Ok((accord::check(&index, &files)?, DeletionList::load(&index)?, index, marked, has_repairs, false)),
         }
     });
-    let (noted_extents, index, marked, mut has_repairs, reset) = match trusted {
+    let (noted_extents, deletions, index, marked, mut has_repairs, reset) = match trusted {
         Err(error @ Error::Damaged(_)) => {
             tracing::warn!(%error, "starting the index afresh, to be built from the log");
-            (0, Index::create(folder, 0)?, 0, false, true)
+            (0, DeletionList::default(), Index::create(folder, 0)?, 0, false, true)
         }
         other => other?,
     };
@@ -126,7 +122,17 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
     let (syncing, error) = (None, None);
     Ok((
         index,
-        NodeLog { log, has_repairs, marked, noted_extents, has_lost_its_end, covered_at_opening, syncing, error },
+        NodeLog {
+            log,
+            deletions,
+            has_repairs,
+            marked,
+            noted_extents,
+            has_lost_its_end,
+            covered_at_opening,
+            syncing,
+            error,
+        },
         reset,
     ))
 }
@@ -152,8 +158,13 @@ impl Keeper for NodeLog {
             accord::note_extents(index, self.log.segments(), self.noted_extents);
         }
         index.commit(reach)?;
+        self.deletions.commit(index.commits.end());
         (self.marked, self.noted_extents) = (mark.unwrap_or(self.marked), extents_end);
         Ok(())
+    }
+
+    fn rollback(&mut self) {
+        self.deletions.rollback();
     }
 
     fn take_error(&mut self) -> Option<Error> {
@@ -168,8 +179,8 @@ impl Keeper for NodeLog {
             return Ok(None);
         };
         Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0, 0)? {
-            Entry::Change(logged, _) => logged.root.filter(|root| root.id() == stub.id),
-            Entry::Note(_) | Entry::Damaged => None,
+            Entry::Change(logged, body) => logged.root.or(body.purged_root()).filter(|root| root.id() == stub.id),
+            Entry::Note(_) | Entry::Dead { .. } | Entry::Damaged => None,
         })
     }
 }
@@ -177,7 +188,7 @@ impl Keeper for NodeLog {
 impl NodeLog {
     /// A copy for reading the histories of durable changes.
     pub(crate) fn durable_part(&self) -> Self {
-        Self { log: self.log.durable_part(), syncing: None, error: None, ..*self }
+        Self { log: self.log.durable_part(), deletions: self.deletions.clone(), syncing: None, error: None, ..*self }
     }
 
     fn collect(&mut self) {
@@ -211,6 +222,8 @@ impl NodeLog {
         {
             return Err(Error::Invalid("a first change needs its root"));
         }
+        // No history leads from a purge to what it has erased.
+        let tip = if change.is_purge() { &Tip::default() } else { tip };
         let mut logged = Logged {
             space: place.0,
             ty: place.1.clone(),
@@ -223,6 +236,7 @@ impl NodeLog {
             tag,
             ties,
             has_large_payload: matches!(change.payload, Payload::Large { .. }),
+            is_extension: change.kind == Kind::Extension,
         };
         logged.tip.heads.advance(change);
         logged.end = self.append(ties, |out| {
@@ -312,14 +326,16 @@ impl Store {
         sync_job_then("sync log", &self.index.folder, &log.log, &mut log.syncing, then)
     }
 
-    /// The log's records from `from`, where one starts, to the end, durable or not.
+    /// The log's records from `from`, where one starts, to the end, durable or not. Each begins where the last has ended.
+    ///
+    /// Those that a durably indexed deletion covers come as [`Entry::Dead`], and so does any offset among them.
     pub fn read_log(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        read_records(self.side.log.view(), from, Repairs::AreDamage)
+        Scan::new(self.side.log.view(), self.omissions(), from).decoded(Repairs::AreDamage)
     }
 
     /// The part of the log that is durable now, to be read on any thread.
     pub fn durable_log(&self) -> DurableLog {
-        DurableLog(self.side.log.durable_part())
+        DurableLog { log: self.side.log.durable_part(), omissions: self.omissions() }
     }
 
     /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].
@@ -348,7 +364,7 @@ impl Store {
     }
 
     /// Makes a logged, durable change visible in the index, as part of the next commit.
-    /// Does nothing if the tree's stub is already as new.
+    /// Does nothing if the tree's stub is already as new, or if the change is dead. A deletion takes out what it covers.
     pub fn index_change(&mut self, logged: &Logged) -> Result<()> {
         self.index_changes(std::iter::once(logged))
     }
@@ -361,9 +377,15 @@ impl Store {
             return Err(Error::Invalid("a change has to be durable before it is indexed"));
         }
         self.index.check_room()?;
+        if self.is_record_dead(first) {
+            return Ok(());
+        }
         let (number, id) = (self.index.add_type(logged.space, &logged.ty), logged.tree);
         let old = self.index.stub(number, id)?;
         if old.as_ref().is_some_and(|old| old.changed >= logged.end) {
+            return Ok(());
+        }
+        if first.is_extension && self.index_deletion(first)? {
             return Ok(());
         }
         let (created, pinned) = old.as_ref().map_or((first.end, false), |old| (old.created, old.pinned));
@@ -386,6 +408,7 @@ impl Store {
         self.index.era += era + 1;
         self.index.revision += revision + 1;
         (self.side.marked, self.side.noted_extents) = (0, 0);
+        self.side.deletions = DeletionList::default();
         (self.backlog, self.suspects, self.scrub) = Default::default();
         Ok(())
     }

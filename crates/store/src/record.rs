@@ -1,9 +1,10 @@
 //! The stored form of a change, in a device's content and in a node's log.
 
 use instep_model::{
-    Body, Change, ChangeId, DeviceId, Heads, Nonce, Payload, Root, SpaceId, TreeId, TypeName,
+    Body, Change, ChangeId, DeviceId, Heads, Kind, Nonce, Payload, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
+use instep_rules::Reliance;
 
 use crate::{Error, Offset, Result, Tip, folder::FEW_HEADS};
 
@@ -50,6 +51,11 @@ impl Ties {
         (byte & !(Self::TO_PREVIOUS | Self::TO_NEXT), ties)
     }
 
+    /// A record's first byte, with these ties in place of its own.
+    pub(crate) fn replace_in(self, byte: u8) -> u8 {
+        Self::split(byte).0 | self.bits()
+    }
+
     fn bits(self) -> u8 {
         (u8::from(self.to_previous) * Self::TO_PREVIOUS) | (u8::from(self.to_next) * Self::TO_NEXT)
     }
@@ -81,12 +87,15 @@ pub struct Logged {
     pub ties: Ties,
     /// Whether its payload is apart from it.
     pub has_large_payload: bool,
+    /// Whether it is an extension, and so may be a deletion.
+    pub is_extension: bool,
 }
 
 impl Logged {
-    /// Whether it is a further change of the tree of `earlier`, and brings no root.
+    /// Whether it is a further change of the tree of `earlier`, and brings no root. An extension stands alone.
     pub fn continues(&self, earlier: &Self) -> bool {
-        self.tree == earlier.tree && self.root.is_none() && (self.space, &self.ty) == (earlier.space, &earlier.ty)
+        let is_same_tree = self.tree == earlier.tree && (self.space, &self.ty) == (earlier.space, &earlier.ty);
+        is_same_tree && self.root.is_none() && !self.is_extension && !earlier.is_extension
     }
 }
 
@@ -109,6 +118,13 @@ pub enum Entry {
     Change(Logged, Body),
     /// Bytes given to [`Store::log_note`].
     Note(bytes::Bytes),
+    /// One or more dead records, which are omitted.
+    Dead {
+        /// The deletions that stand in for them.
+        reliance: Reliance,
+        /// Whether a live record of the same batch follows.
+        is_in_batch: bool,
+    },
     /// Bytes that failed their check. Whatever they held has to come from a peer.
     Damaged,
 }
@@ -213,6 +229,15 @@ impl Link {
 }
 
 impl Entry {
+    /// Whether its batch goes on, so that a reader may not stop here.
+    pub fn is_in_batch(&self) -> bool {
+        match self {
+            Self::Change(logged, _) => logged.ties.to_next,
+            Self::Dead { is_in_batch, .. } => *is_in_batch,
+            Self::Note(_) | Self::Damaged => false,
+        }
+    }
+
     /// Reads the body of the record of a node's log that lies from `offset` to `end`.
     pub(crate) fn decode(body: &[u8], origin: Offset, offset: Offset, end: Offset) -> Result<Self, Malformed> {
         if let [NOTE, note @ ..] = body {
@@ -226,7 +251,9 @@ impl Entry {
         let tip = Tip { last: Some(offset), heads, ..Tip::default() };
         let body = Body::decode_tail(input, author, parents)?;
         let has_large_payload = matches!(body.payload, Payload::Large { .. });
-        let logged = Logged { space, ty, tree, id, root, tip, previous, end, tag, ties, has_large_payload };
+        let is_extension = body.kind == Kind::Extension;
+        let logged =
+            Logged { space, ty, tree, id, root, tip, previous, end, tag, ties, has_large_payload, is_extension };
         Ok(Self::Change(logged, body))
     }
 }

@@ -10,10 +10,12 @@ use instep_model::SpaceId;
 
 use crate::{
     Offset, Record, Result, Store,
+    deletions::Omissions,
     folder::{Folder, read_numbers, write_numbers},
     log::{Segments, View},
-    node_log::{log_files, read_records},
+    node_log::log_files,
     record::Repairs,
+    scan::Scan,
 };
 
 const PREFIX: &str = "set-apart-";
@@ -64,7 +66,7 @@ impl SetApart {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
         let view = View { segments: &self.files, salt: self.folder.salt, tail_start: self.end, tail: &[] };
-        read_records(view, from, Repairs::AreChanges)
+        Scan::new(view, Omissions::default(), from).decoded(Repairs::AreChanges)
     }
 
     /// Deletes its files.

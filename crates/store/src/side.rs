@@ -33,6 +33,9 @@ pub trait Keeper: Debug + Sized {
         index.commit(reach)
     }
 
+    /// Undoes its own part of the writes since the last commit.
+    fn rollback(&mut self) {}
+
     /// The failure of a job of its own, once.
     fn take_error(&mut self) -> Option<Error> {
         None

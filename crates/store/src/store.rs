@@ -101,6 +101,7 @@ impl<S: Side> StoreOf<S> {
     /// Undoes the writes since the last commit.
     pub fn rollback(&mut self) {
         self.index.rollback();
+        self.side.rollback();
         self.backlog.restart();
     }
 

@@ -5,9 +5,10 @@ use std::{io, ops::Range};
 use instep_disk::{Job, Ticket};
 
 use crate::{
-    Offset, Result, Store,
+    DurableLog, Offset, Result, Store,
     copy::has_large_payload,
-    log::{Log, Parity, STRIPE_BYTES},
+    log::{Parity, STRIPE_BYTES},
+    scan::{Scanned, State},
 };
 
 /// The metadata key of the offset up to which the log has had durable parity.
@@ -24,7 +25,7 @@ pub struct Swept {
     pub covered: Offset,
     /// What could be neither read nor mended. If it began inside a record, the rest of that is the first.
     pub damaged: Vec<Range<Offset>>,
-    /// The records that have large payloads.
+    /// The live records that have large payloads.
     pub payloads: Vec<Offset>,
     /// Whether it came to the end of what was durable.
     pub is_at_end: bool,
@@ -33,22 +34,24 @@ pub struct Swept {
 }
 
 /// It renews the parity if it is told how far that is `durable`.
-fn sweep(log: &Log, range: Range<Offset>, durable: Option<Offset>) -> Result<Swept> {
+fn sweep(durable_log: &DurableLog, range: Range<Offset>, durable: Option<Offset>) -> Result<Swept> {
+    let log = &durable_log.log;
     let mut swept = Swept { resume: range.start, ..Swept::default() };
     // The last record mostly reaches a little beyond the range.
     let mut bytes =
         Vec::with_capacity((range.end.min(log.end()).saturating_sub(range.start) + STRIPE_BYTES / 16) as usize);
-    let mut records = log.view().near(range.end).records(range.start);
+    let mut records = durable_log.scan(&range);
     while range.start + (bytes.len() as u64) < range.end
-        && let Some(record) = records.next()?
+        && let Some(Scanned { frame: record, state }) = records.next()?
     {
         let last_stripe = (record.end - 1) / STRIPE_BYTES * STRIPE_BYTES;
         if record.offset <= last_stripe {
             swept.resume = if record.body.is_some() { record.offset } else { last_stripe };
         }
-        match record.body {
-            Some(body) => swept.payloads.extend(has_large_payload(body).then_some(record.offset)),
-            None => swept.damaged.push(record.offset..record.end),
+        match state {
+            State::Live { body, .. } => swept.payloads.extend(has_large_payload(body).then_some(record.offset)),
+            State::Dead { .. } => {}
+            State::Damaged => swept.damaged.push(record.offset..record.end),
         }
         bytes.extend_from_slice(record.bytes);
         bytes.resize((record.end - range.start) as usize, 0);
@@ -77,7 +80,7 @@ impl Store {
     /// A job for the durable records that start in `range`. If it `covers`, it renews the parity of each
     /// stripe that it reads from the start. Only one such job may be out at a time.
     pub fn sweep_job(&self, range: Range<Offset>, covers: bool) -> Option<(Job, Ticket<Result<Swept>>)> {
-        let (log, folder) = (self.side.log.durable_part(), self.index.folder.clone());
+        let (log, folder) = (self.durable_log(), self.index.folder.clone());
         let durable = covers.then(|| self.noted_parity().unwrap_or(0));
         Some(Job::new("sweep the log", move || (sweep(&log, range, durable), drop(folder)).0))
     }

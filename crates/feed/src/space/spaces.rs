@@ -203,6 +203,7 @@ mod tests {
             tag: 0,
             ties: Default::default(),
             has_large_payload: false,
+            is_extension: false,
         };
         (store, logged)
     }

@@ -40,6 +40,7 @@ const UNSAVED_OVERHEAD_BYTES: u64 = 1100;
 
 /// How a change relates to the log.
 pub(crate) enum Placed {
+    /// It is there already, or it is dead.
     Held,
     New(Basis),
     /// A parent is missing.
@@ -184,6 +185,9 @@ impl Log {
     /// Finds how a change relates to the log. Its tree may have been `foreseen`.
     pub fn place(&self, space: SpaceId, record: &Record, foreseen: Option<&Foreseen>) -> Result<Placed> {
         let Record { ty, change, .. } = record;
+        if self.store.is_dead(space, ty, change) {
+            return Ok(Placed::Held);
+        }
         let (tree, parents) = (change.tree(), &change.parents);
         let placed = |fit, basis| match fit {
             Fit::Held => Placed::Held,
@@ -257,7 +261,9 @@ impl Log {
         }
         self.unsaved_bytes += weight(&logged);
         self.fresh_changes += 1;
-        unsaved.push(self.store.shard_of(logged.space, &logged.ty), logged, prior, change);
+        // A deletion reaches beyond its own type, so no shard can index it.
+        let shard = self.store.shard_of(logged.space, &logged.ty).filter(|_| !logged.is_extension);
+        unsaved.push(shard, logged, prior, change);
     }
 
     /// Remembers that the records of `run` include all that was logged since `start`, to ship that without reading it back.
@@ -442,4 +448,25 @@ impl Log {
         let root = self.store.root(tree.space, &tree.ty, tree.id)?.or_else(|| roots.find_map(|root| root));
         root.map(|root| root.nonce).ok_or(store::Error::Damaged("a tree has lost its root"))
     }
+}
+
+#[test]
+fn a_dead_change_is_held_although_the_log_lacks_it_and_its_parent() {
+    use instep_model::{Kind, Payload, Root, SecretKey};
+    let (key, space) = (SecretKey::from_seed([1; 32]), SpaceId([2; 32]));
+    let store = Store::open(instep_disk::SimDisk::new(0).shared(), store::Config::node(0)).unwrap();
+    let mut log = Log::new(store, key.id(), None);
+    let root = Root { space, ty: "photo".parse().unwrap(), author: key.id(), nonce: [3; 16] };
+    let record = |change: Result<Change, _>| Record { ty: root.ty.clone(), nonce: None, change: change.unwrap() };
+    let (parents, payload) = (Heads::one(ChangeId([4; 32])), Payload::Inline("late".into()));
+    let late = record(Change::sign(&key, root.id(), parents, 0, Kind::Opaque, payload));
+    let purge = record(Change::purge(&key, &root));
+
+    let Placed::New(basis) = log.place(space, &purge, None).unwrap() else { panic!("a purge fits any log") };
+    log.append(space, &purge, &basis, None).unwrap();
+    log.store.log_sync_job().unwrap().run();
+    assert!(matches!(log.place(space, &late, None), Ok(Placed::Orphan)), "an unsaved purge covers nothing");
+    let end = log.end();
+    log.reveal(|_| end, (end, 0), |_, _| {}, &mut Default::default()).unwrap();
+    assert!([late, purge].iter().all(|record| matches!(log.place(space, record, None), Ok(Placed::Held))));
 }

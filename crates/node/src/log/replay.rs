@@ -35,8 +35,11 @@ pub(super) fn indexed_value(indexed: Offset, newest: &Logged) -> Vec<u8> {
 pub(crate) fn is_index_of_this_log(store: &instep_store::Store) -> bool {
     let stored = store.meta(INDEXED).ok().flatten().unwrap_or_default();
     let [_, start, id] = stored.as_chunks::<8>().0 else { return true };
-    let record = read_patiently(store, u64::from_le_bytes(*start)).next();
-    matches!(record, Some(Ok(Record { entry: Entry::Change(logged, _), .. })) if logged.id.0.starts_with(id))
+    match read_patiently(store, u64::from_le_bytes(*start)).next() {
+        Some(Ok(Record { entry: Entry::Change(logged, _), .. })) => logged.id.0.starts_with(id),
+        Some(Ok(Record { entry: Entry::Dead { .. }, .. })) => true,
+        _ => false,
+    }
 }
 
 /// The log's records from `from` on. One is given as damaged only if it stays so, however often it is read.
@@ -80,7 +83,7 @@ impl Log {
         let mut records = Vec::new();
         for record in read_patiently(&self.store, replay.next) {
             let record = record?;
-            let is_in_batch = matches!(&record.entry, Entry::Change(logged, _) if logged.ties.to_next);
+            let is_in_batch = record.entry.is_in_batch();
             let is_last = record.end >= stop || records.len() + 1 >= REPLAY_CHANGES && !is_in_batch;
             records.push(record);
             if is_last {

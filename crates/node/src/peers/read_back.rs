@@ -94,12 +94,16 @@ fn frame(
         while is_in_batch || next < range.end && batches.bytes < BATCH_BYTES {
             let Record { end, entry, .. } =
                 records.next().ok_or(Error::Invalid("the log has no record where a peer left off"))??;
-            (next, is_in_batch) = (end, matches!(&entry, Entry::Change(logged, _) if logged.ties.to_next));
+            (next, is_in_batch) = (end, entry.is_in_batch());
             match entry {
                 Entry::Change(logged, body) if is_needed(&logged) => {
                     batches.push(&logged, &record_of(&logged, body)?, logged.tag == BACKFILLED.0);
                 }
-                Entry::Change(..) | Entry::Note(_) => {}
+                // The follower has the deletions that this stream has passed, and no others.
+                Entry::Dead { reliance, .. } if !reliance.is_met(end) => {
+                    return Err(Error::Invalid("a peer lacks a deletion, and cannot read past what that covers"));
+                }
+                Entry::Change(..) | Entry::Note(_) | Entry::Dead { .. } => {}
                 Entry::Damaged => return Err(Error::Damaged("a record fails its checksum")),
             }
         }
@@ -156,6 +160,15 @@ impl Batches {
 }
 
 #[test]
+fn a_stream_passes_dead_records_only_after_their_deletion() {
+    let passes = |deletion_end| {
+        let entry = Entry::Dead { reliance: instep_rules::Reliance(deletion_end), is_in_batch: false };
+        frame([Ok(Record { offset: 10, end: 20, entry })].into_iter(), 10..20, 30, |_| true).is_ok()
+    };
+    assert_eq!([10, 30].map(passes), [true, false]);
+}
+
+#[test]
 fn a_backfilled_change_is_shipped_apart_as_a_remnant() {
     use instep_model::{Change, Heads, Kind, Payload, SecretKey, TreeId, TypeName};
     let record = |(offset, tag): (Offset, u64)| {
@@ -164,8 +177,20 @@ fn a_backfilled_change_is_shipped_apart_as_a_remnant() {
             Change::sign(&key, TreeId::default(), parents, offset, Kind::Opaque, Payload::Inline(Bytes::new()));
         let (change, ty, end) = (change.unwrap(), TypeName::members(), offset + 1);
         let (space, tree, root, tip, previous, ties) = Default::default();
-        let logged =
-            Logged { space, ty, tree, id: change.id(), root, tip, previous, end, tag, ties, has_large_payload: false };
+        let logged = Logged {
+            space,
+            ty,
+            tree,
+            id: change.id(),
+            root,
+            tip,
+            previous,
+            end,
+            tag,
+            ties,
+            has_large_payload: false,
+            is_extension: false,
+        };
         Ok(Record { offset, end, entry: Entry::Change(logged, change.into_body()) })
     };
     let parts = frame((0..).zip([0, BACKFILLED.0, 0]).map(record), 0..3, 3, |_| true).unwrap();

@@ -356,7 +356,7 @@ fn pack(
                 payloads.extend(record.large_payload(logged.space));
                 parcels.push((name, bytes, changes + 1, payloads));
             }
-            Entry::Change(..) | Entry::Note(_) => {}
+            Entry::Change(..) | Entry::Note(_) | Entry::Dead { .. } => {}
             Entry::Damaged if is_salvaged => {}
             Entry::Damaged => return Err(Error::Damaged("a record fails its checksum")),
         }

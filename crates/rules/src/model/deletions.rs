@@ -269,10 +269,8 @@ impl Model for Rule {
             Property::always("a follower has no child without its parent or the deletion", |_, world: &World| {
                 !world.follower.has[CHILD] || world.follower.has_all_before(CHILD)
             }),
-            // A flaw that another property shows has to be shown by that one.
-            Property::always("a position stands for each change or its deletion", |rule: &Rule, world: &World| {
-                let is_shown_otherwise = rule.has(Flaw::StreamSkipsSilently) || rule.has(Flaw::ReadersGetWhatIsLeft);
-                is_shown_otherwise || world.follower.has_all_before(world.follower.position)
+            Property::always("a position stands for each change or its deletion", |_, world: &World| {
+                world.follower.has_all_before(world.follower.position)
             }),
             Property::sometimes(
                 "all that is dead is removed, and the follower reads to the end",

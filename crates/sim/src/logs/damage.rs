@@ -54,7 +54,7 @@ enum Extent {
 fn change_in(record: &Record) -> Option<ChangeId> {
     match &record.entry {
         Entry::Change(logged, _) => Some(logged.id),
-        Entry::Note(_) | Entry::Damaged => None,
+        Entry::Note(_) | Entry::Dead { .. } | Entry::Damaged => None,
     }
 }
 

@@ -118,7 +118,9 @@ impl Store {
         let long_history = self.index.folder.long_history();
         let reader = Reading { mark, tag, floors: floors.clone(), began: visible, long_history, heads_since: None };
         let listing = Listing { most_changes: MOST_SEEKS.min(visible / SEEK_BYTES), ..Listing::default() };
-        let mut export = Export::new(reader, Some(listing));
+        let omissions = self.omissions();
+        let has_deletions = floors.keys().any(|space| omissions.may_cover(*space));
+        let mut export = Export::new(reader, (!has_deletions).then_some(listing));
         floors.into_keys().for_each(|space| export.add(self, space));
         export
     }
@@ -321,7 +323,7 @@ impl Export {
     }
 
     fn next_job(&mut self, store: &Store, reached: Offset, pace: Pace) -> Option<(Job, Ticket<Result<Pieces>>)> {
-        let (reader, log) = (self.reader.clone(), store.side.log.durable_part());
+        let (reader, log) = (self.reader.clone(), store.durable_log());
         match self.stage {
             Stage::Index => {
                 let (mut slices, mut trees) = (Vec::new(), 0);
@@ -339,13 +341,13 @@ impl Export {
             Stage::Listing => {
                 let Listing { lasts, mean_length, .. } = self.listing.as_mut().filter(|it| !it.lasts.is_empty())?;
                 let lasts = lasts.split_off(lasts.len().saturating_sub(JOB_RECORDS.div_ceil(1.max(*mean_length))));
-                Some(Job::new("list records", move || reader.list_histories(&log, &lasts)))
+                Some(Job::new("list records", move || reader.list_histories(&log.log, &lasts)))
             }
             Stage::Sorting => None,
             _ if !pace.reads_records => None,
             _ if !self.listed.is_empty() => {
                 let offsets: Vec<_> = self.listed.drain(..JOB_RECORDS.min(self.listed.len())).collect();
-                Some(Job::new("read records", move || reader.read_listed(&log, &offsets)))
+                Some(Job::new("read records", move || reader.read_listed(&log.log, &offsets)))
             }
             stage => {
                 let limit = if stage == Stage::Ending { self.end()? } else { reached.max(reader.began) };

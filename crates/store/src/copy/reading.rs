@@ -11,10 +11,11 @@ use instep_model::{
 
 use super::{ENTRIES, Item, LONG, Label, Mark, RECORDS, varint_bytes};
 use crate::{
-    Entry, Error, Offset, Result, RootRange, Stub, StubRange, Ties,
+    DurableLog, Entry, Error, Offset, Result, RootRange, Stub, StubRange, Ties,
     index::put_counted,
     log::{HEADER_BYTES, Log},
     record::{Address, CHANGE, Link, put_type},
+    scan::{Scanned, State},
 };
 
 /// About how long a piece is. With its last item it mostly stays within what a link reserves for a frame.
@@ -196,7 +197,14 @@ impl Reading {
     }
 
     /// Adds a record, if it is part of the copy. A space with no cut goes on beyond it.
-    fn put_record(&self, pieces: &mut Pieces, cuts: &BTreeMap<SpaceId, Offset>, at: (Offset, Offset), body: &[u8]) {
+    fn put_record(
+        &self,
+        pieces: &mut Pieces,
+        cuts: &BTreeMap<SpaceId, Offset>,
+        at: (Offset, Offset),
+        body: &[u8],
+        ties: Ties,
+    ) {
         let ((offset, origin), end) = (at, at.0 + (HEADER_BYTES + body.len()) as u64);
         let is_wanted = |Address { kind, space, .. }: &Address| {
             *kind == CHANGE
@@ -208,7 +216,7 @@ impl Reading {
             pieces.payloads.extend(Entry::decode(body, origin, offset, end));
         }
         let out = pieces.out(&[RECORDS]);
-        out.push(parts.kind);
+        out.push(ties.replace_in(parts.kind));
         put_varint(out, self.tag);
         out.extend_from_slice(parts.address);
         out.extend_from_slice(parts.change);
@@ -217,26 +225,34 @@ impl Reading {
             previous: parts.previous,
             address_bytes: 1 + varint_bytes(self.tag) + parts.address.len(),
             change_bytes: parts.change.len(),
-            starts_batch: !Ties::split(parts.kind).1.to_previous,
+            starts_batch: !ties.to_previous,
             has_large_payload: parts.has_large_payload,
         };
         label.encode(&mut pieces.labels);
     }
 
+    /// Reads single records. Those of spaces that have deletions are never listed, since only a scan mends their batches.
     pub fn read_listed(&self, log: &Log, offsets: &[Offset]) -> Result<Pieces> {
         let (mut pieces, log) = (Pieces::new(self.mark), log.view());
         for &offset in offsets {
-            let record = log.record(offset)?;
-            self.put_record(&mut pieces, &BTreeMap::new(), (offset, log.origin(offset)), &record[HEADER_BYTES..]);
+            let body = &log.record(offset)?[HEADER_BYTES..];
+            self.put_record(&mut pieces, &BTreeMap::new(), (offset, log.origin(offset)), body, Ties::split(body[0]).1);
         }
         Ok(pieces)
     }
 
     /// Reads the records that start in `range`. The end of one that starts earlier looks like damage, and is passed over.
-    pub fn read_range(&self, log: &Log, range: Range<Offset>, cuts: &BTreeMap<SpaceId, Offset>) -> Result<Pieces> {
-        let (mut pieces, mut records) = (Pieces::new(self.mark), log.view().near(range.end).records(range.start));
-        while let Some(record) = records.next()?.filter(|record| record.offset < range.end) {
-            record.body.inspect(|body| self.put_record(&mut pieces, cuts, (record.offset, record.origin), body));
+    pub fn read_range(
+        &self,
+        log: &DurableLog,
+        range: Range<Offset>,
+        cuts: &BTreeMap<SpaceId, Offset>,
+    ) -> Result<Pieces> {
+        let (mut pieces, mut records) = (Pieces::new(self.mark), log.scan(&range));
+        while let Some(Scanned { frame, state }) = records.next()?.filter(|it| it.frame.offset < range.end) {
+            if let State::Live { body, ties } = state {
+                self.put_record(&mut pieces, cuts, (frame.offset, frame.origin), body, ties);
+            }
         }
         Ok(pieces)
     }

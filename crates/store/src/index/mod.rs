@@ -98,6 +98,7 @@ pub enum Section {
     /// Written and removed in one commit, to make that longer.
     Padding = 9,
     Bearings = 10,
+    Deletion = 11,
 }
 
 impl Section {

@@ -151,6 +151,7 @@ impl<'a> View<'a> {
 }
 
 /// One step of a sequential read.
+#[derive(Clone, Copy)]
 pub struct Framed<'a> {
     pub offset: Offset,
     pub end: Offset,

@@ -20,7 +20,7 @@ use std::{
 
 use instep_disk::is_bad_sector;
 
-pub use frame::{BODY_BYTES, HEADER_BYTES, View, put_record};
+pub use frame::{BODY_BYTES, Framed, HEADER_BYTES, Records, View, put_record};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
 pub use spare::Spare;

@@ -55,13 +55,13 @@ fn build(from: &mut Store, to: &mut Store, mut meanwhile: impl FnMut(&mut Store,
     Ok(build.finish()?.unwrap())
 }
 
-fn copy(from: &mut Store, to: &mut Store) -> Result<()> {
+pub fn copy(from: &mut Store, to: &mut Store) -> Result<()> {
     let built = build(from, to, |_, _| {})?;
     to.install(built).map(drop)
 }
 
 #[track_caller]
-fn assert_alike(copy: &Store, original: &Store) {
+pub fn assert_alike(copy: &Store, original: &Store) {
     assert_eq!(copy.space_digest(SPACE), original.space_digest(SPACE));
     for (ty, summary) in original.types(SPACE) {
         let (stubs, originals) = (rooted_stubs(copy, ty), rooted_stubs(original, ty));

@@ -5,6 +5,7 @@ mod bulk;
 mod copying;
 mod crash;
 mod damage;
+mod deletions;
 mod entries;
 mod format;
 mod heads_runs;

@@ -1,0 +1,220 @@
+//! The deletions in a node's index: listing them, taking what they cover out of the index, and asking what is dead.
+//!
+//! The list is in `meta`, by where each deletion's record ends. All of it is also in memory, where readers on any thread share it.
+
+use std::{
+    ops::Range,
+    sync::{Arc, PoisonError, RwLock},
+};
+
+use foldhash::HashMap;
+use instep_model::{
+    Body, Change, Deletion, Root, SpaceId, TreeId, TypeName,
+    codec::{Malformed, Reader, put_varint},
+};
+use instep_rules::{Deletions, Listing, Subject};
+
+use crate::{
+    Entry, Error, Logged, Offset, Result, Store, Stub, Tip,
+    index::{Index, Section, TableId, last_number},
+    log::HEADER_BYTES,
+    record::{put_type, read_type},
+};
+
+/// The first byte of an entry in the list.
+const PURGE: u8 = 0;
+const CUTOFF: u8 = 1;
+const SPACE: u8 = 2;
+
+/// A saved deletion in a node's log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listed {
+    /// Its space.
+    pub space: SpaceId,
+    /// What it deletes there.
+    pub deletion: Deletion,
+    /// Where its record is.
+    pub record: Range<Offset>,
+}
+
+impl Listed {
+    /// The deletion that a logged change makes, if any.
+    fn of(logged: &Logged, body: &Body) -> Option<Self> {
+        let deletion = Deletion::of(logged.space, &logged.ty, logged.tree, body)?;
+        Some(Self { space: logged.space, deletion, record: logged.tip.last?..logged.end })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        match &self.deletion {
+            Deletion::Purge(tree) => out.extend([PURGE].iter().chain(&self.space.0).chain(&tree.0)),
+            Deletion::Cutoff { ty, end_ms } => {
+                out.push(CUTOFF);
+                put_type(&mut out, self.space, ty);
+                put_varint(&mut out, *end_ms);
+            }
+            Deletion::Space => out.extend([SPACE].iter().chain(&self.space.0)),
+        }
+        put_varint(&mut out, self.record.start);
+        out
+    }
+
+    fn decode(end: Offset, value: &[u8]) -> Result<Self, Malformed> {
+        let input = &mut Reader::new(value);
+        let (space, deletion) = match input.byte()? {
+            PURGE => (SpaceId(input.array()?), Deletion::Purge(TreeId(input.array()?))),
+            CUTOFF => {
+                let (space, ty) = read_type(input)?;
+                (space, Deletion::Cutoff { ty, end_ms: input.varint()? })
+            }
+            SPACE => (SpaceId(input.array()?), Deletion::Space),
+            _ => return Err(Malformed("unknown kind of deletion")),
+        };
+        Ok(Self { space, deletion, record: input.varint()?..end })
+    }
+
+    fn add_to(&self, spaces: &mut BySpace, commit: u64) {
+        let listing = Listing { start: self.record.start, end: self.record.end, commit };
+        spaces.entry(self.space).or_default().add(self.deletion.clone(), listing);
+    }
+}
+
+type BySpace = HashMap<SpaceId, Deletions>;
+
+/// The list in memory.
+#[derive(Debug, Clone, Default)]
+pub struct DeletionList {
+    /// `None` while there are none, so that most nodes take no lock.
+    committed: Option<Arc<RwLock<BySpace>>>,
+    /// Those of the commit that is being made, as they came and by space.
+    uncommitted: Vec<Listed>,
+    uncommitted_by_space: BySpace,
+}
+
+fn read_list(index: &Index, after: Offset) -> impl Iterator<Item = Result<Listed>> {
+    let entries = index.table(TableId::Meta).scan(&[Section::Deletion as u8], &Section::Deletion.key(after + 1));
+    entries.map(|key, value| Some(Listed::decode(last_number(key), value))).map(|listed| Ok(listed??))
+}
+
+impl DeletionList {
+    pub fn load(index: &Index) -> Result<Self> {
+        let mut list = Self { uncommitted: read_list(index, 0).collect::<Result<_>>()?, ..Self::default() };
+        list.commit(index.commits.end());
+        Ok(list)
+    }
+
+    /// Adds a deletion to the next commit.
+    fn put(&mut self, index: &mut Index, listed: Listed) {
+        index.put(TableId::Meta, &Section::Deletion.key(listed.record.end), Some(&listed.encode()));
+        listed.add_to(&mut self.uncommitted_by_space, u64::MAX);
+        self.uncommitted.push(listed);
+    }
+
+    /// Takes note that a commit has succeeded, which is durable once the commits are up to `mark`.
+    pub fn commit(&mut self, mark: u64) {
+        if !self.uncommitted.is_empty() {
+            let mut spaces = self.committed.get_or_insert_default().write().unwrap_or_else(PoisonError::into_inner);
+            for listed in &self.uncommitted {
+                listed.add_to(&mut spaces, mark);
+            }
+        }
+        self.rollback();
+    }
+
+    pub fn rollback(&mut self) {
+        self.uncommitted = Vec::new();
+        self.uncommitted_by_space.clear();
+    }
+
+    #[inline]
+    fn is_dead(&self, space: SpaceId, change: Subject<'_>) -> bool {
+        let covers = |spaces: &BySpace| spaces.get(&space).is_some_and(|deletions| deletions.is_dead(change));
+        self.committed.as_ref().is_some_and(|spaces| covers(&spaces.read().unwrap_or_else(PoisonError::into_inner)))
+            || !self.uncommitted.is_empty() && covers(&self.uncommitted_by_space)
+    }
+}
+
+/// The deletions that were durably indexed at one moment, under which a reader omits records. Any thread may use it.
+#[derive(Debug, Clone, Default)]
+pub struct Omissions {
+    spaces: Option<Arc<RwLock<BySpace>>>,
+    durable: u64,
+}
+
+impl Omissions {
+    pub fn are_none(&self) -> bool {
+        self.spaces.is_none()
+    }
+
+    /// Asks about the deletions of a space, if it has any.
+    fn ask<T>(&self, space: SpaceId, question: impl FnOnce(&Deletions) -> T) -> Option<T> {
+        self.spaces.as_ref()?.read().unwrap_or_else(PoisonError::into_inner).get(&space).map(question)
+    }
+
+    pub fn may_cover(&self, space: SpaceId) -> bool {
+        self.ask(space, |_| ()).is_some()
+    }
+
+    /// The deletion under which a change's record is omitted.
+    pub fn of(&self, logged: &Logged) -> Option<Listing> {
+        self.ask(logged.space, |deletions| deletions.omission(subject(logged), self.durable))?
+    }
+}
+
+fn subject(logged: &Logged) -> Subject<'_> {
+    let is_purge = logged.is_extension && logged.id == logged.tree.erased_head();
+    Subject { ty: &logged.ty, tree: logged.tree, is_purge }
+}
+
+impl Store {
+    /// Whether a deletion in the index covers a change to a tree of `ty`. Such a change counts as held.
+    #[inline]
+    pub fn is_dead(&self, space: SpaceId, ty: &TypeName, change: &Change) -> bool {
+        self.side.deletions.is_dead(space, Subject { ty, tree: change.tree(), is_purge: change.is_purge() })
+    }
+
+    #[inline]
+    pub(crate) fn is_record_dead(&self, logged: &Logged) -> bool {
+        self.side.deletions.is_dead(logged.space, subject(logged))
+    }
+
+    /// The deletions in the index whose records end after `offset`, in the log's order.
+    pub fn deletions_after(&self, offset: Offset) -> impl Iterator<Item = Result<Listed>> {
+        read_list(&self.index, offset)
+    }
+
+    pub(crate) fn omissions(&self) -> Omissions {
+        Omissions { spaces: self.side.deletions.committed.clone(), durable: self.synced() }
+    }
+
+    /// Lists the deletion that an extension makes, if any, and takes what that covers out of the index.
+    /// Returns whether it is a purge, which is then indexed too.
+    pub(crate) fn index_deletion(&mut self, logged: &Logged) -> Result<bool> {
+        let (log, start) = (self.side.log.view(), logged.tip.last.unwrap_or(0));
+        let entry = Entry::decode(&log.record(start)?[HEADER_BYTES..], log.origin(start), start, logged.end)?;
+        let Entry::Change(_, body) = entry else { return Err(Error::Damaged("a change's record holds a note")) };
+        let Some(listed) = Listed::of(logged, &body) else { return Ok(false) };
+        self.side.deletions.put(&mut self.index, listed);
+        if let Some(root) = body.purged_root() {
+            self.index_purge(logged, &root)?;
+            return Ok(true);
+        }
+        let is_dead = |ty| self.side.deletions.is_dead(logged.space, Subject { ty, ..subject(logged) });
+        let types = self.index.catalog.types(logged.space).filter(|(_, state)| is_dead(&state.ty));
+        for number in types.map(|(number, _)| number).collect::<Vec<_>>() {
+            self.index.remove_type(number);
+        }
+        Ok(false)
+    }
+
+    /// Makes a purge all of its tree's history.
+    fn index_purge(&mut self, logged: &Logged, root: &Root) -> Result<()> {
+        let (number, id) = (self.index.add_type(logged.space, &logged.ty), logged.tree);
+        let old = self.index.stub(number, id)?;
+        let held = Tip { last: logged.tip.last, heads: logged.tip.heads.clone(), length: 1, ..Tip::default() };
+        let created = old.as_ref().map_or(logged.end, |old| old.created);
+        let new = Stub { id, known: held.heads.clone(), held, pinned: false, created, changed: logged.end };
+        self.put_root(number, id, root, old.is_some())?;
+        self.index.put_stub(number, id, old.as_ref(), Some(new))
+    }
+}
