@@ -47,18 +47,24 @@ impl Imprint {
         }
     }
 
-    /// Call it once both of those writes are durable. It makes no fsync.
-    pub fn store(&self, ledger: &Ledger, store: &mut Store) -> Stored {
-        let bytes = instep_wire::encode(self);
-        let is_stale = Self::load(store).is_some_and(|last| !last.is_of_a_boot_of(ledger));
-        // On a full disk it waits in memory, with the other commits.
-        let stored = (store.put_meta(KEY, &bytes).and_then(|()| store.commit_written()))
-            .or_else(|_| store.put_meta(KEY, &bytes).and_then(|()| store.commit()));
-        if let Err(error) = &stored {
+    /// Commits it in memory, once both of those writes are durable. On a full disk it waits there with the other commits.
+    pub fn commit(&self, store: &mut Store) {
+        if let Err(error) = store.put_meta(KEY, &instep_wire::encode(self)).and_then(|()| store.commit()) {
             tracing::warn!(%error, "cannot note the ledger's progress in the index");
             store.rollback();
         }
-        Stored { needs_fsync: is_stale && stored.is_ok() }
+    }
+
+    /// The same at a start, which also hands it to the system.
+    pub fn write(&self, ledger: &Ledger, store: &mut Store) {
+        // The ledger may have forgotten the boot of the last one. A power cut that brought that back would look like a loss.
+        let is_stale = Self::load(store).is_some_and(|last| !last.is_of_a_boot_of(ledger));
+        if store.put_meta(KEY, &instep_wire::encode(self)).and_then(|()| store.commit_written()).is_err() {
+            self.commit(store);
+        }
+        if is_stale && let Err(error) = store.sync() {
+            tracing::warn!(%error, "cannot fsync the index");
+        }
     }
 
     pub fn contradicts(&self, ledger: &Ledger, file: &LedgerFile) -> bool {
@@ -78,10 +84,4 @@ impl Imprint {
         (ledger.confirmed, ledger.sealed_at, ledger.dropped) = (false, 0, self.dropped);
         ledger.start_over();
     }
-}
-
-/// What is left to do after [`Imprint::store`].
-pub(crate) struct Stored {
-    /// The ledger has forgotten the boot of the last imprint. A power cut that brought that back would look like a loss.
-    pub needs_fsync: bool,
 }

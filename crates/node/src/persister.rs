@@ -23,8 +23,6 @@ pub(crate) struct Persister {
     checkpoint: Option<Write>,
     /// The write that the outputs wait for.
     awaited: Option<Awaited>,
-    /// For the index, once nothing is held. Storing it writes all of the index's commits, and some may be held.
-    imprint: Option<Imprint>,
 }
 
 struct Write {
@@ -45,7 +43,7 @@ enum Awaited {
 impl Persister {
     /// For a `ledger` that has just been written to the `file`.
     pub fn new(file: LedgerFile, ledger: &Ledger) -> Self {
-        Self { file, durable: ledger.clone(), has_failed: false, checkpoint: None, awaited: None, imprint: None }
+        Self { file, durable: ledger.clone(), has_failed: false, checkpoint: None, awaited: None }
     }
 
     /// The ledger that a start would find, or a later one.
@@ -76,7 +74,7 @@ impl Persister {
     }
 
     /// Takes in the writes that have ended. After an error the node has to stop, and the outputs stay held.
-    pub fn collect(&mut self, ledger: &Ledger, store: &mut Store, ready: &mut Ready) -> Result<(), Error> {
+    pub fn collect(&mut self, store: &mut Store, ready: &mut Ready) -> Result<(), Error> {
         if let Some(outcome) = self.checkpoint.as_ref().and_then(|write| write.ticket.take()) {
             let write = self.checkpoint.take().expect("its ticket has just been read");
             self.note_outcome(write, &outcome);
@@ -92,7 +90,10 @@ impl Persister {
                 self.checkpoint = None;
                 self.note_outcome(*write, &outcome);
                 match outcome {
-                    Ok(()) => self.imprint = Some(imprint),
+                    Ok(()) => {
+                        imprint.commit(store);
+                        ready.start_all(store.sync_job());
+                    }
                     Err(error) if persist == Persist::Required => return Err(Error::Ledger(error)),
                     Err(error) => tracing::warn!(%error, "cannot write the ledger yet"),
                 }
@@ -107,12 +108,6 @@ impl Persister {
             },
         }
         ready.end_write();
-        if !ready.is_held()
-            && let Some(imprint) = self.imprint.take()
-            && imprint.store(ledger, store).needs_fsync
-        {
-            ready.start_all(store.sync_job());
-        }
         Ok(())
     }
 

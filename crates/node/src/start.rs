@@ -132,12 +132,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
     ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
     shared.birthmark.renew(shared.boot());
     catch_up_index(&mut shared, &mut ledger_file, damaged || is_index_foreign)?;
-    let store = &mut shared.log.store;
-    if Imprint::of(&shared.ledger, &ledger_file).store(&shared.ledger, store).needs_fsync
-        && let Err(error) = store.sync()
-    {
-        tracing::warn!(%error, "cannot fsync the index");
-    }
+    Imprint::of(&shared.ledger, &ledger_file).write(&shared.ledger, &mut shared.log.store);
     let persister = Persister::new(ledger_file, &shared.ledger);
     Ok((shared, persister))
 }

@@ -190,8 +190,8 @@ impl Saver {
     }
 
     fn collect_writes(&mut self) {
-        let Shared { ledger, log, ready, fatal, .. } = &mut self.shared;
-        if let Err(error) = self.persister.collect(ledger, &mut log.store, ready) {
+        let Shared { log, ready, fatal, .. } = &mut self.shared;
+        if let Err(error) = self.persister.collect(&mut log.store, ready) {
             *fatal = Some(error);
         }
     }
@@ -381,7 +381,7 @@ impl Saver {
         self.checkpoint();
         let (ledger, file) = (&self.shared.ledger, self.persister.file());
         file.save(ledger).map_err(Error::Ledger)?;
-        Imprint::of(ledger, file).store(ledger, &mut self.shared.log.store);
+        Imprint::of(ledger, file).commit(&mut self.shared.log.store);
         Ok(self.shared.log.store.sync()?)
     }
 
