@@ -296,6 +296,20 @@ pub struct Object {
     pub value: JsonText,
     /// The conflicts at `held_heads`, in order of path.
     pub conflicts: Vec<Conflict>,
+    /// True if a `fetch` could reach no node, so that a later version may be saved. Otherwise it is left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
+}
+
+/// An object that has been pinned.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Pinned {
+    /// Its id, type, state and heads.
+    #[serde(flatten)]
+    pub entry: Entry,
+    /// True if it is `present`, but no node has said in time that this is its latest version. Otherwise it is left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
@@ -354,6 +368,7 @@ impl From<device::Object> for Object {
             deleted: object.deleted,
             value: JsonText(object.value.to_string()),
             conflicts: object.conflicts.into_iter().map(Conflict::from).collect(),
+            unchecked: object.unchecked,
         }
     }
 }

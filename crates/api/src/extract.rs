@@ -9,7 +9,7 @@ use std::{
 };
 
 use axum::{extract::FromRequestParts, http::request::Parts};
-use instep_device::{ChangeId, Heads, Space, SpaceId, TreeId};
+use instep_device::{ChangeId, Heads, Inquiry, Space, SpaceId, TreeId};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
@@ -155,6 +155,17 @@ impl Joined {
             self.call(work).await
         };
         self.api.stopping.run_until_cancelled(waiting).await.ok_or(instep_device::Error::Closed)?
+    }
+
+    /// Asks the cluster about one object, and waits for what `then` makes of that.
+    pub async fn inquire<T: Send + 'static>(
+        &self,
+        object: TreeId,
+        timeout: Duration,
+        then: fn(&Inquiry, Duration) -> instep_device::Result<T>,
+    ) -> Result<T> {
+        let inquiry = self.call(move |space| Ok(space.inquire(object, timeout)?)).await?;
+        self.wait_in_slices(timeout, move |_, slice| then(&inquiry, slice)).await
     }
 
     /// [`Joined::wait`] for what loses nothing by being asked again. It gives up its thread every [`WAIT_SLICE`], so

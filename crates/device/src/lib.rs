@@ -32,6 +32,7 @@ mod device;
 mod driver;
 mod error;
 mod events;
+mod fetch;
 mod folder;
 mod key;
 #[doc(hidden)]
@@ -43,6 +44,8 @@ mod write;
 pub use device::{Device, Observer, Options, repair, verify};
 pub use error::{Error, Result};
 pub use events::{Event, EventCursor, SyncId};
+#[doc(hidden)]
+pub use fetch::Inquiry;
 pub use instep_disk::close_inherited_locks;
 pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,

@@ -11,8 +11,8 @@ use instep_model::{ChangeId, Digest, Heads, Selection, SpaceId, TreeId, TypeName
 use instep_replica::{Filter, Replica, SaveState, Target};
 
 use crate::{
-    ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query,
-    RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
+    ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Inquiry, Object, Page,
+    PayloadReader, Query, RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
     batch::{Batch, Closed},
     driver::{Driver, Effect, Topic},
 };
@@ -21,6 +21,8 @@ use crate::{
 const LIST_STEP: usize = 1024;
 /// How often a `sync` looks whether it is still wanted.
 const WANTED_POLL: Duration = Duration::from_secs(1);
+/// How long a `pin` waits to hear whether an unknown object exists.
+const PIN_PATIENCE: Duration = Duration::from_secs(10);
 /// The most that are looked up.
 const LOOK_UP_STEP: usize = 128;
 
@@ -74,8 +76,18 @@ impl Space {
     }
 
     /// Keeps one object of a skipped type, read-only, and keeps it current.
+    ///
+    /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`] means that it
+    /// was not saved before the call, and [`Error::NotHeld`] that no node could be asked.
     pub fn pin(&self, object: TreeId) -> Result<()> {
-        self.driver.set(|replica, now| replica.pin(self.id, object, true, now))
+        let pin = || self.driver.set(|replica, now| replica.pin(self.id, object, true, now));
+        match pin() {
+            Err(Error::NotFound(_) | Error::NotHeld(_)) => {
+                self.inquire(object, PIN_PATIENCE)?.find(Duration::MAX)?;
+                pin()
+            }
+            outcome => outcome,
+        }
     }
 
     /// Stops keeping a pinned object.
@@ -83,40 +95,19 @@ impl Space {
         self.driver.set(|replica, now| replica.pin(self.id, object, false, now))
     }
 
-    /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned, also
-    /// after a time-out.
+    /// Gets an object ahead of all other content, and waits until it is present with all that was saved before the call.
+    /// One of a skipped type is pinned, also after a time-out.
+    ///
+    /// If no node can be reached, an object that is present comes as it is held, with [`Object::unchecked`] set. One that
+    /// the device does not know is then [`Error::NotHeld`].
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
-        let started = Instant::now();
-        let mut state = self.entry_now(object)?.state;
-        if state == State::Skipped || self.driver.read(|replica| replica.has_unconfirmed_pin(self.id, object))? {
-            self.pin(object)?;
-        }
-        loop {
-            if state != State::Present {
-                self.wait_present(object, started, timeout)?;
-            }
-            // Reading takes several steps, so the object may have moved on, or been dropped.
-            let read = self.get(object)?;
-            state = read.entry.state;
-            if state == State::Present {
-                return Ok(read);
-            }
-        }
+        self.inquire(object, timeout)?.fetch(Duration::MAX)
     }
 
-    fn wait_present(&self, object: TreeId, started: Instant, timeout: Duration) -> Result<()> {
-        while let Some(wait) = self.driver.update(|core, now| match core.replica.entry(self.id, object)?.state {
-            State::Present => Ok(None),
-            State::Skipped => Err(Error::NotHeld("the object was unpinned or deselected while being fetched".into())),
-            State::Pending if started.elapsed() > timeout => Err(Error::TimedOut),
-            State::Pending => {
-                core.replica.want(self.id, object, now)?;
-                Ok(Some(core.waiters.begin(Topic::Changed(object))))
-            }
-        })? {
-            self.driver.finish(wait, timeout.saturating_sub(started.elapsed()))?;
-        }
-        Ok(())
+    /// Begins [`Space::fetch`], or a part of it, for a server.
+    #[doc(hidden)]
+    pub fn inquire(&self, object: TreeId, timeout: Duration) -> Result<Inquiry> {
+        Inquiry::begin(self.driver.clone(), self.id, object, timeout)
     }
 }
 

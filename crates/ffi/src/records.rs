@@ -198,6 +198,9 @@ pub struct ObjectView {
     pub json: String,
     /// The conflicts at the held heads, in order of path.
     pub conflicts: Vec<Conflict>,
+    /// Set by a `fetch` that could reach no node. This is then what the device held, and a later version may be saved.
+    #[uniffi(default = false)]
+    pub unchecked: bool,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
@@ -237,7 +240,8 @@ impl From<device::Conflict> for Conflict {
 impl From<device::Object> for ObjectView {
     fn from(object: device::Object) -> Self {
         let conflicts = object.conflicts.into_iter().map(Conflict::from).collect();
-        Self { entry: object.entry.into(), deleted: object.deleted, json: object.value.to_string(), conflicts }
+        let json = object.value.to_string();
+        Self { entry: object.entry.into(), deleted: object.deleted, json, conflicts, unchecked: object.unchecked }
     }
 }
 

@@ -139,7 +139,8 @@ impl Space {
         Ok(self.0.bytes(id.parse()?)?.map(|reader| PayloadReader::new(reader, &self.1)))
     }
 
-    /// Keeps one object of a skipped type, read-only, and keeps it current.
+    /// Keeps one object of a skipped type, read-only, and keeps it current. If the device does not know the object, it
+    /// first asks a node, for up to 10 s.
     pub fn pin(&self, id: &str) -> Result<()> {
         Ok(self.0.pin(id.parse()?)?)
     }
@@ -149,7 +150,8 @@ impl Space {
         Ok(self.0.unpin(id.parse()?)?)
     }
 
-    /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned.
+    /// Gets an object ahead of all other content, and waits until it is present with all that was saved before the call.
+    /// One of a skipped type is pinned. If no node can be reached, a present object comes as it is held, with `unchecked` set.
     pub fn fetch(&self, id: &str, timeout: Duration) -> Result<ObjectView> {
         Ok(self.0.fetch(id.parse()?, timeout)?.into())
     }

@@ -107,6 +107,11 @@ pub enum Event {
         /// The call.
         token: SyncToken,
     },
+    /// The [`Passage`](crate::Passage) of a barrier may have changed.
+    Barrier {
+        /// The space.
+        space: SpaceId,
+    },
     /// A space has been left durably, and its large payloads are removed.
     Left {
         /// The space.

@@ -51,6 +51,7 @@ pub use problem::Problem;
 pub use replica::Replica;
 pub use snapshot::Snapshot;
 pub use stream::{HEADS_JOB, PREPARE_JOB};
+pub use syncs::{Barrier, Passage};
 pub use verify::verify;
 pub use view::{
     ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refusal, Refused, SaveState, Side,

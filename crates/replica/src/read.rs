@@ -210,7 +210,7 @@ impl Replica {
     /// brief; the merging is done in between. If `lend` does not, this fails.
     pub fn object_on_loan(lend: Lend<'_>, space: SpaceId, object: TreeId) -> Result<Object> {
         let (entry, (Merged { value, deleted, .. }, conflicts)) = value::read_with_conflicts(lend, space, object)?;
-        Ok(Object { entry, deleted, value, conflicts })
+        Ok(Object { entry, deleted, value, conflicts, unchecked: false })
     }
 
     /// Does a bounded part of the work that [`Replica::history`] would for a long one, and says how much is left.

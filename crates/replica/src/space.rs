@@ -199,6 +199,7 @@ impl Space {
         self.forget_confirmed(core);
         self.reclaim_payloads(core);
         self.tell_untold(core);
+        self.report_barriers(core);
         self.report_progress(core);
     }
 

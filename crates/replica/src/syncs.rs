@@ -1,6 +1,7 @@
-//! Whatever waits for a read barrier: calls of `sync`, and saved changes that the index has not been seen to cover.
+//! Whatever waits for a read barrier: calls of `sync`, `fetch` and `pin`, and saved changes that the index has not been seen to cover.
 
 mod aftermath;
+mod barriers;
 mod last_step;
 #[cfg(test)]
 mod tests;
@@ -13,8 +14,10 @@ use std::{
 use instep_model::{Heads, TreeId, TypeName};
 use instep_wire::{Goal, Now, Opening, ToNode, TreeRef};
 
+pub use self::barriers::{Barrier, Passage};
 use self::{
     aftermath::Aftermath,
+    barriers::Barriers,
     last_step::{LastStep, Look},
 };
 use crate::{
@@ -75,6 +78,7 @@ pub(crate) struct Syncs {
     /// Whether the feed should be moved on, to writes that have been saved since its barrier.
     is_hurried: bool,
     pub aftermath: Aftermath,
+    barriers: Barriers,
     /// Saved changes that are still queued, and when the first of them was saved.
     saved: VecDeque<Seq>,
     saved_at: Now,
@@ -271,7 +275,8 @@ impl Space {
             (syncs.saved_at, is_covering) = (core.clock.now, overdue);
             core.clock.wake(syncs.saved_at + ECHO_PATIENCE);
         }
-        if !std::mem::take(&mut syncs.is_hurried) && !is_called && !is_covering && !is_paused {
+        let is_wanted = is_called || syncs.barriers.need_more_than(syncs.token);
+        if !std::mem::take(&mut syncs.is_hurried) && !is_wanted && !is_covering && !is_paused {
             return;
         }
         syncs.token += 1;

@@ -80,6 +80,9 @@ pub struct Object {
     pub value: instep_model::Json,
     /// The conflicts at the held heads, in order of path. A deleted object has none.
     pub conflicts: Vec<Conflict>,
+    /// Set by a `fetch` that could reach no node. This is then what the device held, and a later version may be saved.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.

@@ -9,7 +9,7 @@ use instep_replica::{
 };
 use rand::{Rng, RngCore};
 
-use crate::{Host, Link, World, machine::Kind, secs};
+use crate::{Host, Link, World, fetches::FetchCall, machine::Kind, secs};
 
 /// One device in one space.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,7 @@ pub(crate) struct App {
     told: Option<BTreeSet<TreeId>>,
     /// Calls of `sync` that have not ended.
     syncs: BTreeMap<SyncToken, SyncCall>,
+    pub(crate) fetches: Vec<FetchCall>,
     /// How many changes were saved at the latest `sync` that has ended. No crash may take their heads away.
     pub(crate) synced: usize,
 }
@@ -367,6 +368,7 @@ impl World {
                     self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
                 }
             }
+            Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
             Event::StorageFailed { .. } => {
                 // Writes that were not yet durable have failed. A crash may still bring them back.
                 self.apps

@@ -315,24 +315,28 @@ impl World {
 
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
     pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
+        let selection = self.apps[&tablet].selection();
+        for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
+            if !content || selection.is_some_and(|types| types.contains(&tree.ty)) {
+                self.check_object_has_saved(tablet, *id, count, content);
+            }
+        }
+    }
+
+    /// [`World::check_has_saved`], for one object.
+    pub(crate) fn check_object_has_saved(&self, tablet: Tablet, object: TreeId, count: usize, content: bool) {
         if count == 0 || self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
             return;
         }
-        let selection = self.apps[&tablet].selection();
-        for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
-            if content && !selection.is_some_and(|types| types.contains(&tree.ty)) {
-                continue;
-            }
-            let entry = self.replica(tablet).entry(tablet.space, *id);
-            let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
-            let covered = self.record.history(*id, heads.unwrap_or_default());
-            let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
-            let missed = tree.changes.iter().filter(is_due).find(|id| !covered.contains(id));
-            assert!(
-                missed.is_none(),
-                "{} lacks {missed:?}, which was saved before a sync that has ended: {entry:?}",
-                self.name(tablet)
-            );
-        }
+        let entry = self.replica(tablet).entry(tablet.space, object);
+        let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
+        let covered = self.record.history(object, heads.unwrap_or_default());
+        let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
+        let missed = self.record.trees[&object].changes.iter().filter(is_due).find(|id| !covered.contains(id));
+        assert!(
+            missed.is_none(),
+            "{} lacks {missed:?}, which was saved before a sync or fetch that has ended: {entry:?}",
+            self.name(tablet)
+        );
     }
 }

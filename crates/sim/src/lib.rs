@@ -10,6 +10,7 @@ mod batches;
 mod checks;
 mod durability;
 mod faults;
+mod fetches;
 mod logs;
 mod machine;
 mod network;

@@ -142,7 +142,8 @@ pub async fn get_object(space: Joined, Path(path): Path<ObjectPath>) -> Result<J
     space.call(move |space| Ok(Json(space.get(path.object)?.into()))).await
 }
 
-/// Gets an object ahead of all other content, and waits for it. One of a skipped type is pinned.
+/// Gets an object ahead of all other content, and waits until it has all that was saved before the call. One of a skipped
+/// type is pinned. If no node can be reached, a present object comes as it is held, with `unchecked` set.
 #[utoipa::path(
     post, path = "/v1/spaces/{space}/objects/{object}/fetch", tag = "objects", params(SpacePath, ObjectPath, Patience),
     responses((status = 200, description = "The object", body = bodies::Object)),
@@ -152,7 +153,7 @@ pub async fn fetch_object(
     Path(path): Path<ObjectPath>,
     Query(patience): Query<Patience>,
 ) -> Result<Json<bodies::Object>> {
-    let object = space.wait_in_slices(patience.timeout(), move |space, left| space.fetch(path.object, left)).await?;
+    let object = space.inquire(path.object, patience.timeout(), device::Inquiry::fetch).await?;
     Ok(Json(object.into()))
 }
 
@@ -164,13 +165,36 @@ pub struct Prefix {
     prefix: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Asking {
+    /// Whether to ask a node, for up to `timeout_ms`, before saying that no object has the prefix.
+    #[serde(default)]
+    ask: bool,
+}
+
 /// The id of the one object that starts with a prefix.
 #[utoipa::path(
-    get, path = "/v1/spaces/{space}/object-id", tag = "objects", params(SpacePath, Prefix),
+    get, path = "/v1/spaces/{space}/object-id", tag = "objects", params(SpacePath, Prefix, Asking, Patience),
     responses((status = 200, description = "The id", body = Resolved)),
 )]
-pub async fn resolve_object(space: Joined, Query(Prefix { prefix }): Query<Prefix>) -> Result<Json<Resolved>> {
-    space.call(move |space| Ok(Json(Resolved { id: space.resolve(&prefix)?.to_string() }))).await
+pub async fn resolve_object(
+    space: Joined,
+    Query(Prefix { prefix }): Query<Prefix>,
+    Query(Asking { ask }): Query<Asking>,
+    Query(patience): Query<Patience>,
+) -> Result<Json<Resolved>> {
+    let resolve = move |space: device::Space| Ok(Json(Resolved { id: space.resolve(&prefix)?.to_string() }));
+    match space.call(resolve.clone()).await {
+        Err(absent) if ask && matches!(absent.error, Code::NotFound | Code::NotHeld) => {
+            // No object has this id, so the barrier is for all types.
+            if !space.inquire(TreeId::default(), patience.timeout(), device::Inquiry::check).await? {
+                return Err(Code::NotHeld.because("no id starts so here, and no node can be asked whether one does"));
+            }
+            space.call(resolve).await
+        }
+        outcome => outcome,
+    }
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,6 +1,6 @@
 //! Routes that write. Each answers once the write is fsynced, or on request once it is saved.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::{
     Json,
@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     ApiError, Code,
-    bodies::{Batch, BatchWrite, BatchWritten, Entry, Type, Written},
+    bodies::{Batch, BatchWrite, BatchWritten, Entry, Pinned, Type, Written},
     error::{Result, once_done},
     extract::{ChangePath, Joined, ObjectPath, Path, Patience, Query, SpacePath, heads},
     limits,
@@ -265,18 +265,32 @@ fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
 }
 
 /// Keeps one object of a skipped type, read-only, and keeps it current. Its content arrives in the background.
+///
+/// Before it says that the object does not exist, or that it is present, it asks a node, for up to `timeout_ms`.
 #[utoipa::path(
-    put, path = "/v1/spaces/{space}/objects/{object}/pin", tag = "objects", params(SpacePath, ObjectPath),
-    responses((status = 200, description = "The object now", body = Entry)),
+    put, path = "/v1/spaces/{space}/objects/{object}/pin", tag = "objects", params(SpacePath, ObjectPath, Patience),
+    responses((status = 200, description = "The object now", body = Pinned)),
 )]
-pub async fn pin(space: Joined, Path(ObjectPath { object }): Path<ObjectPath>) -> Result<Json<Entry>> {
-    let pin = move |space: device::Space| {
-        // One that is pinned already can be missing from the index, and nothing changes then.
-        space.entry(object)?;
-        space.pin(object)?;
-        once_done(space.entry(object).map(Entry::from))
-    };
-    space.call(pin).await
+pub async fn pin(
+    space: Joined,
+    Path(ObjectPath { object }): Path<ObjectPath>,
+    Query(patience): Query<Patience>,
+) -> Result<Json<Pinned>> {
+    let began = Instant::now();
+    // One that is pinned already can be missing from the index, and nothing changes then.
+    if space.call(move |space| Ok(space.entry(object)?)).await.is_err() {
+        space.inquire(object, patience.timeout(), device::Inquiry::find).await?;
+    }
+    let read = move |space: device::Space| once_done(space.entry(object).map(Entry::from));
+    let Json(entry) = space.call(move |space| space.pin(object).map(|()| read(space))?).await?;
+    if entry.state != device::State::Present {
+        return Ok(Json(Pinned { entry, unchecked: false }));
+    }
+    // The pin is made, so nothing that comes of asking is a failure.
+    let left = patience.timeout().saturating_sub(began.elapsed());
+    let is_checked = space.inquire(object, left, device::Inquiry::check).await.unwrap_or(false);
+    let Json(entry) = space.call(read).await?;
+    Ok(Json(Pinned { unchecked: !is_checked && entry.state == device::State::Present, entry }))
 }
 
 /// Stops keeping a pinned object.

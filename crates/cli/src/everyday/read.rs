@@ -1,12 +1,16 @@
 //! `instep get` and `instep pin`.
 
-use std::{io, path::PathBuf, time::Duration};
+use std::{
+    io,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{Content, Entry, Object, Opaque, State},
+    bodies::{Content, Entry, Object, Opaque, Pinned, Resolved, State},
 };
 use instep_device::{Json, TreeId};
 use ureq::http::Method;
@@ -110,19 +114,42 @@ pub struct Pin {
     /// Stop keeping it
     #[arg(long)]
     remove: bool,
-    /// How long to wait for its content. It stays pinned after that; 0 does not wait
+    /// How long to wait for its latest version. It stays pinned after that; 0 does not wait
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = parse_timeout)]
     timeout: Duration,
 }
 
 impl Action for Pin {
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let id = space.object(&self.object)?;
-        let method = if self.remove { Method::DELETE } else { Method::PUT };
-        let mut entry: Entry = space.client.call(space.request(method, &format!("/objects/{id}/pin")))?;
-        if !self.remove && !self.timeout.is_zero() {
-            entry = fetch(space, id, self.timeout)?.entry;
+        if self.remove {
+            let id = space.object(&self.object)?;
+            let entry: Entry = space.client.call(space.request(Method::DELETE, &format!("/objects/{id}/pin")))?;
+            return format.print(&entry, format_args!("{id} {}", entry.state.as_str()));
         }
-        format.print(&entry, format_args!("{id} {}", entry.state.as_str()))
+        let began = Instant::now();
+        let left = || self.timeout.saturating_sub(began.elapsed());
+        let id = self.find(space)?;
+        let pin = space.request(Method::PUT, &format!("/objects/{id}/pin")).query("timeout_ms", left().as_millis());
+        let mut pinned: Pinned = space.client.call(pin)?;
+        if !self.timeout.is_zero() && (pinned.unchecked || pinned.entry.state != State::Present) {
+            let Object { entry, unchecked, .. } = fetch(space, id, left())?;
+            pinned = Pinned { entry, unchecked };
+        }
+        if pinned.unchecked {
+            note("no node was asked or reached, so a later version may be saved");
+        }
+        format.print(&pinned, format_args!("{id} {}", pinned.entry.state.as_str()))
+    }
+}
+
+impl Pin {
+    /// [`Space::object`], which asks a node about a prefix that the device does not know.
+    fn find(&self, space: &Space) -> Result<TreeId> {
+        if let Ok(id) = self.object.parse() {
+            return Ok(id);
+        }
+        let request = space.get("/object-id").query("prefix", self.object.to_lowercase()).query("ask", true);
+        let resolved: Resolved = space.client.call(request.query("timeout_ms", self.timeout.as_millis()))?;
+        Ok(resolved.id.parse()?)
     }
 }

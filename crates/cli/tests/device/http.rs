@@ -52,6 +52,39 @@ fn an_object_is_written_merged_listed_and_deleted() {
 }
 
 #[test]
+fn fetch_and_pin_ask_the_cluster_about_a_photo_that_was_saved_a_moment_ago() {
+    let cluster = Cluster::start();
+    let (office, tablet) = (cluster.device("office", "photo").serve(), cluster.device("tablet", "order"));
+    let api = tablet.serve();
+    api.call("POST /sync").json(200);
+    let save = || office.patch("/objects?type=photo&wait=saved", "{}").0;
+    for _ in 0..3 {
+        let id = save();
+        let fetched = api.call(&format!("POST /objects/{id}/fetch")).json(200);
+        assert_eq!([&fetched["state"], &fetched["unchecked"]], [&json!("present"), &Value::Null]);
+        let (_, edit) = office.patch(&format!("/objects/{id}/changes?wait=saved"), r#"{"cropped": true}"#);
+        assert_eq!(api.call(&format!("PUT /objects/{id}/pin")).json(200)["heads"], json!([edit]));
+        api.call(&format!("PUT /objects/{}/pin", save())).json(200);
+        assert_eq!(tablet.run(&format!("pin {} --json", &save()[..12])).json()["state"], "present");
+    }
+    api.call(&format!("POST /objects/{}/fetch", "7".repeat(64))).fails(404, "not_found");
+}
+
+#[test]
+fn offline_fetch_and_pin_say_that_they_could_not_ask() {
+    let cluster = Cluster::offline();
+    let tablet = cluster.device("tablet", "order");
+    let api = tablet.serve();
+    let (id, unknown) = (api.patch("/objects?type=order", "{}").0, "7".repeat(64));
+    for route in ["POST /objects/ID/fetch", "PUT /objects/ID/pin"] {
+        let answer = api.call(&route.replace("ID", &id)).json(200);
+        assert_eq!([&answer["state"], &answer["unchecked"]], [&json!("present"), &json!(true)]);
+        api.call(&route.replace("ID", &unknown)).fails(409, "not_held");
+    }
+    assert_eq!(tablet.run(&format!("pin {id} --json")).json()["unchecked"], true);
+}
+
+#[test]
 fn a_url_has_room_for_as_many_parents_as_the_manual_says() {
     let cluster = Cluster::offline();
     let api = cluster.device("tablet", "order").serve();

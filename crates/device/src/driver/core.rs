@@ -47,6 +47,10 @@ impl Core {
         }
     }
 
+    pub(crate) fn is_offline(&self) -> bool {
+        self.links.is_offline()
+    }
+
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
         let status = self.replica.status(space, now)?;
         let failure = self.links.failure(status.problem.as_ref());

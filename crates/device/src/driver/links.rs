@@ -64,6 +64,10 @@ impl Links {
         (links, received)
     }
 
+    pub(super) fn is_offline(&self) -> bool {
+        self.is_offline
+    }
+
     /// Returns whether the device was offline.
     pub(super) fn go_online(&mut self) -> bool {
         std::mem::take(&mut self.is_offline)

@@ -27,7 +27,7 @@ pub(crate) enum Topic {
     Synced(SpaceId, SyncId),
     /// The space's disk is freed.
     Left(SpaceId),
-    /// The object's heads or content change.
+    /// The object's heads or content change, or a barrier moves.
     Changed(TreeId),
 }
 
@@ -146,6 +146,11 @@ impl Waiters {
             Told::Synced { space, token } => {
                 self.publish(space, Event::Synced { sync: SyncId(token.0) });
                 self.end(Topic::Synced(space, SyncId(token.0)), || Ok(()));
+            }
+            Told::Barrier { .. } => {
+                for object in Vec::from_iter(self.awaited_objects()) {
+                    self.end(Topic::Changed(object), || Ok(()));
+                }
             }
             Told::Left { space } => self.end(Topic::Left(space), || Ok(())),
             Told::SyncDenied { space, token, reason } => {

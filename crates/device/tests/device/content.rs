@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_device::{Content, Error, Event, Kind, Selection, State, verify};
+use instep_device::{Content, Device, Error, Event, Kind, Options, Selection, State, TreeId, Written, verify};
 
 use crate::site::*;
 
@@ -118,4 +118,50 @@ fn narrowing_ends_a_fetch_that_waits() {
         }
         assert!(matches!(fetch.join().unwrap(), Err(Error::NotHeld(_))));
     });
+}
+
+#[test]
+fn fetch_and_pin_find_what_is_saved_although_the_beat_has_not_brought_it() {
+    let site = Site::start();
+    let (_, office) = site.open("office", Selection::All);
+    let options = Options { beat: Some(Duration::from_secs(3600)), ..Options::default() };
+    let device = Device::open_with(site.folder("tablet"), options).unwrap();
+    let tablet = device.join(site.space, only(["note"])).unwrap();
+    tablet.sync(WAIT).unwrap();
+    let saved = |written: Written| office.wait_saved(&written, WAIT).map(|()| written.id).unwrap();
+
+    let photo = saved(office.create("photo", numbered(0)).unwrap());
+    for n in 0..10 {
+        let fetched = tablet.fetch(photo, WAIT).unwrap();
+        assert_eq!((fetched.value["n"] == n, fetched.unchecked), (true, false), "{fetched:?}");
+        saved(office.change(photo, numbered(n + 1)).unwrap());
+    }
+    let other = saved(office.create("plan", numbered(0)).unwrap());
+    tablet.pin(other).unwrap();
+    assert!(tablet.entry(other).unwrap().pinned);
+    assert!(matches!(tablet.fetch(TreeId([7; 32]), WAIT), Err(Error::NotFound(_))));
+    assert!(matches!(tablet.pin(TreeId([7; 32])), Err(Error::NotFound(_))));
+}
+
+#[test]
+fn without_a_node_fetch_gives_what_is_held_as_unchecked_and_denies_nothing() {
+    let mut site = Site::start();
+    let (device, tablet) = site.open("tablet", only(["note"]));
+    let note = tablet.create("note", numbered(7)).unwrap().id;
+    tablet.sync(WAIT).unwrap();
+    device.close().unwrap();
+    (0..3).for_each(|node| site.cluster.stop(node));
+
+    for options in [Options::default(), offline(), Options { read_only: true, ..Options::default() }] {
+        let device = Device::open_with(site.folder("tablet"), options).unwrap();
+        let tablet = device.space(site.space).unwrap();
+        // It is the lack of a node that ends the long wait.
+        for timeout in [Duration::ZERO, Duration::MAX] {
+            let fetched = tablet.fetch(note, timeout).unwrap();
+            assert!(fetched.unchecked && fetched.value["n"] == 7, "{fetched:?}");
+            assert!(matches!(tablet.fetch(TreeId([7; 32]), timeout), Err(Error::NotHeld(_))));
+        }
+        assert!(matches!(tablet.pin(TreeId([7; 32])), Err(Error::NotHeld(_) | Error::ReadOnly)));
+        device.close().unwrap();
+    }
 }

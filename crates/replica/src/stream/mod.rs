@@ -203,6 +203,17 @@ impl Session {
         self.requests.remove(&request)
     }
 
+    /// The highest token for whose barrier the index has a type's heads, or else 0.
+    pub fn passed_by(&self, ty: &TypeName) -> u64 {
+        let covered = self.beat.map_or(0, |(covered, _)| covered);
+        self.types.get(ty).filter(|followed| followed.matched).map_or(0, |followed| followed.token.max(covered))
+    }
+
+    /// The same for all types, those that are new included.
+    pub fn passed_by_all(&self) -> u64 {
+        self.beat.filter(|_| self.covers(0)).map_or(0, |(covered, _)| covered)
+    }
+
     /// Whether the index has the heads of all that was saved before the barrier for `token`.
     pub fn covers(&self, token: u64) -> bool {
         self.beat.is_some_and(|(covered, _)| covered >= token) && self.types.values().all(|followed| followed.matched)

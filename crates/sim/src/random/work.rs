@@ -44,9 +44,7 @@ impl Run {
                 let result = self.world.call(tablet, |replica, now| replica.pin(tablet.space, object, pinned, now));
                 self.world.trace(tablet.host, format_args!("PIN {object:?} {pinned}: {result:?}"));
             }
-            (26..28, Some(object)) => {
-                drop(self.world.call(tablet, |replica, now| replica.want(tablet.space, object, now)))
-            }
+            (26..28, Some(object)) => _ = self.world.start_fetch(tablet, object),
             (28..30, _) => self.world.call(tablet, |replica, now| replica.wake(now)),
             (30..36, object) if self.bursts > 0 => self.burst(tablet, object),
             (36..46, _) => self.batch(tablet),

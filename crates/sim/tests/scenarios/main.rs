@@ -9,6 +9,7 @@ mod comparing;
 mod copying;
 mod dead_ends;
 mod far_behind;
+mod fetching;
 mod field_cases;
 mod getting_in_step;
 mod large_data;

@@ -1,0 +1,157 @@
+//! Asking the cluster about one object, for `fetch` and `pin`.
+//!
+//! The index lags behind the cluster by a beat or by a whole catch-up. So "no such object" and "present" are said only
+//! after a read barrier. Offline, the device gives what it holds and says that it is unchecked.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use instep_model::{SpaceId, TreeId};
+use instep_replica::{Barrier, Now, Passage};
+
+use crate::{
+    Error, Object, Result, Space, State,
+    driver::{Core, Driver, Topic, Wait},
+};
+
+/// What one look at the device has found.
+enum Look<T> {
+    Done(T),
+    Waiting(Wait),
+}
+
+/// A call that asks the cluster about one object. A server can wait for it a slice at a time: each wait ends with
+/// [`Error::TimedOut`] after its `slice`, and the next goes on with the same barrier.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct Inquiry {
+    driver: Arc<Driver>,
+    space: SpaceId,
+    object: TreeId,
+    /// `None` if the folder is open for reading only.
+    barrier: Option<Barrier>,
+    began: Instant,
+    timeout: Duration,
+}
+
+impl Inquiry {
+    pub(crate) fn begin(driver: Arc<Driver>, space: SpaceId, object: TreeId, timeout: Duration) -> Result<Self> {
+        let began = Instant::now();
+        let barrier = match driver.update(|core, now| Ok(core.replica.ask_barrier(space, now)?)) {
+            Err(Error::ReadOnly) => None,
+            asked => Some(asked?),
+        };
+        Ok(Self { driver, space, object, barrier, began, timeout })
+    }
+
+    /// Waits until the object's heads are as recent as the call, and says whether they are. They are not if no node can
+    /// be reached.
+    pub fn check(&self, slice: Duration) -> Result<bool> {
+        self.wait(slice, |core, _| match self.is_checked(core)? {
+            Some(is_checked) => Ok(Look::Done(is_checked)),
+            None => Ok(Look::Waiting(core.waiters.begin(Topic::Changed(self.object)))),
+        })
+    }
+
+    /// Waits until the index has the object, or fails once it is known not to exist.
+    pub fn find(&self, slice: Duration) -> Result<()> {
+        self.wait(slice, |core, _| match self.state(core)? {
+            Some(_) => Ok(Look::Done(())),
+            None => Ok(Look::Waiting(core.waiters.begin(Topic::Changed(self.object)))),
+        })
+    }
+
+    /// The rest of [`Space::fetch`].
+    pub fn fetch(&self, slice: Duration) -> Result<Object> {
+        let (began, space) = (Instant::now(), Space::new(self.driver.clone(), self.space));
+        self.find(slice)?;
+        // The content comes while the barrier is on its way.
+        let must_pin = self.driver.read(|replica| {
+            let is_skipped = replica.entry(self.space, self.object)?.state == State::Skipped;
+            Ok(is_skipped || replica.has_unconfirmed_pin(self.space, self.object)?)
+        })?;
+        if must_pin {
+            space.pin(self.object)?;
+        }
+        loop {
+            let is_checked = self.wait_present(slice.saturating_sub(began.elapsed()))?;
+            // Reading takes several steps, so the object may have moved on, or been dropped.
+            let read = space.get(self.object)?;
+            if read.entry.state == State::Present {
+                return Ok(Object { unchecked: !is_checked, ..read });
+            }
+        }
+    }
+
+    fn wait_present(&self, slice: Duration) -> Result<bool> {
+        self.wait(slice, |core, now| {
+            match self.state(core)? {
+                Some(State::Present) => {
+                    if let Some(is_checked) = self.is_checked(core)? {
+                        return Ok(Look::Done(is_checked));
+                    }
+                }
+                Some(State::Skipped) => {
+                    return Err(Error::NotHeld("the object was unpinned or deselected while being fetched".into()));
+                }
+                Some(State::Pending) if self.barrier.is_none() => return Err(Error::ReadOnly),
+                Some(State::Pending) => core.replica.want(self.space, self.object, now)?,
+                None => {}
+            }
+            Ok(Look::Waiting(core.waiters.begin(Topic::Changed(self.object))))
+        })
+    }
+
+    /// The object's state, or `None` while the index lacks it and may yet get it.
+    fn state(&self, core: &Core) -> Result<Option<State>> {
+        let absent = match core.replica.entry(self.space, self.object).map_err(Error::from) {
+            Ok(entry) => return Ok(Some(entry.state)),
+            Err(absent @ (Error::NotFound(_) | Error::NotHeld(_))) => absent,
+            Err(error) => return Err(error),
+        };
+        match self.is_checked(core)? {
+            Some(true) => Err(absent),
+            Some(false) => {
+                Err(Error::NotHeld("the object is not here, and no node can be asked whether it exists".into()))
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Whether the object has passed the barrier, or `None` while that is worth waiting for.
+    fn is_checked(&self, core: &Core) -> Result<Option<bool>> {
+        let Some(barrier) = self.barrier.filter(|_| !core.is_offline()) else { return Ok(Some(false)) };
+        Ok(match core.replica.passage(self.space, barrier, self.object)? {
+            Passage::Passed => Some(true),
+            Passage::OutOfReach => Some(false),
+            // A link that has just gone dead must not keep an app from what it holds.
+            Passage::Unanswered if self.time_left().is_zero() => Some(false),
+            Passage::Awaited if self.timeout.is_zero() => Some(false),
+            Passage::Unanswered | Passage::Awaited => None,
+        })
+    }
+
+    fn time_left(&self) -> Duration {
+        self.timeout.saturating_sub(self.began.elapsed())
+    }
+
+    /// Looks again whenever the object or a barrier moves, and a last time when the time is up.
+    fn wait<T>(&self, slice: Duration, look: impl Fn(&mut Core, Now) -> Result<Look<T>>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            let left = self.time_left().min(slice.saturating_sub(began.elapsed()));
+            let seen = if self.barrier.is_some() { self.driver.update(&look) } else { self.driver.inspect(&look) };
+            let wait = match seen? {
+                Look::Done(found) => return Ok(found),
+                Look::Waiting(wait) => wait,
+            };
+            match self.driver.finish(wait, left) {
+                Err(Error::TimedOut) if !left.is_zero() => {}
+                Ok(()) if left.is_zero() => return Err(Error::TimedOut),
+                outcome => outcome?,
+            }
+        }
+    }
+}
