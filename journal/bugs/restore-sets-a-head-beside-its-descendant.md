@@ -1,8 +1,8 @@
 # After a restore, a skipped object shows a head beside its own descendant
 
-**Found by** a model that checked a record of clients' requests. **Open.**
+**Found by** a model that checked a record of clients' requests. **Fixed** in 0.9.0.
 
-**Symptom.** The backup has H. P follows H, and is lost by the restore. A device had written E on P, and narrowed before E was saved. Its heads are then H and E, until P comes back or E is refused after 20 s.
+**Symptom.** The backup has H. P follows H, and is lost by the restore. A device had written E on P, and narrowed before E was saved. Its heads were then H and E, until P came back or E was refused after 20 s.
 
 **Cause.** Only P shows that E follows H, and narrowing has dropped it. A device that still holds P offers it again, and its heads are right.
 
@@ -12,7 +12,13 @@
 |---|---|
 | Show E alone while the node lacks its parent | It hides X, so an edit of another device goes unseen |
 | Show the node's heads alone | It hides an unsaved write |
-| Refuse E at once | The 20 s are for other devices to bring P back, and mostly one does. Apps would be told of refusals that do not last |
+| **List E at once** (chosen) | Apps are told of a listing that mostly does not last, since another device brings P back. But the heads are true, and the write is not hidden |
 | Have narrowing keep the content of objects with unsaved writes | Exact, and E would be saved. But narrowing has to work on a full disk, where it cannot write that content anew, and reading, counting and freeing all take held content to be wanted. Too large for a last round, and not tried |
 
-**Test.** `reads::heads::a_restore_does_not_set_a_skipped_objects_head…` in `crates/replica` is expected to fail.
+**Fix.** New heads for a tree with queued changes already wait for the node to place those. The same question now covers the old heads. If the node lacks one, the device also asks about
+the parents of its queued changes, and lists those that have lost one in the commit that moves the heads. Without a loss no queued change is scanned.
+
+A retry must not undo that. A first trial listed a retried change again unless its parents were shown. That would strand a batch for good: its other edits have parents that are sound, but
+lie under the heads of skipped objects, so nothing shows them. The device now stores which parent was lacking, and only that holds the change back. The trial also looked at only 16 queued changes of a tree.
+
+**Tests.** `orphans::…` in the simulator, with a planted bug each. Every seed now checks that no head follows another.

@@ -46,6 +46,8 @@ pub(crate) enum Table {
     Discarded = b'd',
     /// The id of such a change, and no value. It is known not to have begun the batch of 0.7.0 that follows it.
     DiscardedApart = b'e',
+    /// The ids of a change that the cluster has lost and of a refused one that follows it, and no value.
+    LostParents = b'z',
     /// A tree id and a hash; the key of that large payload, whose change was discarded or withdrawn, until it is removed.
     Dropped = b'g',
     /// A type's name, a zero byte and an application's key; what was created with that key.
@@ -73,7 +75,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 21] = [
+    pub const OF_A_SPACE: [Self; 22] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -88,6 +90,7 @@ impl Table {
         Self::Refused,
         Self::Discarded,
         Self::DiscardedApart,
+        Self::LostParents,
         Self::Dropped,
         Self::Keys,
         Self::Changed,

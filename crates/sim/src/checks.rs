@@ -242,6 +242,7 @@ impl World {
         assert!(entry.state == state && !entry.heads.is_empty(), "{name} should have {entry:?} as {state}");
 
         let known = self.record.history(entry.id, &entry.heads);
+        self.check_heads_are_concurrent(tablet, entry);
         let revoked_since = self.record.lacks_since(tablet, Role::Reader);
         for head in entry.heads.iter().chain(entry.held_heads.iter()) {
             let written = &self.record.changes[head];
@@ -255,6 +256,18 @@ impl World {
         if !entry.held_heads.is_empty() {
             self.check_whole(tablet, entry);
         }
+    }
+
+    /// No head is an ancestor of another. Damage can take the changes that link them.
+    fn check_heads_are_concurrent(&self, tablet: Tablet, entry: &Entry) {
+        if entry.heads.len() == 1 || self.machines[tablet.host.0].corrupted {
+            return;
+        }
+        let parents = entry.heads.iter().flat_map(|head| self.record.changes[head].parents.iter().copied());
+        let parents = Vec::from_iter(parents.filter(|parent| *parent != entry.id.as_change()));
+        let ancestors = self.record.history(entry.id, &parents);
+        let stale = entry.heads.iter().find(|head| ancestors.contains(head));
+        assert!(stale.is_none(), "{} shows {stale:?} as a head beside its descendant: {entry:?}", self.name(tablet));
     }
 
     fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {

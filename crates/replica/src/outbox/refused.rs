@@ -294,6 +294,11 @@ impl RefusedList {
         self.unchecked.range(of_tree).map(|(_, id)| *id).chain(lost)
     }
 
+    /// Has the nodes asked about a parent again, although one has been seen to have it in this era.
+    pub(super) fn note_lost(&mut self, era: u64, parent: ChangeId) {
+        self.found_parents.remove(&(era, parent));
+    }
+
     /// A tree's first change, if that is listed.
     pub fn creation_of(&self, tree: TreeId) -> Option<ChangeId> {
         let listed = self.by_tree.range((tree, ChangeId([0; 32]))..=(tree, ChangeId([u8::MAX; 32])));
@@ -401,6 +406,7 @@ impl Space {
         if !self.refused.lost_parents.contains(&id) {
             return Ok(());
         }
+        self.note_parent_found(core, id)?;
         // Batches tie trees together, so all go back. Those that still lack a parent are set aside again.
         self.refused.lost_parents.clear();
         let orphans = self.refused.orphans.keys().map(|(_, id)| self.refused.changes[id].place.last);

@@ -68,7 +68,7 @@ impl Replica {
 
 impl Space {
     /// Moves the first of these `batches` back to their places in the outbox, until they have `most_bytes`. Those that
-    /// cannot be saved, because a parent is discarded or stays refused or a payload is lost, are refused again.
+    /// cannot be saved, because a parent is discarded, lost or stays refused or a payload is lost, are refused again.
     pub(super) fn take_up(&mut self, core: &mut Core, batches: &mut BTreeSet<Seq>, most_bytes: usize) -> Result<()> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
         while bytes < most_bytes
@@ -80,12 +80,14 @@ impl Space {
                 taken.push(seq);
             }
         }
-        let (mut orphaned, mut bare) = (Vec::new(), Vec::new());
+        let (mut orphaned, mut bare, mut lost) = (Vec::new(), Vec::new(), Vec::new());
         for seq in taken {
             orphaned.extend(self.follows_refused(core, seq)?.then_some(seq));
+            lost.extend(self.is_orphan(core, seq)?.then_some(seq));
             bare.extend(self.outbox.changes[&seq].large.iter().filter(|key| core.files.lacks(key)).map(|_| seq));
         }
         self.refuse(core, bare, Reason::PayloadLost)?;
+        self.refuse(core, lost, Reason::ParentLost)?;
         self.refuse(core, orphaned, Reason::Ancestor)
     }
 

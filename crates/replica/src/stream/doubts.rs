@@ -19,7 +19,7 @@ use instep_store::{StoredChange, Stub};
 use instep_wire::{End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
 use super::{Source, steps::Step};
-use crate::{Result, core::Core, meta::Table, space::Space};
+use crate::{Result, core::Core, meta::Table, outbox::Descent, space::Space};
 
 /// One wait asks for this many of a batch's trees at most.
 const TREES_AHEAD: usize = 1024;
@@ -50,6 +50,8 @@ struct Finding {
     /// The queued changes that they do not.
     uncovered: Vec<ChangeId>,
     is_held_lost: bool,
+    /// The queued changes whose parents the node lacks.
+    orphans: Vec<Descent>,
 }
 
 impl Space {
@@ -85,7 +87,8 @@ impl Space {
         may_set_back: bool,
     ) -> Result<bool> {
         let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let Finding { unplaced, covered, uncovered, is_held_lost } = self.weigh(core, ty, &stub, &heads, may_set_back);
+        let Finding { unplaced, covered, uncovered, is_held_lost, orphans } =
+            self.weigh(core, ty, &stub, &heads, may_set_back);
         if !unplaced.is_empty() {
             self.ask_for_places(core, ty, steps, may_set_back)?;
             return Ok(false);
@@ -96,6 +99,7 @@ impl Space {
         }
         uncovered.iter().for_each(|id| self.outbox.note_uncovered(id));
         self.note_shown(covered);
+        self.list_orphans(core, &orphans)?;
         Ok(true)
     }
 
@@ -170,6 +174,17 @@ impl Space {
             finding.covered.extend(is_covered.then_some(id));
             is_covered
         };
+        if self.outbox.has_detached(stub.id) {
+            // The old heads covered all that the queued changes follow, so none of that is lost unless one of them is.
+            let lacked = stub.known.difference(heads).filter(|old| place_of(*old, &mut finding).is_none()).count();
+            if (lacked > 0 || stub.known.is_empty()) && finding.unplaced.is_empty() {
+                for descent in self.outbox.loose_ends(stub.id).filter(|it| !heads.has(&it.parent)) {
+                    if place_of(descent.parent, &mut finding).is_none() {
+                        finding.orphans.push(descent);
+                    }
+                }
+            }
+        }
         let mut looks = FEW_QUEUED;
         while let Some(id) = queued.next().filter(|_| looks > 0) {
             if is_covered(id, &mut finding) {

@@ -521,33 +521,6 @@ fn nor_is_it_if_the_restored_object_has_been_edited() {
     }
 }
 
-/// An open bug: see journal/bugs/restore-sets-a-head-beside-its-descendant.md.
-#[test]
-#[should_panic(expected = "a head is beside its descendant")]
-fn a_restore_does_not_set_a_skipped_objects_head_beside_an_unsaved_descendant() {
-    let mut depot = Depot::new(0);
-    let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 10)[0]);
-    let world = &mut depot.world;
-    world.settle();
-    let backup = world.back_up_cluster();
-    world.edit(office, object);
-    world.settle();
-    world.crash(office, Crash::Kill);
-    world.crash(crew, Crash::Kill);
-    world.restore_cluster(&backup);
-    world.isolate(crew);
-    world.start(crew);
-    let own = world.edit(crew, object);
-    world.select(crew, &[]);
-    depot.come_back();
-    for _ in 0..10_000 {
-        depot.world.run_for(ms(1));
-        let heads = depot.world.heads(crew, object);
-        assert!(heads.has(&own), "the unsaved edit is no head");
-        assert!(heads.len() == 1, "a head is beside its descendant");
-    }
-}
-
 /// An open bug: see journal/bugs/owner-restart-stalls-a-thin-link.md.
 #[test]
 #[should_panic(expected = "the new heads have not arrived")]

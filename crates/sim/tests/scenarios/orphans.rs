@@ -1,0 +1,73 @@
+//! Unsaved edits whose parents a restore has lost. The world checks that no head is ever shown beside its descendant.
+
+use instep_model::{ChangeId, Heads, TreeId};
+use instep_replica::Target;
+use instep_sim::{Crash, Options, Tablet, World, secs};
+
+use crate::cluster;
+
+/// The crew has edited two orders in one batch, and narrowed. The restore has lost what the first edit follows.
+struct Story {
+    world: World,
+    office: Tablet,
+    crew: Tablet,
+    order: TreeId,
+    edit: ChangeId,
+}
+
+impl Story {
+    /// With `is_buried`, the lost parent had been followed by another lost change, which the crew's edit forks from.
+    fn new(is_buried: bool) -> Self {
+        let (mut world, space, _) = cluster(Options::small(0));
+        let (office, crew) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        let (order, other) = (world.create(office, "order").object, world.create(office, "order"));
+        world.edit(office, other.object);
+        world.settle();
+        let (backup, kept) = (world.back_up_cluster(), world.heads(crew, order));
+        let parent = world.edit(office, order);
+        if is_buried {
+            world.edit(office, order);
+        }
+        world.settle();
+        world.crash(office, Crash::Kill);
+        world.crash(crew, Crash::Kill);
+        world.restore_cluster(&backup);
+        world.isolate(crew);
+        world.start(crew);
+        let edits = [(order, parent), (other.object, other.change)]
+            .map(|(object, parent)| (Target::Append { object, parents: Some(Heads::one(parent)) }, None));
+        let edit = world.write_batch(crew, edits.to_vec()).unwrap()[0].change;
+        world.select(crew, &[]);
+        world.heal();
+        world.wait_until("the edits are listed", secs(10), |world| world.status(crew).refused == 2);
+        assert_eq!(world.heads(crew, order), kept);
+        Self { world, office, crew, order, edit }
+    }
+
+    fn bring_the_parent_back(mut self) {
+        self.world.start(self.office);
+        self.world.wait_saved(self.edit);
+        self.world.settle();
+        assert!(self.world.heads(self.crew, self.order).has(&self.edit));
+        assert_eq!(self.world.status(self.crew).refused, 0);
+    }
+}
+
+#[test]
+fn an_edit_is_listed_with_the_heads_that_lose_its_parent_and_saved_once_that_is_back() {
+    Story::new(false).bring_the_parent_back();
+    Story::new(true).bring_the_parent_back();
+}
+
+#[test]
+fn a_retry_leaves_it_listed_while_the_parent_is_missing_also_after_a_restart() {
+    let mut story = Story::new(true);
+    let Story { world, crew, .. } = &mut story;
+    world.run_for(secs(2));
+    world.crash(*crew, Crash::Kill);
+    world.start(*crew);
+    world.call(*crew, |replica, now| replica.retry_refused(crew.space, now)).unwrap();
+    world.check_device(*crew);
+    assert_eq!(world.status(*crew).refused, 2);
+    story.bring_the_parent_back();
+}
