@@ -86,7 +86,7 @@ impl Hint {
 
 /// The first bytes of the id of a change that the reader wrote, and so need not be sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct OwnChange([u8; 8]);
+pub struct OwnChange(pub [u8; 8]);
 
 impl OwnChange {
     /// The name of `id`.

@@ -30,10 +30,10 @@ use batches::{Batches, Size};
 use buried::Buried;
 use discards::Discard;
 use foldhash::HashMap;
-use instep_model::{ChangeId, DeviceId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{ChangeId, DeviceId, Heads, Kind, Prefix, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_rules::OpenOffers;
 use instep_store::{Offset, Stub, device::Store};
-use instep_wire::{PayloadKey, Record};
+use instep_wire::{OwnChange, PayloadKey, Record};
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
 pub(crate) use offers::{LatelySaved, Offers};
@@ -259,6 +259,8 @@ pub(crate) struct Outbox {
     discarded: Vec<Seq>,
     /// The changes with large payloads, by the start of the payload's hash.
     payloads: BTreeSet<(u64, Seq)>,
+    /// The changes by the start of their ids, which is how the feed names them.
+    names: BTreeSet<(u64, Seq)>,
     /// The changes by the start of each parent's id, unless that is the root.
     children: BTreeSet<(u64, Seq)>,
     buried: HashMap<TreeId, Buried>,
@@ -361,6 +363,7 @@ impl Outbox {
             types,
             unsaved,
             payloads,
+            names,
             children,
             buried,
             stale,
@@ -380,6 +383,7 @@ impl Outbox {
         self.trees.extend(trees);
         self.unsaved.extend(unsaved);
         self.payloads.extend(payloads);
+        self.names.extend(names);
         self.children.extend(children);
         self.buried.extend(buried);
         self.stale.extend(stale);
@@ -420,6 +424,7 @@ impl Outbox {
         self.children.extend(queued.child_entries(seq));
         self.unsaved.insert(seq);
         self.seqs.insert(queued.id, seq);
+        self.names.insert((short(&queued.id.0), seq));
         self.changes.insert(seq, queued);
     }
 
@@ -432,6 +437,7 @@ impl Outbox {
             Table::Verdicts.remove(store, space, &seq.to_be_bytes())?;
         }
         self.seqs.remove(&queued.id);
+        self.names.remove(&(short(&queued.id.0), seq));
         queued.payload_entry(seq).into_iter().for_each(|entry| _ = self.payloads.remove(&entry));
         queued.child_entries(seq).for_each(|entry| _ = self.children.remove(&entry));
         if let Some(edited) = self.trees.get_mut(&queued.tree) {
@@ -548,6 +554,13 @@ impl Outbox {
     pub fn find(&self, id: &ChangeId) -> Option<(Seq, &Queued)> {
         let seq = *self.seqs.get(id)?;
         Some((seq, self.changes.get(&seq)?))
+    }
+
+    /// The oldest queued change that has this name, to a tree with this prefix.
+    pub fn find_named(&self, prefix: Prefix, name: OwnChange) -> Option<Seq> {
+        let name = u64::from_be_bytes(name.0);
+        let mut seqs = self.names.range((name, 0)..=(name, Seq::MAX)).map(|(_, seq)| *seq);
+        seqs.find(|seq| self.changes[seq].tree.prefix() == prefix)
     }
 
     /// Whether the change is queued, and no node has reported it saved.

@@ -79,7 +79,7 @@ pub(super) fn from_store(store: &Store, (space, ty): (SpaceId, &TypeName), stub:
 }
 
 impl Space {
-    /// A change that the feed has only named, if it is in the outbox. The oldest are named first.
+    /// A change that the feed has only named, if it is in the outbox.
     pub(super) fn own_record(
         &self,
         core: &Core,
@@ -87,11 +87,8 @@ impl Space {
         prefix: Prefix,
         name: OwnChange,
     ) -> Result<Option<Record>> {
-        let mut first = TreeId::default();
-        first.0[..8].copy_from_slice(&prefix.0.to_be_bytes());
-        let trees = self.outbox.types.get(ty).into_iter().flat_map(|overlay| overlay.trees.range(first..));
-        let mut queued = trees.take_while(|tree| tree.prefix() == prefix).flat_map(|tree| self.outbox.of_tree(*tree));
-        let seq = queued.find(|(_, queued)| OwnChange::of(&queued.id) == name).map(|(seq, _)| seq);
-        seq.map(|seq| read_record(&core.store, self.id, seq)).transpose()
+        let seq = self.outbox.find_named(prefix, name);
+        let record = seq.map(|seq| read_record(&core.store, self.id, seq)).transpose()?;
+        Ok(record.filter(|record| record.ty == *ty))
     }
 }
