@@ -22,6 +22,8 @@ use crate::{
 const CHANGE_BYTES: usize = 400;
 /// No content of a type is asked for while this many of its trees wait for payloads, and at four times it none is kept.
 const DOWNLOADS: usize = 1024;
+/// A tree's large payloads are fetched this many at a time, although each change has to wait for those before it.
+const PAYLOADS_AHEAD: usize = 128;
 /// A tree with this many changes waiting is busy enough to be pulled without delay.
 const BUSY: usize = 4;
 /// After this many failures to get a payload, its tree is pulled again: a restored cluster may have lost the change.
@@ -36,7 +38,9 @@ struct Waiting {
     /// Their parents.
     awaited: HashSet<ChangeId>,
     payloads: Vec<PayloadKey>,
-    /// How often a node has lacked one of them.
+    /// How many of the changes have large payloads.
+    large: usize,
+    /// How often a node has lacked the first of them.
     misses: u32,
 }
 
@@ -57,7 +61,7 @@ fn cost(change: &Change) -> usize {
 impl Waiting {
     fn new(ty: &TypeName) -> Self {
         let (changes, ids, awaited, payloads) = Default::default();
-        Self { ty: ty.clone(), changes, ids, awaited, payloads, misses: 0 }
+        Self { ty: ty.clone(), changes, ids, awaited, payloads, large: 0, misses: 0 }
     }
 }
 
@@ -114,6 +118,7 @@ impl Stash {
         }
         if waiting.ids.insert(change.id()) {
             waiting.awaited.extend(change.parents.iter());
+            waiting.large += usize::from(matches!(change.payload, Payload::Large { .. }));
             self.bytes += cost(&change);
             push(&mut waiting.changes, change);
         }
@@ -244,8 +249,33 @@ impl Space {
                     self.download(core, &key);
                 }
             }
-            Outcome::NeedsParents => drop(self.stash.keep(ty, change, None)),
+            Outcome::NeedsParents => {
+                let large = match change.payload {
+                    Payload::Large { len, hash } => {
+                        Some(PayloadKey { space: self.id, ty: ty.clone(), tree, hash, len })
+                    }
+                    Payload::Inline(_) => None,
+                };
+                if self.stash.keep(ty, change, None)
+                    && let Some(key) = large
+                {
+                    self.download_ahead(core, key);
+                }
+            }
             Outcome::Stored | Outcome::Held | Outcome::NotNeeded => {}
+        }
+    }
+
+    /// Fetches the payload of a change that waits behind another's, so that a history does not take a round trip for each.
+    fn download_ahead(&mut self, core: &mut Core, key: PayloadKey) {
+        let Some(waiting) = self.stash.trees.get_mut(&key.tree) else { return };
+        let is_due =
+            !waiting.payloads.is_empty() && waiting.large <= PAYLOADS_AHEAD && !waiting.payloads.contains(&key);
+        // The payloads that trees are waiting for now must find room.
+        let has_room = core.fetcher.len() < DOWNLOADS || core.fetcher.is_wanted(&key);
+        if is_due && has_room && (core.fetcher.is_wanted(&key) || !core.files.has(&key)) {
+            waiting.payloads.push(key.clone());
+            self.download(core, &key);
         }
     }
 
@@ -295,7 +325,7 @@ impl Space {
     pub fn payload_missing(&mut self, core: &mut Core, key: &PayloadKey) {
         self.leave_if_lacking(core, key);
         let Some(waiting) = self.stash.trees.get_mut(&key.tree) else { return };
-        waiting.misses += 1;
+        waiting.misses += u32::from(waiting.payloads.first() == Some(key));
         if waiting.misses >= MISSES {
             self.needs_nothing(core, &key.ty, key.tree, true);
             self.note_pending(&key.ty, key.tree);

@@ -282,3 +282,23 @@ fn a_finished_download_keeps_its_totals_and_a_revoked_device_is_told_so() {
     let link = depot.world.status(crew).link;
     assert!(matches!(&link, instep_replica::Link::Denied(why) if why.contains("revoked")), "{link:?}");
 }
+
+#[test]
+fn the_large_payloads_of_one_history_fill_the_link() {
+    let (mut depot, photos) = Depot::with_photos(0, 1, 10);
+    let (edits, bytes) = (400, 17_000);
+    for _ in 0..edits {
+        let edit = (instep_replica::Target::Append { object: photos[0], parents: None }, Some(bytes));
+        depot.world.write_batch(depot.office, vec![edit]).unwrap();
+    }
+    depot.world.sync(depot.office);
+    depot.world.sync(depot.crew);
+    let began = depot.world.now();
+    let downloaded = depot.downloaded(|depot| {
+        depot.widen();
+        depot.world.sync(depot.crew);
+    });
+    let took = depot.world.now() - began;
+    assert!(took < link_time(edits * bytes) + 20 * ROUND_TRIP, "{took:?}");
+    assert!(downloaded < edits * bytes * 11 / 10, "{downloaded}");
+}
