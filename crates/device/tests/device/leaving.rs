@@ -39,6 +39,7 @@ fn leaving_keeps_unsaved_writes_frees_the_disk_and_allows_a_return() {
         (bytes_in(&store).saturating_sub(log + spare) < 10_000 && log.max(spare) <= 4 << 20).then_some(())
     });
     assert_eq!(bytes_in(&folder.join("payloads")), 0);
+    wait_for("the types' folders to go", || store.join("content").read_dir().unwrap().next().is_none().then_some(()));
     device.abort();
 
     let device = Device::open(&folder).unwrap();

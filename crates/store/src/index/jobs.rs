@@ -100,7 +100,7 @@ impl Backoff {
 /// Something to free off the caller's thread.
 #[derive(Debug)]
 pub enum Cleanup {
-    /// The content files before an offset.
+    /// The content files before an offset. With the greatest offset, their folder goes too.
     Content(Arc<Segments>, Offset),
     /// Replaced overlays and runs. Closing a deleted file is what frees its blocks.
     Remains(#[expect(dead_code, reason = "held to be dropped")] Remains),
@@ -492,6 +492,7 @@ impl Index {
             return Some(start("clean up", &self.folder, &mut jobs.cleaning, move || {
                 cleanup.retain(is_content);
                 let delete = |item: &Cleanup| match item {
+                    Cleanup::Content(files, Offset::MAX) => files.remove_all(),
                     Cleanup::Content(files, offset) => files.drop_before(*offset),
                     Cleanup::Remains(_) => Ok(()),
                 };

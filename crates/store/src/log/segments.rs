@@ -393,6 +393,12 @@ impl Segments {
         self.stored()?.range(..first).try_for_each(|&segment| self.disk.remove(&self.path(segment)))
     }
 
+    /// Deletes all segments, and their folder.
+    pub fn remove_all(&self) -> io::Result<()> {
+        self.drop_before(u64::MAX)?;
+        self.disk.remove_dir(&self.dir)
+    }
+
     /// Gives back the room of the whole pages before `offset` in its segment, if the file system can.
     pub fn free_before(&self, offset: u64) -> io::Result<()> {
         let len = offset % self.segment_bytes - offset % PAGE_BYTES;
