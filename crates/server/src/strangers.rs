@@ -8,14 +8,14 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use instep_wire::Backoff;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A frame up to this long needs no share. TLS already takes that much for each connection.
 const FREE_FRAME_BYTES: usize = 16 << 10;
 const ARRIVING_BYTES: usize = 128 << 20;
-/// The pause before a waiting key is looked up again. It doubles each time, up to the second.
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The pause before a waiting key is looked up again.
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_secs(1));
 
 /// A share that is held, or `None` if none is needed.
 pub(crate) type Share = Option<OwnedSemaphorePermit>;
@@ -45,10 +45,10 @@ impl Strangers {
 
 async fn share(budget: &Arc<Semaphore>, amount: u32, is_known: impl Fn() -> bool) -> Share {
     let known = async move {
-        let mut pause = FIRST_PAUSE;
+        let mut pause = PAUSES.first;
         while !is_known() {
             tokio::time::sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
+            pause = PAUSES.following(pause);
         }
     };
     // The lookup comes first, so that a member takes nothing of the share.

@@ -129,7 +129,7 @@ impl StallWatch {
     }
 
     fn doubled(&self, patience: Duration) -> Duration {
-        patience * (1 << self.moves.min(MOST_DOUBLINGS))
+        crate::Backoff::doubling(patience, MOST_DOUBLINGS).after(self.moves)
     }
 
     /// Judges the pace once in each `span`.

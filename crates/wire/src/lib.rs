@@ -5,6 +5,7 @@
 //!
 //! The crate depends on the model alone.
 
+mod backoff;
 mod batch;
 mod cut;
 mod extension;
@@ -26,6 +27,7 @@ mod to_node;
 
 use std::time::Duration;
 
+pub use backoff::Backoff;
 pub use batch::*;
 use bytes::Bytes;
 pub use cut::{BootId, Cursor, Cut, Goal, Position};

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use instep_model::NodeInfo;
 use instep_wire::limits::{FRAME_BYTES, HEARTBEAT, node_silence};
-use instep_wire::{Credit, Downlink, Fragments, Hello, Malformed, Now, PayloadMessage, RequestId, ToDevice, ToNode};
+use instep_wire::{
+    Backoff, Credit, Downlink, Fragments, Hello, Malformed, Now, PayloadMessage, RequestId, ToDevice, ToNode,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -79,7 +81,7 @@ impl Session {
         tokio::spawn(task);
         let (round_trip, patience) = measure(&client, |measured, _| {
             let round_trip = measured.round_trip.unwrap_or_default();
-            (round_trip, node_silence(round_trip) * (1 << measured.timeouts.min(3)))
+            (round_trip, Backoff::doubling(node_silence(round_trip), 3).after(measured.timeouts))
         });
         let (opened, heartbeat, silence) = (Instant::now(), Box::pin(sleep(HEARTBEAT)), Box::pin(sleep(patience)));
         let (credit, fragments, begun) = Default::default();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::Uri;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
-use instep_wire::Approach;
+use instep_wire::{Approach, Backoff};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,8 +19,7 @@ use crate::LinkError;
 const REPLY_BYTES: usize = 16 << 10;
 const REPLY_HEADERS: usize = 100;
 /// The pauses after a refused login, which double. A few wrong logins in a row may lock the account.
-const FIRST_PAUSE: Duration = Duration::from_secs(30);
-const LONGEST_PAUSE: Duration = Duration::from_secs(900);
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(900));
 
 /// Dials through an HTTP proxy, and directly if that does not apply, fails or is slow.
 pub struct ProxyDialer {
@@ -147,7 +146,7 @@ impl Experience {
             Err(error)
                 if error.kind() == refused_login().kind() && self.pause.is_none_or(|(until, _)| now >= until) =>
             {
-                let pause = self.pause.map_or(FIRST_PAUSE, |(_, last)| LONGEST_PAUSE.min(2 * last));
+                let pause = self.pause.map_or(PAUSES.first, |(_, last)| PAUSES.following(last));
                 self.pause = Some((now + pause, pause));
             }
             Err(_) => {}

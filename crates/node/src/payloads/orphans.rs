@@ -11,7 +11,7 @@ use std::{
 
 use instep_disk::{Job, Ticket};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
-use instep_wire::{ConnId, Now, PayloadKey};
+use instep_wire::{Backoff, ConnId, Now, PayloadKey};
 
 use super::{Naming, naming};
 use crate::{Saver, layout::Lane, message::Message, peers::Round};
@@ -21,8 +21,7 @@ const READS: usize = 1024;
 /// How many orphans are dealt with at a time.
 const ORPHANS: usize = 1024;
 /// The pause after a look, which doubles while none finds any.
-const FIRST_PAUSE: Duration = Duration::from_secs(2);
-const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
 /// How long the co-owners have for their part.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -105,7 +104,7 @@ impl Saver {
         };
         let orphans = &mut self.payloads.orphans;
         if matches!(orphans.step, Step::Idle) {
-            orphans.pause = (2 * orphans.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            orphans.pause = PAUSES.following(orphans.pause);
             orphans.look_at = now + orphans.pause;
         }
     }

@@ -16,7 +16,7 @@ use std::{
 
 use instep_disk::Job;
 use instep_model::limits::PAYLOAD_BYTES;
-use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage};
+use instep_wire::{Backoff, ConnId, Now, PayloadKey, PayloadMessage};
 
 pub use self::jobs::is_fsync;
 use self::{
@@ -40,8 +40,7 @@ const SHELVED: usize = 512;
 /// A fetch is worth following once it has run this long, and is then told of this often.
 const SLOW_FETCH: Duration = Duration::from_millis(500);
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(3));
 
 /// What the fetcher wants done, or has to tell.
 #[derive(Debug)]
@@ -542,8 +541,8 @@ impl Fetcher {
         }
         if fetch.setbacks % sources == 0 {
             fetch.paused = true;
-            let pause = FIRST_PAUSE * (1 << (fetch.setbacks / sources - 1).min(16));
-            self.pauses.insert((now + pause.min(LONGEST_PAUSE), attempt));
+            let pause = PAUSES.after(fetch.setbacks / sources - 1);
+            self.pauses.insert((now + pause, attempt));
         }
         self.outputs.push_back(Output::Setback(fetch.key.clone(), setback));
     }

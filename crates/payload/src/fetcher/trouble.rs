@@ -4,10 +4,9 @@
 
 use std::{io, time::Duration};
 
-use instep_wire::Now;
+use instep_wire::{Backoff, Now};
 
-const FIRST_REST: Duration = Duration::from_millis(100);
-const LONGEST_REST: Duration = Duration::from_secs(15);
+const RESTS: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(15));
 
 #[derive(Debug, Default)]
 pub(super) struct Trouble {
@@ -22,7 +21,7 @@ impl Trouble {
     pub fn note_failure(&mut self, error: &io::Error, now: Now) {
         self.failure = Some(error.kind());
         if self.until.is_none() {
-            self.until = Some(now + LONGEST_REST.min(FIRST_REST * (1 << self.rests.min(16))));
+            self.until = Some(now + RESTS.after(self.rests));
             self.rests += 1;
         }
     }

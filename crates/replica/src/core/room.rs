@@ -11,15 +11,15 @@ mod tests;
 use std::{io, sync::Arc, time::Duration};
 
 use instep_disk::{Disk, Room};
-use instep_wire::Now;
+use instep_wire::{Backoff, Now};
 
 pub(crate) use self::backlog::Claim;
 use self::{backlog::BacklogReserve, noise::Noise};
 
 const RESERVE_PATH: &str = "reserve";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// After the disk has refused a write, the reserve is made whole after a pause that doubles up to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+/// After the disk has refused a write, the reserve is made whole after one of these.
+const PAUSES: Backoff = Backoff::new(LOOK_EVERY, Duration::from_secs(16));
 const LOAN: Duration = Duration::from_secs(8);
 /// With less free than this, a commit that stays in memory might never fit, and would hold up all later ones.
 const TIGHT_BYTES: u64 = 256 << 20;
@@ -138,8 +138,8 @@ impl DiskRoom {
     /// Takes in that the disk was too full for a write.
     pub fn note_refusal(&mut self, now: Now) {
         if now >= self.refill_at {
-            let is_again = now < self.refill_at + 2 * LONGEST_PAUSE;
-            self.pause = if is_again { (2 * self.pause).clamp(LOOK_EVERY, LONGEST_PAUSE) } else { LOOK_EVERY };
+            let is_again = now < self.refill_at + 2 * PAUSES.longest;
+            self.pause = if is_again { PAUSES.following(self.pause) } else { PAUSES.first };
             self.refill_at = now + self.pause;
         }
         (self.is_refused, self.level) = (true, Level::Nothing);
@@ -153,7 +153,7 @@ impl DiskRoom {
 
     /// [`DiskRoom::give_up_reserve`] if a write has been refused lately, for long enough that a flush can use the room.
     pub fn lend_reserve(&mut self, now: Now) {
-        if !self.pause.is_zero() && now < self.refill_at + 2 * LONGEST_PAUSE {
+        if !self.pause.is_zero() && now < self.refill_at + 2 * PAUSES.longest {
             self.give_up_reserve();
             self.refill_at = self.refill_at.max(now + LOAN);
         }
@@ -163,7 +163,7 @@ impl DiskRoom {
         match self.reserve.grow_to(self.whole_bytes) {
             Ok(()) => self.is_refused = false,
             Err(error) if error.kind() == io::ErrorKind::StorageFull => self.note_refusal(now),
-            Err(_) => (self.is_refused, self.refill_at) = (false, now + LONGEST_PAUSE),
+            Err(_) => (self.is_refused, self.refill_at) = (false, now + PAUSES.longest),
         }
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, Prefix, Since, TreeId, TypeName};
-use instep_wire::{Fetch, Now, TreeRef, limits::PULL_TREES};
+use instep_wire::{Backoff, Fetch, Now, TreeRef, limits::PULL_TREES};
 
 pub(crate) use self::guesses::Guesses;
 use self::parts::Parts;
@@ -36,8 +36,7 @@ const INBOX_BYTES: usize = 1 << 20;
 /// A type with no more pending trees than these is catching up on live changes, and may use the disk's headroom.
 const FEW_TREES: u64 = 64;
 /// Trees are often pending for a moment, so a sweep waits this long. The wait doubles while sweeps do not help.
-const SWEEP_PAUSE: Duration = Duration::from_millis(250);
-const SWEEP_DOUBLINGS: u32 = 5;
+const SWEEP_PAUSES: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 
 #[derive(Debug)]
 pub(crate) struct Filler {
@@ -144,7 +143,7 @@ impl Filler {
             return;
         }
         let since = *self.unexplained_since.get_or_insert(core.clock.now);
-        if self.eager || core.clock.due(since + SWEEP_PAUSE * (1 << self.sweeps.min(SWEEP_DOUBLINGS))) {
+        if self.eager || core.clock.due(since + SWEEP_PAUSES.after(self.sweeps)) {
             self.sweeps += u32::from(!self.eager);
             (self.sweep, self.eager, self.unexplained_since) = (Some(Prefix::MIN), false, None);
         }

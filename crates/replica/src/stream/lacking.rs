@@ -3,10 +3,9 @@
 
 use std::time::Duration;
 
-use instep_wire::{Now, PayloadKey};
+use instep_wire::{Backoff, Now, PayloadKey};
 
-const FIRST_PATIENCE: Duration = Duration::from_secs(5);
-const DOUBLINGS: u32 = 5;
+const PATIENCE: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(160));
 /// A payload that has not been missed for this long has come, or is no longer wanted.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
@@ -39,7 +38,7 @@ impl Lacking {
             return false;
         }
         watched.missed_at = now;
-        let is_too_long = now >= watched.since + FIRST_PATIENCE * (1 << watched.left.min(DOUBLINGS));
+        let is_too_long = now >= watched.since + PATIENCE.after(watched.left);
         if is_too_long {
             (watched.since, watched.left) = (now, watched.left + 1);
         }

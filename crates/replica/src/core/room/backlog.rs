@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::SpaceId;
 use instep_wire::Now;
 
-use super::{DiskRoom, LONGEST_PAUSE, Level, noise::Noise};
+use super::{DiskRoom, Level, PAUSES, noise::Noise};
 use crate::core::Core;
 
 pub(super) const PATH: &str = "reserve-for-outbox";
@@ -188,7 +188,7 @@ impl Core {
         self.pay_owed_flush();
         // All the room then counts as lent, but only while changes do leave: an outbox that is stuck must stop no content.
         if std::mem::take(&mut self.room.backlog.has_drained) && self.room.is_short_for_backlog() {
-            self.room.backlog.lent_until = self.clock.now + LONGEST_PAUSE;
+            self.room.backlog.lent_until = self.clock.now + PAUSES.longest;
         }
         let backlog = &self.room.backlog;
         if (backlog.has_met_quota || backlog.is_on_loan(self.clock.now)) && self.store.committed() >= backlog.flush_at {
@@ -212,7 +212,7 @@ impl Core {
             if !has_freed {
                 room.backlog.shrink_to(kept.saturating_sub(loan));
             }
-            (room.backlog.lent_until, room.is_refused) = (now + LONGEST_PAUSE, false);
+            (room.backlog.lent_until, room.is_refused) = (now + PAUSES.longest, false);
         } else if kept > 2 * wanted {
             room.backlog.shrink_to(wanted);
         } else if kept < wanted
