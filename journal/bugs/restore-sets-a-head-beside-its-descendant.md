@@ -21,4 +21,6 @@ the parents of its queued changes, and lists those that have lost one in the com
 A retry must not undo that. A first trial listed a retried change again unless its parents were shown. That would strand a batch for good: its other edits have parents that are sound, but
 lie under the heads of skipped objects, so nothing shows them. The device now stores which parent was lacking, and only that holds the change back. The trial also looked at only 16 queued changes of a tree.
 
+The new check found a second way there. When P came back, E left the list as soon as the node said that it had P, one commit before the heads that cover P. It now leaves with those heads.
+
 **Tests.** `orphans::…` in the simulator, with a planted bug each. Every seed now checks that no head follows another.

@@ -52,6 +52,8 @@ struct Finding {
     is_held_lost: bool,
     /// The queued changes whose parents the node lacks.
     orphans: Vec<Descent>,
+    /// The parents that were lost, and that the new heads cover.
+    found: Vec<ChangeId>,
 }
 
 impl Space {
@@ -87,7 +89,7 @@ impl Space {
         may_set_back: bool,
     ) -> Result<bool> {
         let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let Finding { unplaced, covered, uncovered, is_held_lost, orphans } =
+        let Finding { unplaced, covered, uncovered, is_held_lost, orphans, found } =
             self.weigh(core, ty, &stub, &heads, may_set_back);
         if !unplaced.is_empty() {
             self.ask_for_places(core, ty, steps, may_set_back)?;
@@ -100,6 +102,7 @@ impl Space {
         uncovered.iter().for_each(|id| self.outbox.note_uncovered(id));
         self.note_shown(covered);
         self.list_orphans(core, &orphans)?;
+        found.into_iter().try_for_each(|parent| self.check_refusal(core, parent, true))?;
         Ok(true)
     }
 
@@ -151,6 +154,19 @@ impl Space {
             .in_doubt(stub.id, core.config.map.era())
             .filter(|id| !session.inbox.places.answered.contains_key(id));
         finding.unplaced.extend(refused.take(LOCATED_CHANGES));
+        let place_of = |id: ChangeId, finding: &mut Finding| {
+            let place = session.inbox.places.answered.get(&id);
+            finding.unplaced.extend(place.is_none().then_some(id));
+            place.copied().flatten()
+        };
+        // What follows a lost parent comes back only with heads that cover that parent.
+        let lost =
+            self.refused.in_doubt(stub.id, core.config.map.era()).filter(|id| !self.refused.changes.contains_key(id));
+        let back = Vec::from_iter(lost.filter_map(|id| Some((id, (*session.inbox.places.answered.get(&id)?)?))));
+        if !back.is_empty() {
+            let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
+            finding.found.extend(back.iter().filter(|(_, place)| Some(*place) <= latest).map(|(id, _)| id));
+        }
         let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
         // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
         let has_buried = self.outbox.buried(stub.id).next().is_some();
@@ -160,11 +176,6 @@ impl Space {
         if held.is_empty() && queued.peek().is_none() {
             return finding;
         }
-        let place_of = |id: ChangeId, finding: &mut Finding| {
-            let place = session.inbox.places.answered.get(&id);
-            finding.unplaced.extend(place.is_none().then_some(id));
-            place.copied().flatten()
-        };
         // What the old heads do not cover, only a new one can.
         let none = Heads::default();
         let latest = heads.difference(if may_set_back || has_buried { &none } else { &stub.known });
@@ -249,7 +260,11 @@ impl Space {
             Ok(places) if (1..=asked.len()).contains(&places.len()) => {
                 let places = Vec::from_iter(asked.drain(..places.len()).zip(places));
                 answered.extend(places.iter().copied());
-                places.into_iter().try_for_each(|(id, place)| self.check_refusal(core, id, place.is_some()))?;
+                for (id, place) in places {
+                    if self.refused.changes.contains_key(&id) {
+                        self.check_refusal(core, id, place.is_some())?;
+                    }
+                }
             }
             Ok(_) => self.fail_session(core, "an answer to no question"),
             Err(why) => self.ended(core, why)?,

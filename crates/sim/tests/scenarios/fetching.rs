@@ -9,6 +9,7 @@ use crate::{cluster, fill, link};
 fn a_fetch_finds_new_and_edited_objects_of_a_skipped_type_long_before_the_beat() {
     let (mut world, space, _) = cluster(Options::large(1));
     let (office, tablet) = (world.join(space, &["photo", "plan"]), world.join(space, &[]));
+    world.sync(tablet);
     world.set_beat(tablet, secs(3600));
     world.crash(tablet, Crash::Kill);
     world.start(tablet);

@@ -131,6 +131,6 @@ fn a_disk_that_has_shown_a_quota_stays_tight_however_much_seems_free() {
     assert!(!core.room.is_tight());
     let photos = lend_to_photos(&mut core, || ());
     assert!(core.is_backlog_overdrawn(photos));
-    core.room.look(LONGEST_PAUSE);
+    core.room.look(PAUSES.longest);
     assert!(core.room.reserve.bytes() == MIB && core.room.is_tight());
 }
