@@ -439,6 +439,9 @@ pub struct Change {
     pub time_ms: u64,
     /// False while it waits on this device to be saved.
     pub saved: bool,
+    /// Only in a change of a keyed write. One with the same as an earlier change is a repeat, and has no effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation: Option<String>,
 }
 
 impl From<device::ChangeInfo> for Change {
@@ -450,8 +453,9 @@ impl From<device::ChangeInfo> for Change {
             Some(Kind::Tombstone) => "tombstone",
             Some(Kind::Extension) => "extension",
         };
-        let device::ChangeInfo { id, parents, author, size, time_ms, saved, .. } = change;
-        Self { id, parents, author, size, kind: kind.into(), time_ms, saved }
+        let device::ChangeInfo { id, parents, author, size, time_ms, saved, operation, .. } = change;
+        let operation = operation.map(|operation| operation.to_string());
+        Self { id, parents, author, size, kind: kind.into(), time_ms, saved, operation }
     }
 }
 

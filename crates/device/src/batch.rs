@@ -9,12 +9,11 @@ use std::{
 };
 
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
-use instep_replica::{Commit, Edit, LongWrite, Now, Replica, Stager, Stored, Target, WriteKey};
+use instep_replica::{Commit, Edit, Keyed, LongWrite, Now, Replica, Staged, Stager, Stored, Target, WriteKey};
 
 use crate::{
     Result, Written,
     driver::{DISK_PAUSE, Driver, locked},
-    write::Staged,
 };
 
 /// More edits to new objects than this are stored in slices.
@@ -61,15 +60,18 @@ struct Edits {
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn new(driver: &'a Driver, space: SpaceId, key: Option<WriteKey>) -> Self {
+    pub(crate) fn new(driver: &'a Driver, space: SpaceId) -> Self {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        Self { driver, space, time_ms, key, waiting: Vec::new(), new_edits: 0, long: None, written: Vec::new() }
+        Self { driver, space, time_ms, key: None, waiting: Vec::new(), new_edits: 0, long: None, written: Vec::new() }
+    }
+
+    /// Takes all of a batch at once, since each of its ids depends on all of it.
+    pub(crate) fn push_keyed(&mut self, key: &str, mut writes: Vec<Staged>) -> Result<()> {
+        self.key = Some(self.driver.stager.key_writes(key, &mut writes)?);
+        writes.into_iter().try_for_each(|write| self.push(write))
     }
 
     pub(crate) fn push(&mut self, write: Staged) -> Result<()> {
-        if let Some((key, (_, earlier))) = self.key.as_mut().zip(self.waiting.last()) {
-            key.add_earlier(&earlier.target, &earlier.contents);
-        }
         // Not after the push, so that the last write is always among those that wait.
         if self.new_edits >= PART_EDITS {
             self.store_new()?;
@@ -83,11 +85,7 @@ impl<'a> Batch<'a> {
     /// Does all that is left but the commit.
     pub(crate) fn close(mut self) -> Result<Closed> {
         // A key is stored with the last write, so that one is kept for the commit.
-        let last = self.key.as_ref().and_then(|key| {
-            let (place, mut last) = self.waiting.pop()?;
-            self.driver.stager.tag(key, last.contents.last_mut()?);
-            Some((place, last))
-        });
+        let last = self.waiting.pop_if(|_| self.key.is_some());
         if self.long.is_some() || self.new_edits > SHORT_EDITS {
             self.store_new()?;
         }
@@ -122,19 +120,28 @@ impl<'a> Batch<'a> {
 }
 
 impl Closed {
-    /// Commits a batch of one edit, which starts an object, under an app's key.
-    pub(crate) fn commit_keyed(mut self, key: &str, replica: &mut Replica, now: Now) -> Result<(Commit, Written)> {
-        let (commit, written) = replica.create_keyed(self.space, key, self.rest.edits.remove(0), self.time_ms, now)?;
-        Ok((commit, (&written).into()))
+    /// If it is known to be a repeat under its key, no write is listed.
+    pub(crate) fn commit(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
+        self.commit_or(replica, now, |_| Vec::new())
     }
 
-    /// If it is a repeat under its key, no write is listed.
-    pub(crate) fn commit(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
+    /// Commits a batch of one write. If that is known to be a repeat under its key, it gives the original.
+    pub(crate) fn commit_one(self, replica: &mut Replica, now: Now) -> Result<(Commit, Written)> {
+        let (commit, mut written) = self.commit_or(replica, now, |original| vec![original])?;
+        Ok((commit, written.remove(0)))
+    }
+
+    fn commit_or(
+        self,
+        replica: &mut Replica,
+        now: Now,
+        if_repeated: fn(Written) -> Vec<Written>,
+    ) -> Result<(Commit, Vec<Written>)> {
         let (commit, changes) = match (&self.key, self.long) {
             (Some(key), long) => {
                 match replica.write_keyed(self.space, key, (long, self.rest.edits), self.time_ms, now)? {
-                    (commit, Some(changes)) => (commit, changes),
-                    (commit, None) => return Ok((commit, Vec::new())),
+                    (commit, Keyed::New(changes)) => (commit, changes),
+                    (commit, Keyed::Repeated(original)) => return Ok((commit, if_repeated((&original).into()))),
                 }
             }
             (None, Some(long)) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,

@@ -120,10 +120,13 @@ impl Space {
 
     /// [`Space::create`], safe to repeat: if `key` has already created an object of this type on this device, it gives
     /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ, and
-    /// with [`Error::Refused`] while that change is on the refused list.
+    /// with [`Error::Refused`] while that change is on the refused list. Patches are compared as values.
+    ///
+    /// A folder that is restored from a copy may not know the key. It then writes a *repeat*: another change of the same
+    /// object, which alters nothing.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
         let batch = self.stage(Some(key), [Write::create(ty.parse()?, content)])?;
-        self.driver.write(|replica, now| batch.commit_keyed(key, replica, now))
+        self.driver.write(|replica, now| batch.commit_one(replica, now))
     }
 
     /// Changes an object, on top of the heads that the device holds.
@@ -152,7 +155,7 @@ impl Space {
     }
 
     /// [`Space::batch`], safe to repeat. The last write starts an object, and has the `key` as in
-    /// [`Space::create_keyed`]. A repeat writes and lists nothing. If any write differs, it is [`Error::KeyReused`].
+    /// [`Space::create_keyed`]. A known repeat writes and lists nothing. If any write differs, it is [`Error::KeyReused`].
     #[doc(hidden)]
     pub fn batch_keyed(&self, key: &str, writes: Vec<Write<'_>>) -> Result<Vec<Written>> {
         let batch = self.stage(Some(key), writes)?;
@@ -185,8 +188,7 @@ impl Space {
     }
 
     fn stage_each<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
-        let key = key.map(instep_replica::WriteKey::new).transpose()?;
-        let (mut batch, mut selection) = (Batch::new(&self.driver, self.id, key), None);
+        let (mut batch, mut selection, mut keyed) = (Batch::new(&self.driver, self.id), None, Vec::new());
         for write in writes {
             // Better to refuse now than after gigabytes have been copied.
             let streamed = match write.streams_to() {
@@ -207,7 +209,14 @@ impl Space {
             if staged.contents.iter().any(instep_replica::Content::is_draft) {
                 self.driver.ensure_writable()?;
             }
-            batch.push(staged)?;
+            if key.is_some() {
+                keyed.push(staged);
+            } else {
+                batch.push(staged)?;
+            }
+        }
+        if let Some(key) = key {
+            batch.push_keyed(key, keyed)?;
         }
         Ok(batch)
     }

@@ -4,7 +4,7 @@ use std::{fmt::Display, io::Read};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Kind, TreeId, TypeName, limits};
-use instep_replica::{Stager, Target};
+use instep_replica::{Staged, Stager, Target};
 use serde::Serialize;
 
 use crate::{Error, Result};
@@ -144,10 +144,4 @@ impl From<&instep_replica::Written> for Written {
     fn from(written: &instep_replica::Written) -> Self {
         Self { id: written.object, change: written.change, parents: written.parents.clone() }
     }
-}
-
-/// A [`Write`] whose content is checked, and on the disk if it is large.
-pub(crate) struct Staged {
-    pub(crate) target: Target,
-    pub(crate) contents: Vec<instep_replica::Content>,
 }

@@ -51,8 +51,15 @@ impl Node {
         let tip = self.store.stub(SPACE, ty, tree).unwrap().map_or_else(Tip::default, |stub| stub.held);
         let parents = if root.is_some() { Heads::one(tree.as_change()) } else { tip.heads.clone() };
         let payload = Payload::Inline(vec![0; rng.random_range(40..400)].into());
-        let body =
-            Body { parents, author, time_ms: 1 << 40, kind: Kind::Opaque, payload, signature: Signature([0; 64]) };
+        let body = Body {
+            parents,
+            author,
+            time_ms: 1 << 40,
+            kind: Kind::Opaque,
+            mark: None,
+            payload,
+            signature: Signature([0; 64]),
+        };
         let logged =
             self.store.log_change(SPACE, ty, root.as_ref(), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
         self.store.log_sync_job().into_iter().for_each(instep_disk::Job::run);

@@ -262,12 +262,26 @@ pub struct ChangeInfo {
     pub size: u64,
     /// False while it waits to be saved.
     pub saved: bool,
+    /// Set for a change of a keyed write. One with the same as an earlier change is a repeat, and has no effect.
+    #[uniffi(default = None)]
+    pub operation: Option<String>,
 }
 
 impl From<device::ChangeInfo> for ChangeInfo {
-    fn from(device::ChangeInfo { id, parents, author, time_ms, kind, size, saved, .. }: device::ChangeInfo) -> Self {
+    fn from(change: device::ChangeInfo) -> Self {
+        let device::ChangeInfo { id, parents, author, time_ms, kind, size, saved, operation, .. } = change;
         let kind = kind.map(Kind::from);
-        Self { id: id.to_string(), parents: texts(&parents), author: author.to_string(), time_ms, kind, size, saved }
+        let operation = operation.map(|operation| operation.to_string());
+        Self {
+            id: id.to_string(),
+            parents: texts(&parents),
+            author: author.to_string(),
+            time_ms,
+            kind,
+            size,
+            saved,
+            operation,
+        }
     }
 }
 

@@ -152,7 +152,7 @@ fn make(
 ) -> Result<Made> {
     let parents = Heads::one(if is_first { tree.as_change() } else { ChangeId(rng.random()) });
     let (payload, signature) = (Payload::Inline(bytes), Signature(std::array::from_fn(|_| rng.random())));
-    let body = Body { parents, author, time_ms: 1_767_225_600_000 + time_ms, kind, payload, signature };
+    let body = Body { parents, author, time_ms: 1_767_225_600_000 + time_ms, kind, mark: None, payload, signature };
     Ok((Change::new(tree, body)?, is_first.then(|| rng.random())))
 }
 

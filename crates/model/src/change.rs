@@ -5,7 +5,7 @@ use std::ops::Deref;
 use smallvec::SmallVec;
 
 use crate::{
-    ChangeId, DeviceId, Extension, Heads, Payload, PayloadHash, Root, SecretKey, Signature, TreeId,
+    ChangeId, DeviceId, Extension, Heads, Mark, Operation, Payload, PayloadHash, Root, SecretKey, Signature, TreeId,
     codec::{Malformed, Reader, put_varint},
     ids::Domain,
     keys, limits,
@@ -58,15 +58,20 @@ pub struct Body {
     pub parents: Heads,
     /// Who signed it.
     pub author: DeviceId,
-    /// Milliseconds since 1970 on the author's clock. It decides nothing.
+    /// Milliseconds since 1970 on the author's clock. It decides nothing, except which of two twins is the original.
     pub time_ms: u64,
     /// How the payload is read.
     pub kind: Kind,
+    /// What it says of the write that made it.
+    pub mark: Option<Mark>,
     /// The content.
     pub payload: Payload,
     /// The author's signature of the change's id.
     pub signature: Signature,
 }
+
+/// In place of a kind, this says that a byte follows with the form of a mark, or 0, and the kind. Then comes the mark.
+const EXTENDED: u64 = Kind::Extension as u64;
 
 impl Body {
     /// Appends all of it.
@@ -87,6 +92,7 @@ impl Body {
     pub fn encode_tail(&self, out: &mut Vec<u8>) {
         put_varint(out, self.time_ms);
         put_varint(out, self.len_and_kind());
+        self.encode_extension(out);
         out.extend_from_slice(&self.signature.0);
         match &self.payload {
             Payload::Inline(bytes) => out.extend_from_slice(bytes),
@@ -97,24 +103,48 @@ impl Body {
     /// Reads what [`Body::encode_tail`] wrote.
     pub fn decode_tail(input: &mut Reader<'_>, author: DeviceId, parents: Heads) -> Result<Self, Malformed> {
         let time_ms = input.varint()?;
-        let (len, kind) = Self::split_len_and_kind(input.varint()?);
+        let len_and_kind = input.varint()?;
+        let len = len_and_kind >> 2;
+        let (kind, mark) = Self::decode_kind(len_and_kind, input)?;
         let signature = Signature(input.array()?);
         let payload = match len {
             len if len <= limits::INLINE_PAYLOAD_BYTES as u64 => Payload::Inline(input.bytes(len as usize)?),
             len => Payload::Large { len, hash: PayloadHash(input.array()?) },
         };
-        Ok(Self { parents, author, time_ms, kind, payload, signature })
+        Ok(Self { parents, author, time_ms, kind, mark, payload, signature })
     }
 
     /// The payload's length and the kind, as one number.
     pub fn len_and_kind(&self) -> u64 {
-        self.payload.len() << 2 | self.kind as u64
+        self.payload.len() << 2 | if self.mark.is_some() { EXTENDED } else { self.kind as u64 }
     }
 
-    /// The parts of a [`Body::len_and_kind`].
-    pub fn split_len_and_kind(number: u64) -> (u64, Kind) {
-        let kind = [Kind::Patch, Kind::Opaque, Kind::Tombstone, Kind::Extension][number as usize & 3];
-        (number >> 2, kind)
+    /// Appends what [`Body::len_and_kind`] has no room for, which is mostly nothing.
+    pub fn encode_extension(&self, out: &mut Vec<u8>) {
+        if let Some(mark) = &self.mark {
+            out.push(mark.form() << 2 | self.kind as u8);
+            mark.encode(out);
+        } else if self.kind == Kind::Extension {
+            out.push(self.kind as u8);
+        }
+    }
+
+    /// The kind and mark, from a [`Body::len_and_kind`] and what [`Body::encode_extension`] wrote.
+    pub fn decode_kind(len_and_kind: u64, extension: &mut Reader<'_>) -> Result<(Kind, Option<Mark>), Malformed> {
+        let kind = |bits: u8| [Kind::Patch, Kind::Opaque, Kind::Tombstone, Kind::Extension][usize::from(bits & 3)];
+        if len_and_kind & 3 != EXTENDED {
+            return Ok((kind(len_and_kind as u8), None));
+        }
+        let form_and_kind = extension.byte()?;
+        match (kind(form_and_kind), form_and_kind >> 2) {
+            (Kind::Extension, 0) => Ok((Kind::Extension, None)),
+            (kind, form) => Ok((kind, Some(Mark::decode(form, extension)?))),
+        }
+    }
+
+    /// What it has in common with its twins, if it is part of a keyed write.
+    pub fn operation(&self) -> Option<Operation> {
+        self.mark.as_ref().map(|&Mark::Operation(id)| Operation { id, time_ms: self.time_ms })
     }
 
     /// The root of the tree that it erases, if it is a purge.
@@ -129,7 +159,7 @@ impl Body {
     fn check_purge(&self, tree: TreeId, root: &Root) -> Result<(), InvalidChange> {
         if root.id() != tree {
             Err(InvalidChange::WrongRoot)
-        } else if !self.parents.is_empty() || self.time_ms != 0 || root.ty.is_members() {
+        } else if !self.parents.is_empty() || self.time_ms != 0 || self.mark.is_some() || root.ty.is_members() {
             Err(InvalidChange::PurgeForm)
         } else {
             Ok(())
@@ -159,11 +189,46 @@ impl Body {
         bytes.extend_from_slice(&tree.0);
         bytes.extend_from_slice(&self.author.0);
         bytes.extend_from_slice(&self.time_ms.to_le_bytes());
-        bytes.push(self.kind as u8);
+        if self.mark.is_some() {
+            // Its first byte is no kind, and says where it ends.
+            let mut extension = Vec::new();
+            self.encode_extension(&mut extension);
+            bytes.extend_from_slice(&extension);
+        } else {
+            bytes.push(self.kind as u8);
+        }
         bytes.extend_from_slice(&self.payload.len().to_le_bytes());
         bytes.extend_from_slice(&self.payload.hash().0);
         self.parents.iter().for_each(|parent| bytes.extend_from_slice(&parent.0));
         ChangeId(Domain::Change.hash(&bytes))
+    }
+}
+
+/// A change before it has an author.
+#[derive(Debug, Clone)]
+pub struct Unsigned {
+    /// See [`Change::tree`].
+    pub tree: TreeId,
+    /// See [`Body::parents`].
+    pub parents: Heads,
+    /// See [`Body::time_ms`].
+    pub time_ms: u64,
+    /// See [`Body::kind`].
+    pub kind: Kind,
+    /// See [`Body::mark`].
+    pub mark: Option<Mark>,
+    /// See [`Body::payload`].
+    pub payload: Payload,
+}
+
+impl Unsigned {
+    /// Checks its form, and signs it.
+    pub fn sign(self, key: &SecretKey) -> Result<Change, InvalidChange> {
+        let Self { tree, parents, time_ms, kind, mark, payload } = self;
+        let body = Body { parents, author: key.id(), time_ms, kind, mark, payload, signature: Signature([0; 64]) };
+        let mut change = Change::new(tree, body)?;
+        change.body.signature = key.sign_hash(&change.id.0);
+        Ok(change)
     }
 }
 
@@ -188,7 +253,7 @@ impl Change {
         Ok(Self { id: body.id(tree), tree, body })
     }
 
-    /// Makes and signs a change.
+    /// Makes and signs a change without a mark.
     pub fn sign(
         key: &SecretKey,
         tree: TreeId,
@@ -197,10 +262,7 @@ impl Change {
         kind: Kind,
         payload: Payload,
     ) -> Result<Self, InvalidChange> {
-        let body = Body { parents, author: key.id(), time_ms, kind, payload, signature: Signature([0; 64]) };
-        let mut change = Self::new(tree, body)?;
-        change.body.signature = key.sign_hash(&change.id.0);
-        Ok(change)
+        Unsigned { tree, parents, time_ms, kind, mark: None, payload }.sign(key)
     }
 
     /// Makes and signs the purge that erases the tree with this `root`.

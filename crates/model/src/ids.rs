@@ -155,6 +155,8 @@ pub(crate) enum Domain {
     SpaceDigest = 9,
     Map = 10,
     Placement = 11,
+    Operation = 20,
+    Value = 21,
     Erased = 32,
 }
 

@@ -1,11 +1,6 @@
-//! An object's JSON value: merge patches, replayed in one order on every replica.
+//! An object's JSON value: merge patches, applied in [one order](crate::replay_order) on every replica.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
-};
-
-use crate::{ChangeId, Heads, Json};
+use crate::Json;
 
 /// Bytes that are not JSON, or nest too deep.
 #[derive(Debug, thiserror::Error)]
@@ -35,42 +30,4 @@ pub fn merge_patch(value: &mut Json, patch: Json) {
         }
     }
     *value = Json::Object(fields);
-}
-
-/// The order in which distinct `changes`, each an (id, parents), are replayed, as indexes into that list: parents
-/// first, and otherwise the lowest id first. Parents outside the list count as already replayed.
-pub fn replay_order<'a>(changes: impl IntoIterator<Item = (ChangeId, &'a Heads)>) -> Vec<usize> {
-    parents_first(changes, |id| id)
-}
-
-/// [`replay_order`], with another `rank` in place of the id. Changes of equal rank keep the list's order.
-pub fn parents_first<'a, R: Ord>(
-    changes: impl IntoIterator<Item = (ChangeId, &'a Heads)>,
-    rank: impl Fn(ChangeId) -> R,
-) -> Vec<usize> {
-    let changes: Vec<_> = changes.into_iter().collect();
-    let index: HashMap<_, _> = changes.iter().enumerate().map(|(at, (id, _))| (*id, at)).collect();
-    let mut children = vec![Vec::new(); changes.len()];
-    let mut awaited = vec![0; changes.len()];
-    let mut ready = BinaryHeap::new();
-    for (at, (id, parents)) in changes.iter().enumerate() {
-        for &parent in parents.iter().filter_map(|parent| index.get(parent)) {
-            children[parent].push(at);
-            awaited[at] += 1;
-        }
-        if awaited[at] == 0 {
-            ready.push(Reverse((rank(*id), at)));
-        }
-    }
-    let mut order = Vec::with_capacity(changes.len());
-    while let Some(Reverse((_, at))) = ready.pop() {
-        order.push(at);
-        for &child in &children[at] {
-            awaited[child] -= 1;
-            if awaited[child] == 0 {
-                ready.push(Reverse((rank(changes[child].0), child)));
-            }
-        }
-    }
-    order
 }

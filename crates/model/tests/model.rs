@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use instep_model::{
     Change, ChangeId, ClusterMap, DeviceId, Heads, InvalidChange, Json, Kind, MemberEdit, Members, NodeInfo, Payload,
-    PayloadHash, Role, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName, limits, merge_patch, parse_patch,
-    replay_order, space_digest, verify_changes,
+    PayloadHash, Replayable, Role, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName, limits, merge_patch,
+    parse_patch, replay_order, space_digest, verify_changes,
 };
 use proptest::prelude::*;
 use serde_json::json;
@@ -181,7 +181,8 @@ proptest! {
         let parents = |at: usize| picks[at].iter().filter_map(|pick| pick.checked_rem(at)).map(id).collect::<Heads>();
         let mut changes: Vec<_> = (0..picks.len()).map(|at| (id(at), parents(at))).collect();
         let order = |changes: &[(ChangeId, Heads)]| -> Vec<_> {
-            replay_order(changes.iter().map(|(id, parents)| (*id, parents))).into_iter().map(|at| changes[at].clone()).collect()
+            let replayable = changes.iter().map(|(id, parents)| Replayable { id: *id, parents, operation: None });
+            replay_order(replayable, &Default::default()).into_iter().map(|at| changes[at].clone()).collect()
         };
         let replayed = order(&changes);
         prop_assert_eq!(replayed.len(), changes.len());

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_model::{
-    InvalidChange, Kind, Payload, SecretKey,
+    InvalidChange, Kind, Payload, PayloadHash, SecretKey,
     limits::{INLINE_PAYLOAD_BYTES, PATCH_BYTES},
     parse_patch,
 };
@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use crate::{
     Error, Result,
     outbox::{Guess, Signed},
-    write_key::Tag,
+    write_key::Derived,
 };
 
 /// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
@@ -34,8 +34,10 @@ pub struct Content {
     pub(crate) signed: Option<Signed>,
     /// The change that [`Stager::sign_edits`] has made of it, which is used if its parents turn out right.
     pub(crate) guess: Option<Box<Guess>>,
-    /// What [`Stager::tag`] has made of it, for the nonce of the object that it starts.
-    pub(crate) tag: Option<Tag>,
+    /// The hash of a patch's value. A small one gets it only with a key, since it can be read again then.
+    pub(crate) value_hash: Option<PayloadHash>,
+    /// What [`Stager::key_writes`] has given it.
+    pub(crate) derived: Option<Derived>,
 }
 
 impl Content {
@@ -55,7 +57,16 @@ impl Content {
     }
 
     fn inline(kind: Kind, bytes: Bytes) -> Self {
-        Self { kind, payload: Payload::Inline(bytes), draft: None, lease: None, signed: None, guess: None, tag: None }
+        Self {
+            kind,
+            payload: Payload::Inline(bytes),
+            draft: None,
+            lease: None,
+            signed: None,
+            guess: None,
+            value_hash: None,
+            derived: None,
+        }
     }
 }
 
@@ -73,8 +84,9 @@ impl Stager {
         if json.len() as u64 > PATCH_BYTES {
             return Err(InvalidChange::TooLarge.into());
         }
-        parse_patch(&json)?;
-        Ok(Content { kind: Kind::Patch, ..self.bytes(json)? })
+        let value = parse_patch(&json)?;
+        let value_hash = (json.len() > INLINE_PAYLOAD_BYTES).then(|| value.value_hash());
+        Ok(Content { kind: Kind::Patch, value_hash, ..self.bytes(json)? })
     }
 
     /// Opaque bytes.

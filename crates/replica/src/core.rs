@@ -92,8 +92,6 @@ struct Failure {
 pub(crate) struct Core {
     pub config: Config,
     pub store: Store,
-    /// When the store's first file was made, if the file system keeps that. A copy is born anew.
-    pub born: Option<u64>,
     pub files: Files,
     pub stager: Stager,
     pub fetcher: Fetcher,

@@ -46,7 +46,7 @@ pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
-pub use outbox::{Edit, LongWrite, Retry, Stored, Target, Written};
+pub use outbox::{Edit, Keyed, LongWrite, Retry, Stored, Target, Written};
 pub use problem::Problem;
 pub use replica::Replica;
 pub use snapshot::Snapshot;
@@ -57,4 +57,4 @@ pub use view::{
     ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refusal, Refused, SaveState, Side,
     State, Status, Unsaved,
 };
-pub use write_key::WriteKey;
+pub use write_key::{Staged, WriteKey};

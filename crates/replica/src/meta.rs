@@ -63,7 +63,7 @@ pub(crate) enum Table {
     ProvenEra = b't',
     /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
     Names = b'n',
-    /// No name; when the store's folder was born, as of the join or of the last time that all digests matched.
+    /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
 

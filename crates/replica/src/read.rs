@@ -276,9 +276,11 @@ impl Replica {
         for id in ids {
             let change = replay.change(if id == root { first } else { id })?;
             let (author, saved) = (change.author, !space.outbox.is_unsaved(&change.id()));
-            let (parents, kind, payload_hash, inline) = Default::default();
-            let mut step = ChangeInfo { id, parents, author, time_ms: 0, kind, size: 0, payload_hash, saved, inline };
+            let (parents, kind, payload_hash, operation, inline) = Default::default();
+            let mut step =
+                ChangeInfo { id, parents, author, time_ms: 0, kind, size: 0, payload_hash, operation, saved, inline };
             if id != root {
+                step.operation = change.operation().map(|operation| operation.id);
                 let Body { parents, time_ms, kind, payload, .. } = change.into_body();
                 (step.parents, step.time_ms, step.kind) = (parents, time_ms, Some(kind));
                 (step.size, step.payload_hash) = (payload.len(), Some(payload.hash()));

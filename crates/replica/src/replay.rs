@@ -9,10 +9,18 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use instep_model::{Change, ChangeId, Heads, Since, TreeId, TypeName, replay_order};
+use instep_model::{
+    Change, ChangeId, Heads, Operation, OperationId, Operations, Replayable, Since, TreeId, TypeName, replay_order,
+};
 use instep_store::{Offset, StoredChange, Stub};
 
-use crate::{Error, Result, core::Core, outbox::read_record, space::Space, value::STAGE_CHANGES};
+use crate::{
+    Error, Result,
+    core::Core,
+    outbox::{Queued, read_record},
+    space::Space,
+    value::STAGE_CHANGES,
+};
 
 /// A history of this many changes is long.
 const LONG: usize = 128;
@@ -28,13 +36,21 @@ struct Step {
     /// `None` for a queued change.
     offset: Option<Offset>,
     parents: Heads,
+    operation: Option<Operation>,
     /// Its place in the order.
     place: usize,
 }
 
 impl Step {
     fn stored(StoredChange { offset, change, .. }: &StoredChange) -> (ChangeId, Self) {
-        (change.id(), Self { offset: Some(*offset), parents: change.parents.clone(), place: 0 })
+        (
+            change.id(),
+            Self { offset: Some(*offset), parents: change.parents.clone(), operation: change.operation(), place: 0 },
+        )
+    }
+
+    fn queued(queued: &Queued) -> (ChangeId, Self) {
+        (queued.id, Self { offset: None, parents: queued.parents.clone(), operation: queued.operation, place: 0 })
     }
 }
 
@@ -49,14 +65,22 @@ struct Walked {
     order: Vec<ChangeId>,
     /// The steps that were queued then.
     queued: Vec<ChangeId>,
+    /// How many steps have each operation.
+    operations: HashMap<OperationId, usize>,
 }
 
 impl Walked {
     /// Replaces the queued steps, and adds stored ones. Fails if a parent is missing.
     fn add(&mut self, new: Vec<(ChangeId, Step)>) -> Result<()> {
         // Taking out changes that no other follows leaves the rest in their order.
-        let gone = std::mem::take(&mut self.queued).into_iter().filter_map(|id| self.steps.remove(&id));
-        let mut unmoved = gone.map(|step| step.place).min().unwrap_or(self.order.len());
+        let (mut unmoved, mut moves_twin) = (self.order.len(), false);
+        for gone in std::mem::take(&mut self.queued).into_iter().filter_map(|id| self.steps.remove(&id)) {
+            unmoved = unmoved.min(gone.place);
+            if let Some(count) = gone.operation.and_then(|operation| self.operations.get_mut(&operation.id)) {
+                moves_twin |= *count > 1;
+                *count -= 1;
+            }
+        }
         let ids: HashSet<_> = new.iter().map(|(id, _)| *id).collect();
         for (_, Step { parents, .. }) in &new {
             let mut ready_at = 0;
@@ -70,11 +94,23 @@ impl Walked {
         for (id, step) in new {
             if let Entry::Vacant(vacant) = self.steps.entry(id) {
                 self.queued.extend(step.offset.is_none().then_some(id));
+                if let Some(operation) = step.operation {
+                    *self.operations.entry(operation.id).or_default() += 1;
+                }
                 vacant.insert(step);
                 moved.push(id);
             }
         }
-        for at in replay_order(moved.iter().map(|id| (*id, &self.steps[id].parents))) {
+        // Twins wait for each other, so one can move changes that lie before its own parents.
+        let has_twin = |id| self.steps[id].operation.is_some_and(|operation| self.operations[&operation.id] > 1);
+        if moves_twin || moved.iter().any(has_twin) {
+            moved.append(&mut self.order);
+        }
+        let replayable = |id: &ChangeId| {
+            let Step { parents, operation, .. } = &self.steps[id];
+            Replayable { id: *id, parents, operation: *operation }
+        };
+        for at in replay_order(moved.iter().map(replayable), &Operations::default()) {
             self.steps.entry(moved[at]).and_modify(|step| step.place = self.order.len());
             self.order.push(moved[at]);
         }
@@ -179,7 +215,7 @@ impl<'a> Replay<'a> {
         }
         let queued = || space.outbox.of_tree(tree).map(|(_, queued)| queued).filter(|queued| queued.overlaid);
         if !new.is_empty() || !queued().map(|queued| &queued.id).eq(&walked.queued) {
-            new.extend(queued().map(|it| (it.id, Step { offset: None, parents: it.parents.clone(), place: 0 })));
+            new.extend(queued().map(Step::queued));
             walked.add(new)?;
         }
         (walked.last, walked.length) = (last, stub.map_or(0, |stub| stub.held.length));

@@ -67,7 +67,6 @@ impl Replica {
         }
         meta::claim(&mut store, config.key.id())?;
         let room = DiskRoom::new(disk.clone(), config.reserve_bytes);
-        let born = disk.born(instep_store::FORMAT_PATH).ok().flatten();
         let files = Files::open_on_device(disk, seed)?;
         let scrub = Scrub::new(now, config.scrub_pause);
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
@@ -75,7 +74,6 @@ impl Replica {
             stager: Stager { files: files.clone(), key: config.key.clone(), nonces },
             config,
             store,
-            born,
             fetcher: Fetcher::new(files.clone()),
             files,
             lost_payloads: Default::default(),
@@ -155,7 +153,6 @@ impl Replica {
         let (commit, ()) = self.core.transact(|core| {
             meta::put_identity(&mut core.store, core.config.key.id())?;
             Table::ProvenEra.put(&mut core.store, space, &[], &0u64)?;
-            Table::Born.put(&mut core.store, space, &[], &core.born)?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;
         let mut joined = Space::new(&self.core, space, joined);
@@ -177,20 +174,6 @@ impl Replica {
     ) -> Result<(Commit, Vec<Written>)> {
         let (space, core) = self.enter(space, now)?;
         space.write(core, edits, time_ms)
-    }
-
-    /// [`Replica::write`], of an edit that starts an object, unless `key` has started one of that type already. Then it
-    /// gives that change, or fails if the payloads differ.
-    pub fn create_keyed(
-        &mut self,
-        space: SpaceId,
-        key: &str,
-        edit: Edit,
-        time_ms: u64,
-        now: Now,
-    ) -> Result<(Commit, Written)> {
-        let (space, core) = self.enter(space, now)?;
-        space.create_keyed(core, key, edit, time_ms)
     }
 
     /// Begins a write that is too long for one call of [`Replica::write`]. Add to it, call [`Replica::store_slice`]

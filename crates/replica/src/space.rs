@@ -63,8 +63,6 @@ pub(crate) struct Space {
     pub latest_pins: Vec<(TreeId, Commit)>,
     pub members: Members,
     pub stored_name: Option<String>,
-    /// The birth of the folder whose keys are all known. See [`Space::note_keys_known`].
-    pub keys_born: Option<u64>,
     pub outbox: Outbox,
     pub marks: Marks,
     pub refused: RefusedList,
@@ -111,7 +109,6 @@ impl Space {
             latest_pins: Vec::new(),
             members: Members::new(id, core.config.map.admin),
             stored_name: None,
-            keys_born: None,
             outbox: Outbox::default(),
             marks: Marks::default(),
             refused: RefusedList::default(),
@@ -148,7 +145,6 @@ impl Space {
         }
         self.load_outdated(store)?;
         self.stored_name = undamaged(Table::Names.get(store, id, &[]).and_then(|name| meta::decode(&name)))?;
-        self.keys_born = undamaged(Table::Born.get(store, id, &[]).and_then(|born| meta::decode(&born)))?.flatten();
         self.cursors.clear();
         for entry in Table::Cursors.scan(store, id) {
             let (name, value) = entry?;

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{
-    ChangeId, DeviceId, Digest, Heads, Kind, NodeIndex, PayloadHash, Role, Selection, TreeId, TypeName,
+    ChangeId, DeviceId, Digest, Heads, Kind, NodeIndex, OperationId, PayloadHash, Role, Selection, TreeId, TypeName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,8 @@ pub struct ChangeInfo {
     pub size: u64,
     /// The payload's hash; `None` for the root.
     pub payload_hash: Option<PayloadHash>,
+    /// Set for a change of a keyed write. One with the same as an earlier change is a repeat, and has no effect.
+    pub operation: Option<OperationId>,
     /// False while it is in the outbox and no node has reported it saved.
     pub saved: bool,
     /// The payload, if it is small and the page has room for it. Otherwise read it apart.

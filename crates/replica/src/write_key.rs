@@ -1,10 +1,15 @@
-//! An application's key for a write, and the tag by which the device knows that write's object without a record of it.
+//! An application's key for a write, and all that follows from it.
 //!
-//! A folder that is restored from a copy lacks the records of later keys. The objects come back with their roots, so a
-//! keyed object's nonce starts with a tag: a hash of the key and the last write, and then one of the batch's earlier
-//! writes too. Only this device can make them.
+//! A folder that is restored from a copy lacks the records of later keys, and cannot know that it is a copy. So a keyed write
+//! gets the same ids whenever it is made: its objects' nonces and its changes' [operation ids](OperationId) are hashes of the
+//! device's secret, the key and the whole write. Replay then takes the second set of changes for repeats.
+//!
+//! The last write's nonce starts with a *tag*, by which the device knows the object once its root has come back. Only
+//! this device can make a tag.
 
-use instep_model::{Kind, Nonce};
+use std::num::NonZeroU64;
+
+use instep_model::{Kind, Nonce, OperationId, Payload, PayloadHash, parse_patch};
 
 use crate::{Content, Error, Result, Stager, Target};
 
@@ -15,8 +20,6 @@ const TAG_START: u8 = 0x6b;
 /// So much of a tag stands for the key and the last write, whatever came before that in its batch.
 pub(crate) const LAST_WRITE_BYTES: usize = 9;
 
-/// It leaves four random bytes of the nonce. A repeat that cannot know of the first write thus makes another object,
-/// and not a second first change, which could win over later edits.
 pub(crate) type Tag = [u8; 12];
 
 /// The tag in a nonce, if it seems to have one.
@@ -28,58 +31,146 @@ pub(crate) fn tag_of(nonce: &Nonce) -> Option<&Tag> {
 pub(crate) type Earlier = [u8; 32];
 pub(crate) const NONE_EARLIER: Earlier = [0; 32];
 
-/// A key, with the writes of its batch that come before the last. The last starts an object.
+/// A write: changes in a row to one object, whose content is checked, and on the disk if it is large.
+#[derive(Debug)]
+pub struct Staged {
+    /// Where the first goes.
+    pub target: Target,
+    /// What each carries.
+    pub contents: Vec<Content>,
+}
+
+/// What a keyed write's change has, whenever it is made.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Derived {
+    pub operation: OperationId,
+    /// For the root, if the change starts an object.
+    pub nonce: Nonce,
+}
+
+/// A key, and what is written under it. See [`Stager::key_writes`].
 #[derive(Debug)]
 pub struct WriteKey {
     pub(crate) text: String,
-    pub(crate) earlier: Earlier,
+    /// With patches taken as values.
+    pub(crate) by_value: Fingerprint,
+    /// With patches taken as bytes, as in the records and tags of releases up to 0.8.0.
+    pub(crate) by_bytes: Fingerprint,
 }
 
-impl WriteKey {
-    /// A key with no earlier writes.
-    pub fn new(text: &str) -> Result<Self> {
-        if !(1..=KEY_BYTES).contains(&text.len()) {
-            return Err(Error::Invalid(format!("a key has 1 to {KEY_BYTES} bytes")));
-        }
-        Ok(Self { text: text.into(), earlier: NONE_EARLIER })
-    }
-
-    /// Adds an earlier write. Default parents do not count, since the first write moves them.
-    pub fn add_earlier(&mut self, target: &Target, contents: &[Content]) {
-        let target = match target {
-            Target::Create(ty) => instep_wire::encode(&(0u8, ty.as_str())),
-            Target::Append { object, parents } => instep_wire::encode(&(1u8, object, parents)),
-            Target::After(index) => instep_wire::encode(&(2u8, index)),
-        };
-        let mut hasher = blake3::Hasher::new_keyed(&self.earlier);
-        hasher.update(&target);
-        contents.iter().for_each(|content| content.add_to(&mut hasher));
-        self.earlier = hasher.finalize().into();
-    }
-}
-
-impl Content {
-    fn add_to(&self, hasher: &mut blake3::Hasher) {
-        let kind = match self.kind {
-            Kind::Patch => 0,
-            Kind::Opaque => 1,
-            Kind::Tombstone => 2,
-            Kind::Extension => 3,
-        };
-        hasher.update(&[kind]).update(&self.payload.hash().0);
-    }
+/// Hashes of a batch.
+#[derive(Debug)]
+pub(crate) struct Fingerprint {
+    pub last: PayloadHash,
+    pub earlier: Earlier,
+    pub tag: Tag,
 }
 
 impl Stager {
-    /// Ties the `last` write's content to its key. Call it before [`Stager::sign`].
-    pub fn tag(&self, key: &WriteKey, last: &mut Content) {
+    /// Ties `writes` to a key. The last starts an object, with one change. Call it before [`Stager::sign`].
+    pub fn key_writes(&self, key: &str, writes: &mut [Staged]) -> Result<WriteKey> {
+        if !(1..=KEY_BYTES).contains(&key.len()) {
+            return Err(Error::Invalid(format!("a key has 1 to {KEY_BYTES} bytes")));
+        }
+        for content in writes.iter_mut().flat_map(|write| &mut write.contents) {
+            if let (Kind::Patch, Payload::Inline(bytes)) = (content.kind, &content.payload) {
+                content.value_hash = Some(parse_patch(bytes)?.value_hash());
+            }
+        }
+        let no_new_object = || Error::Invalid("only a new object takes a key".into());
+        let (Staged { target, contents }, earlier) = writes.split_last().ok_or_else(no_new_object)?;
+        let (Target::Create(_), [last]) = (target, &contents[..]) else { return Err(no_new_object()) };
+
+        let as_bytes: HashOf = |content| content.payload.hash();
+        let earlier_bytes = hash_earlier(earlier, as_bytes, Parents::Count);
+        let (tag, _) = self.hash_batch(key, last, as_bytes, &earlier_bytes);
+        let by_bytes = Fingerprint { last: as_bytes(last), earlier: earlier_bytes, tag };
+
+        let as_value: HashOf = |content| content.value_hash.unwrap_or_else(|| content.payload.hash());
+        // An application may name the changes that its earlier repeats have given it, and those have new ids.
+        let (tag, whole) = self.hash_batch(key, last, as_value, &hash_earlier(earlier, as_value, Parents::Ignore));
+        let by_value =
+            Fingerprint { last: as_value(last), earlier: hash_earlier(earlier, as_value, Parents::Count), tag };
+
+        derive(writes, &whole, &tag);
+        Ok(WriteKey { text: key.into(), by_value, by_bytes })
+    }
+
+    /// A batch's tag, and a secret hash of all of it.
+    fn hash_batch(&self, key: &str, last: &Content, hash_of: HashOf, earlier: &Earlier) -> (Tag, blake3::Hash) {
         let mut hasher = blake3::Hasher::new_derive_key("instep: the tag of a keyed write");
-        last.add_to(hasher.update(self.key.seed()));
-        let of_last = hasher.update(key.text.as_bytes()).finalize();
-        let of_batch = blake3::keyed_hash(of_last.as_bytes(), &key.earlier);
+        add_content(hasher.update(self.key.seed()), last, hash_of);
+        let of_last = hasher.update(key.as_bytes()).finalize();
+        let of_batch = blake3::keyed_hash(of_last.as_bytes(), earlier);
         let mut tag: Tag = [TAG_START; _];
         tag[1..LAST_WRITE_BYTES].copy_from_slice(&of_last.as_bytes()[1..LAST_WRITE_BYTES]);
         tag[LAST_WRITE_BYTES..].copy_from_slice(&of_batch.as_bytes()[LAST_WRITE_BYTES..size_of::<Tag>()]);
-        last.tag = Some(tag);
+        (tag, of_batch)
+    }
+}
+
+type HashOf = fn(&Content) -> PayloadHash;
+
+/// What becomes of the parents that the application has chosen. Default ones never count, since the first write moves them.
+#[derive(Clone, Copy, PartialEq)]
+enum Parents {
+    Count,
+    Ignore,
+}
+
+fn hash_earlier(writes: &[Staged], hash_of: HashOf, chosen: Parents) -> Earlier {
+    let mut earlier = NONE_EARLIER;
+    for Staged { target, contents } in writes {
+        let target = match target {
+            Target::Create(ty) => instep_wire::encode(&(0u8, ty.as_str())),
+            Target::Append { object, parents } => {
+                instep_wire::encode(&(1u8, object, parents.as_ref().filter(|_| chosen == Parents::Count)))
+            }
+            Target::After(index) => instep_wire::encode(&(2u8, index)),
+        };
+        let mut hasher = blake3::Hasher::new_keyed(&earlier);
+        hasher.update(&target);
+        for content in contents {
+            add_content(&mut hasher, content, hash_of);
+        }
+        earlier = hasher.finalize().into();
+    }
+    earlier
+}
+
+fn add_content(hasher: &mut blake3::Hasher, content: &Content, hash_of: HashOf) {
+    let kind = match content.kind {
+        Kind::Patch => 0,
+        Kind::Opaque => 1,
+        Kind::Tombstone => 2,
+        Kind::Extension => 3,
+    };
+    hasher.update(&[kind]).update(&hash_of(content).0);
+}
+
+/// Gives each change of a batch its ids, from the hash of the `whole`.
+fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag) {
+    /// An object's own write counts its changes from 1, which is short. The ids of later writes have this bit as their highest.
+    const OF_AN_EDIT: NonZeroU64 = NonZeroU64::new(1 << 62).unwrap();
+    let mut hasher = blake3::Hasher::new_keyed(whole.as_bytes());
+    // A key is another in each type, so equal batches that end in objects of two types have nothing in common.
+    if let Some(Staged { target: Target::Create(ty), .. }) = writes.last() {
+        hasher.update(ty.as_str().as_bytes());
+    }
+    let mut stream = hasher.finalize_xof();
+    let last = writes.len() - 1;
+    for (at, Staged { target, contents }) in writes.iter_mut().enumerate() {
+        for (step, content) in (0..).zip(contents) {
+            let mut nonce = Nonce::default();
+            stream.fill(&mut nonce);
+            let operation = match target {
+                Target::Create(_) => NonZeroU64::MIN.saturating_add(step),
+                _ => OF_AN_EDIT | u128::from_le_bytes(nonce) as u64 >> 2,
+            };
+            if at == last {
+                nonce[..tag.len()].copy_from_slice(tag);
+            }
+            content.derived = Some(Derived { operation: OperationId(operation), nonce });
+        }
     }
 }

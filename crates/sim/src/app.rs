@@ -63,6 +63,7 @@ impl App {
 }
 
 /// What to write.
+#[derive(Debug, Clone)]
 pub(crate) enum Body {
     Patch(Bytes),
     Opaque(Bytes),

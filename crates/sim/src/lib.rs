@@ -11,6 +11,7 @@ mod checks;
 mod durability;
 mod faults;
 mod fetches;
+mod keyed;
 mod logs;
 mod machine;
 mod network;
@@ -28,6 +29,7 @@ mod world;
 
 pub use app::Tablet;
 pub use faults::Crash;
+pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
 pub use network::Link;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Role, Signature, SpaceId, TreeId, TypeName};
 
-use crate::{Host, Tablet};
+use crate::{Host, Tablet, keyed::Slot};
 
 /// One change that somebody made.
 #[derive(Debug)]
@@ -46,6 +46,11 @@ pub(crate) struct Record {
     pub(crate) trees: BTreeMap<TreeId, Tree>,
     /// The changes that were written together, by the first of them.
     pub(crate) batches: BTreeMap<ChangeId, Vec<ChangeId>>,
+    /// How many keys of writes have been made up.
+    pub(crate) keys: usize,
+    /// The changes of keyed writes.
+    pub(crate) slots: BTreeMap<ChangeId, Slot>,
+    pub(crate) keyed_objects: BTreeMap<Slot, TreeId>,
     /// The changes that a node has called saved or shown, in that order.
     pub(crate) saved: Vec<ChangeId>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.

@@ -13,7 +13,7 @@ use crate::{
 /// The file without which the folder holds no store.
 pub const FORMAT_PATH: &str = "store/format";
 pub const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
-const VERSION: u64 = 5;
+const VERSION: u64 = 6;
 /// A history of this many changes is long, and a tree with more than this many heads is crowded.
 const LONG_HISTORY: u64 = 128;
 pub const FEW_HEADS: usize = 16;

@@ -18,7 +18,15 @@ fn noise(seed: u64) -> u64 {
 
 fn change(author: u64, payload: Payload) -> Change {
     let (parents, author) = (Heads::one(ChangeId([1; 32])), DeviceId([author as u8; 32]));
-    let body = Body { parents, author, time_ms: 1 << 40, kind: Kind::Patch, payload, signature: Signature([0; 64]) };
+    let body = Body {
+        parents,
+        author,
+        time_ms: 1 << 40,
+        kind: Kind::Patch,
+        mark: None,
+        payload,
+        signature: Signature([0; 64]),
+    };
     Change::new(TREE, body).unwrap()
 }
 

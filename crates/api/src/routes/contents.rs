@@ -110,7 +110,7 @@ fn at_one_instant(
     Err(Code::NotHeld.because(format!("the content of {id} keeps being taken back")))
 }
 
-/// The changes that `heads` cover, if `history` has them all.
+/// The changes that `heads` cover, but for repeats, if `history` has them all.
 fn up_to(history: Vec<ChangeInfo>, heads: &Heads) -> Option<Vec<ChangeInfo>> {
     let (mut wanted, mut covered) = (HashSet::<_>::from_iter(heads.iter().copied()), Vec::new());
     for change in history.into_iter().rev() {
@@ -120,6 +120,8 @@ fn up_to(history: Vec<ChangeInfo>, heads: &Heads) -> Option<Vec<ChangeInfo>> {
         }
     }
     covered.reverse();
+    let mut operations = HashSet::new();
+    covered.retain(|change| change.operation.is_none_or(|operation| operations.insert(operation)));
     wanted.is_empty().then_some(covered)
 }
 

@@ -72,14 +72,12 @@ impl<'a> Batches<'a> {
     }
 
     /// A folder's import finds out for itself what an earlier one has made. Records have no names, so their batches get
-    /// keys: if the host dies, the next is sent the same batch, and stores it only if it has not got it. A folder that is
-    /// a copy takes no keys until it has synced, so there a batch goes without one, and only once.
+    /// keys: if the host dies, the next is sent the same batch, and stores it only if it has not got it.
     fn send(&mut self, request: Request) -> Result<()> {
         let Some(skipped) = self.skipped_records else {
             return self.space.client.write_json::<BatchWritten>(request, &self.batch).map(drop);
         };
-        let mut keyed =
-            Some(request.clone().query("key", format_args!("import {:032x}", instep_net::fresh_random::<u128>())));
+        let keyed = request.query("key", format_args!("import {:032x}", instep_net::fresh_random::<u128>()));
         let (done, more) = (skipped + self.written, self.batch.writes.len() as u64);
         let in_doubt = format!(
             "the first {} were imported, and it is not known whether the next {} were; `instep export --records` shows \
@@ -91,11 +89,9 @@ impl<'a> Batches<'a> {
         signals::tidy(&in_doubt);
         let mut cuts = 0;
         loop {
-            match self.space.client.write_json::<BatchWritten>(keyed.as_ref().unwrap_or(&request).clone(), &self.batch)
-            {
+            match self.space.client.write_json::<BatchWritten>(keyed.clone(), &self.batch) {
                 Ok(_) => return Ok(()),
-                Err(error) if keyed.is_some() && cuts == 0 && code_of(&error) == Some(Code::NotHeld) => keyed = None,
-                Err(error) if keyed.is_some() && error.is::<CutOff>() && cuts < CUTS => cuts += 1,
+                Err(error) if error.is::<CutOff>() && cuts < CUTS => cuts += 1,
                 Err(error) if error.is::<CutOff>() || cuts > 0 || code_of(&error) == Some(Code::Unconfirmed) => {
                     return Err(error.context(in_doubt));
                 }

@@ -80,14 +80,13 @@ fn a_cursor_of_changed_objects_outlives_a_kill_and_ends_with_a_leave() {
 }
 
 #[test]
-fn records_are_imported_offline_into_a_folder_that_is_a_copy() {
+fn a_folder_that_is_a_copy_takes_keys_offline_and_gives_the_same_objects() {
     let cluster = Cluster::offline();
     let tablet = cluster.device("tablet", "order");
-    // Births are told apart to a hundredth of a second.
-    std::thread::sleep(std::time::Duration::from_millis(50));
     let mut copy = std::process::Command::new("cp");
     assert!(copy.arg("-R").args(["tablet", "copy"].map(|name| cluster.path(name))).status().unwrap().success());
-    tablet.pipe("put - --type order --key form -d copy", "{}").fails(4, "is a copy");
     tablet.pipe("import --records - --type order -d copy", "{}\n".repeat(2500)).text();
     assert_eq!(tablet.run("unsaved -d copy").text().lines().count(), 2500);
+    let put = |folder| tablet.pipe(&format!("put - --type order --key form -d {folder}"), "{}").text();
+    assert_eq!(put("copy"), put("tablet"));
 }

@@ -137,8 +137,6 @@ fn a_key_stands_for_its_whole_batch() {
 fn back_up_a_new_tablet(site: &Site) -> impl FnOnce() {
     site.open("tablet", only(["note"])).0.close().unwrap();
     let (folder, copy) = (site.folder("tablet"), site.folder("tablet").with_file_name("copy"));
-    // Births are told apart to a hundredth of a second.
-    std::thread::sleep(std::time::Duration::from_millis(50));
     assert!(Command::new("cp").arg("-R").args([&folder, &copy]).status().unwrap().success());
     move || {
         fs::remove_dir_all(&folder).unwrap();
@@ -147,68 +145,74 @@ fn back_up_a_new_tablet(site: &Site) -> impl FnOnce() {
 }
 
 #[test]
-fn a_folder_that_is_restored_from_a_copy_takes_no_new_key_before_it_has_synced() {
-    let site = Site::start();
+fn a_restored_folder_that_has_not_synced_doubles_no_keyed_write_and_undoes_no_edit() {
+    let (site, pixels) = (Site::start(), noise(300_000));
+    let (_office, office) = site.open("office", only(["note"]));
+    let order = office.create("note", numbered(0)).unwrap().id;
+    office.sync(WAIT).unwrap();
+    let (device, space) = site.open("tablet", only(["note"]));
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    let restore = back_up_a_new_tablet(&site);
+    let write = |space: &instep_device::Space| {
+        let mut written = space.batch_keyed("long", timesheet(2500, 1)).unwrap();
+        let edit = [Write::change(order, numbered(1))].into_iter().chain(timesheet(1, 1)).collect();
+        written.extend(space.batch_keyed("edit", edit).unwrap());
+        written.push(space.create_keyed("note", "photo", Content::bytes(pixels.clone())).unwrap());
+        Vec::from_iter(written.into_iter().map(|written| written.id))
+    };
+    let (device, space) = site.open("tablet", only(["note"]));
+    let objects = write(&space);
+    space.sync(WAIT).unwrap();
+    device.close().unwrap();
+    office.sync(WAIT).unwrap();
+    office.batch(objects.iter().map(|id| Write::change(*id, numbered(8)))).unwrap();
+    office.sync(WAIT).unwrap();
+    let edited = office.get(order).unwrap().value;
+    restore();
+
     let (device, space) = site.open_with("tablet", only(["note"]), offline());
-    let before = space.create_keyed("note", "before", numbered(6)).unwrap();
+    assert!(write(&space) == objects);
     device.close().unwrap();
-    let restore = back_up_a_new_tablet(&site);
-    let (device, space) = site.open("tablet", only(["note"]));
-    let first = space.create_keyed("note", "form", numbered(7)).unwrap();
-    space.sync(WAIT).unwrap();
-    device.close().unwrap();
-    restore();
-    for _ in 0..2 {
-        let (device, space) = site.open_with("tablet", only(["note"]), offline());
-        let repeat = space.create_keyed("note", "form", numbered(7));
-        assert!(matches!(repeat, Err(Error::NotHeld(_))), "{repeat:?}");
-        assert_eq!(space.create_keyed("note", "before", numbered(6)).unwrap(), before);
-        space.create("note", numbered(8)).unwrap();
-        device.close().unwrap();
-    }
-    let (device, space) = site.open("tablet", only(["note"]));
-    space.sync(WAIT).unwrap();
-    device.close().unwrap();
-    let (_device, space) = site.open_with("tablet", only(["note"]), offline());
-    assert_eq!(space.create_keyed("note", "form", numbered(7)).unwrap(), first);
-    space.create_keyed("note", "after", numbered(9)).unwrap();
-}
-
-/// An open bug: see journal/bugs/keyed-write-doubles-after-a-restore.md.
-#[test]
-#[should_panic(expected = "the repeat has made a second object")]
-fn a_folder_that_is_rolled_back_doubles_no_keyed_write_before_it_has_synced() {
-    let site = Site::start();
-    let restore = back_up_a_new_tablet(&site);
-    // A snapshot brings back the files' times of birth too.
-    let [own, copied] = ["tablet", "copy"].map(|name| site.folder(name).join("store/format"));
-    fs::remove_file(&copied).and_then(|()| fs::hard_link(own, copied)).unwrap();
-    let (device, space) = site.open("tablet", only(["note"]));
-    let first = space.create_keyed("note", "form", numbered(7)).unwrap();
-    space.sync(WAIT).unwrap();
-    device.close().unwrap();
-    restore();
-    let (_device, space) = site.open_with("tablet", only(["note"]), offline());
-    let repeat = space.create_keyed("note", "form", numbered(7)).unwrap();
-    assert!(repeat.id == first.id, "the repeat has made a second object");
-}
-
-/// An open bug: see journal/bugs/keyed-write-doubles-after-a-restore.md.
-#[test]
-#[should_panic(expected = "the repeat has made a second object")]
-fn a_folder_that_is_restored_and_synced_doubles_no_keyed_write_of_0_7_0() {
-    let site = Site::start();
-    let restore = back_up_a_new_tablet(&site);
-    let (device, space) = site.open("tablet", only(["note"]));
-    // 0.7.0 kept the key only in the folder, so the cluster got just what it gets of a write without one.
-    let first = space.create("note", numbered(7)).unwrap();
-    space.sync(WAIT).unwrap();
-    device.close().unwrap();
-    restore();
     let (_device, space) = site.open("tablet", only(["note"]));
-    space.sync(WAIT).unwrap();
-    let repeat = space.create_keyed("note", "form", numbered(7)).unwrap();
-    assert!(repeat.id == first.id, "the repeat has made a second object");
+    for space in [&space, &office] {
+        space.sync(WAIT).unwrap();
+        for id in &objects {
+            let object = space.get(*id).unwrap();
+            assert_eq!((&object.value, object.conflicts.len(), object.entry.heads.len()), (&edited, 0, 2));
+        }
+        assert!(bytes_of(space, objects[objects.len() - 1]) == pixels);
+    }
+    site.cluster.agreed_digest(site.space);
+    assert_eq!(site.cluster.space(0, site.space).unwrap().objects, objects.len() as u64);
+}
+
+#[test]
+fn a_known_repeat_of_a_photo_keeps_its_file() {
+    let ((folder, device, space), pixels) = (alone(), noise(300_000));
+    let [first, again] = [(); 2].map(|()| space.create_keyed("note", "photo", Content::bytes(pixels.clone())).unwrap());
+    assert_eq!(first, again);
+    device.close().unwrap();
+    assert!(bytes_of(&reopen(&folder).1, first.id) == pixels);
+}
+
+#[test]
+fn patches_under_a_key_are_compared_as_values() {
+    let (_folder, _device, space) = alone();
+    for padding in [String::new(), "x".repeat(20_000)] {
+        let patch = |fields: &str| Content::json(&format!(r#"{{{fields}, "padding": "{padding}"}}"#));
+        let write = |line, sheet| {
+            let writes = [line, sheet].map(|fields| Write::create("note".parse().unwrap(), patch(fields)));
+            space.batch_keyed(&format!("sheet {}", padding.len()), writes.into())
+        };
+        let (one, same) = (r#""a": 1, "b": {"c": "é", "d": [0.5]}"#, r#""b":{"d":[5e-1],"c":"\u00e9"},"a":1.0"#);
+        assert_eq!(write(one, one).unwrap().len(), 2);
+        assert_eq!(write(same, same).unwrap(), []);
+        for other in [r#""a": 1"#, r#""a": "1", "b": {"c": "é", "d": [0.5]}"#] {
+            assert!(matches!(write(other, one), Err(Error::KeyReused(_))));
+            assert!(matches!(write(one, other), Err(Error::KeyReused(_))));
+        }
+    }
 }
 
 #[test]
@@ -222,6 +226,7 @@ fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced
     let (device, space) = site.open("tablet", only(["note"]));
     let first = create(&space);
     space.change(first[0].id, numbered(8)).unwrap();
+    let bare = space.create_keyed("note", "bare", numbered(5)).unwrap();
     let sheet = space.batch_keyed("sheet", timesheet(2, 1)).unwrap().pop().unwrap();
     space.sync(WAIT).unwrap();
     device.close().unwrap();
@@ -231,7 +236,8 @@ fn a_folder_that_is_restored_from_a_copy_knows_its_later_keys_once_it_has_synced
     space.sync(WAIT).unwrap();
     device.close().unwrap();
     let (device, space) = site.open_with("tablet", only(["note"]), offline());
-    assert!(matches!(space.create_keyed("note", "form", numbered(7)), Err(Error::NotHeld(_))));
+    // Only its stub is here, so it is written again.
+    assert_eq!(space.create_keyed("note", "bare", numbered(5)).unwrap().id, bare.id);
     device.close().unwrap();
 
     let (_device, space) = site.open("tablet", only(["note"]));

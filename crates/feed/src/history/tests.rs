@@ -58,7 +58,8 @@ impl Twins {
             Some(_) => tip.heads.clone(),
         };
         let (payload, signature) = (Payload::Inline(Bytes::new()), Signature([0; 64]));
-        let body = Body { parents, author, time_ms: store.log_end(), kind: Kind::Opaque, payload, signature };
+        let body =
+            Body { parents, author, time_ms: store.log_end(), kind: Kind::Opaque, mark: None, payload, signature };
         let logged = store.log_change(SPACE, &ty, Some(&root), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
         store.log_sync_job().into_iter().for_each(Job::run);
         self.whole.push(Entry::of(store, &logged));

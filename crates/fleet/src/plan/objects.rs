@@ -55,7 +55,7 @@ impl Plan {
                 Change::sign(&self.admin, tree, parents, TIME_MS, kind, payload)
             } else {
                 let signature = Signature([0; 64]);
-                Change::new(tree, Body { parents, author, time_ms: TIME_MS, kind, payload, signature })
+                Change::new(tree, Body { parents, author, time_ms: TIME_MS, kind, mark: None, payload, signature })
             };
             let change = change.expect("a workload's limits are within the model's");
             head = change.id();

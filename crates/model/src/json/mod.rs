@@ -4,6 +4,7 @@
 //! build has turned on. So here `serde_json` only checks the grammar and decodes strings.
 
 mod equality;
+mod hash;
 mod number;
 
 use std::{collections::BTreeMap, fmt, ops::Index, str::FromStr};

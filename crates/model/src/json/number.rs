@@ -30,6 +30,14 @@ impl Number {
         self.0.parse().ok().filter(|number: &f64| number.is_finite())
     }
 
+    /// A text that equal numbers share, and no others.
+    pub(super) fn spelled_one_way(&self) -> String {
+        match normal_form(&self.0) {
+            Some((is_negative, digits, power)) => format!("{}{digits}^{power}", if is_negative { "-" } else { "" }),
+            None => self.0.to_string(),
+        }
+    }
+
     /// Whether `other`, which is spelled as in JSON, has the same value.
     pub(super) fn equals(&self, other: &str) -> bool {
         *self.0 == *other || normal_form(&self.0).is_some_and(|form| Some(form) == normal_form(other))

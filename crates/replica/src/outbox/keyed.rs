@@ -1,20 +1,21 @@
 //! Creating by key, so that an application which was cut off can repeat a write without making a second object.
 //!
 //! The key is stored in the write's own commit, and never leaves the device. Where that record is lost with the folder,
-//! the object is known by its [tag](crate::write_key) once it has come back. Until then, a folder that is a copy
-//! cannot tell a new key from a repeated one.
+//! the object is known by its [tag](crate::write_key) once it has come back. Until then the write is made again, which
+//! gives the same objects and changes no value.
 
 use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, SpaceId, TreeId, TypeName};
+use instep_wire::Record;
 use serde::{Deserialize, Serialize};
 
-use super::{Edit, Target, Written, batches::Binder};
+use super::{Edit, Written, batches::Binder};
 use crate::{
-    Commit, Content, Error, LongWrite, Now, Replica, Result, WriteKey,
+    Commit, Error, LongWrite, Now, Replica, Result, WriteKey,
     core::Core,
-    meta::{self, Table},
+    meta::{self, Table, undamaged},
     replay::Replay,
     space::Space,
-    write_key::{Earlier, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
+    write_key::{Earlier, Fingerprint, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
 };
 
 /// What a key has created. The hash of its batch's earlier writes is stored after it, but was not up to 0.7.0.
@@ -23,6 +24,7 @@ struct Created {
     object: TreeId,
     change: ChangeId,
     kind: StoredKind,
+    /// The hash of a patch's value, and up to 0.8.0 of its bytes.
     payload: PayloadHash,
 }
 
@@ -36,19 +38,23 @@ enum StoredKind {
 }
 
 impl Created {
-    fn by(change: &Change) -> Self {
+    fn by(change: &Change, key: &WriteKey) -> Self {
         let kind = match change.kind {
             Kind::Patch => StoredKind::Patch,
             Kind::Opaque | Kind::Extension => StoredKind::Opaque,
             Kind::Tombstone => StoredKind::Tombstone,
         };
-        Self { object: change.tree(), change: change.id(), kind, payload: change.payload.hash() }
+        Self { object: change.tree(), change: change.id(), kind, payload: key.by_value.last }
     }
 
-    /// A tombstone and empty bytes have the same payload, so the kind counts too.
-    fn is_repeated_by(&self, new: &Self) -> bool {
+    /// Whether `new`, under `key`, is the write that has created this, after the `earlier` ones of its batch.
+    fn is_repeated_by(&self, earlier: Option<Earlier>, new: &Self, key: &WriteKey) -> bool {
+        // A tombstone and empty bytes have the same payload, so the kind counts too.
         let is_same_kind = self.kind == new.kind || self.kind == StoredKind::NoPatch && new.kind != StoredKind::Patch;
-        is_same_kind && self.payload == new.payload
+        // The last write alone may stand for its batch: nothing is left out then, and it gives that object's id.
+        let is_same_batch = |new: Earlier| new == NONE_EARLIER || earlier.is_none_or(|old| old == new);
+        let is_same = |new: &Fingerprint| self.payload == new.last && is_same_batch(new.earlier);
+        is_same_kind && (is_same(&key.by_value) || is_same(&key.by_bytes))
     }
 }
 
@@ -58,14 +64,16 @@ fn name_of_tag(ty: &TypeName, tag: &Tag) -> Vec<u8> {
 }
 
 /// What became of a write under a key.
-enum Keyed {
+#[derive(Debug)]
+pub enum Keyed {
+    /// It has made these changes.
     New(Vec<Written>),
+    /// It is known to have been made before, and has written nothing. This change has started its last object.
     Repeated(Written),
 }
 
 impl Replica {
-    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, under a `key`. The last edit starts an object.
-    /// If the same write has been made under that key, it writes nothing and gives `None`.
+    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, of the writes that `key` was made for.
     pub fn write_keyed(
         &mut self,
         space: SpaceId,
@@ -73,21 +81,13 @@ impl Replica {
         (long, edits): (Option<LongWrite>, Vec<Edit>),
         time_ms: u64,
         now: Now,
-    ) -> Result<(Commit, Option<Vec<Written>>)> {
+    ) -> Result<(Commit, Keyed)> {
         let (space, core) = self.enter(space, now)?;
-        let (commit, keyed) = space.write_keyed(core, key, long, edits, time_ms)?;
-        Ok((commit, if let Keyed::New(written) = keyed { Some(written) } else { None }))
+        space.write_keyed(core, key, long, edits, time_ms)
     }
 }
 
 impl Space {
-    pub fn create_keyed(&mut self, core: &mut Core, key: &str, edit: Edit, time_ms: u64) -> Result<(Commit, Written)> {
-        Ok(match self.write_keyed(core, &WriteKey::new(key)?, None, vec![edit], time_ms)? {
-            (commit, Keyed::New(mut written)) => (commit, written.remove(0)),
-            (commit, Keyed::Repeated(written)) => (commit, written),
-        })
-    }
-
     fn write_keyed(
         &mut self,
         core: &mut Core,
@@ -96,32 +96,28 @@ impl Space {
         mut edits: Vec<Edit>,
         time_ms: u64,
     ) -> Result<(Commit, Keyed)> {
-        edits.last_mut().into_iter().for_each(|last| core.stager.tag(key, &mut last.content));
         core.stager.sign(self.id, &mut edits, time_ms)?;
-        let Some(Edit { target: Target::Create(ty), content: Content { signed: Some(signed), tag: Some(tag), .. } }) =
-            edits.last()
-        else {
-            return Err(Error::Invalid("only a new object takes a key".into()));
+        let last = edits.last().and_then(|edit| edit.content.signed.as_ref()).map(|signed| &signed.record);
+        let is_keyed = |record: &&Record| record.nonce.is_some_and(|nonce| nonce.starts_with(&key.by_value.tag));
+        let Some(Record { ty, change, .. }) = last.filter(is_keyed) else {
+            return Err(Error::Invalid("the key was made for other writes".into()));
         };
         // No type's name has a zero byte.
-        let (name, change) = ([ty.as_str().as_bytes(), &[0], key.text.as_bytes()].concat(), &signed.record.change);
-        let (space, new) = (self.id, Created::by(change));
-        // The last write alone may stand for its batch: nothing is left out then, and it gives that object's id.
-        let is_same_batch =
-            |old: Option<Earlier>| key.earlier == NONE_EARLIER || old.is_none_or(|it| it == key.earlier);
+        let name = [ty.as_str().as_bytes(), &[0], key.text.as_bytes()].concat();
+        let new = Created::by(change, key);
+        let tagged = || self.tagged_with(core, ty, key, new.object);
         let first = match self.created_with(core, &name)? {
-            Some((old, earlier)) if old.is_repeated_by(&new) && is_same_batch(earlier) => {
+            Some((old, earlier)) if old.is_repeated_by(earlier, &new, key) => {
                 // If this folder is from a copy, the refused write may have been discarded and made again since.
-                let is_refused = self.refused.changes.contains_key(&old.change);
-                let again = if is_refused { self.tagged_with(core, ty, key, tag)? } else { None };
+                let again = if self.refused.changes.contains_key(&old.change) { tagged()? } else { None };
                 again.or(Some((old.object, old.change)))
             }
             // It may have been corrected, too.
             Some((old, _)) if self.refused.changes.contains_key(&old.change) => {
-                Some(self.tagged_with(core, ty, key, tag)?.ok_or(Error::KeyReused(old.object))?)
+                Some(tagged()?.ok_or(Error::KeyReused(old.object))?)
             }
             Some((old, _)) => return Err(Error::KeyReused(old.object)),
-            None => self.tagged_with(core, ty, key, tag)?,
+            None => tagged()?,
         };
         match first {
             Some((_, change)) if self.refused.changes.contains_key(&change) => {
@@ -139,19 +135,41 @@ impl Space {
                 }
                 Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }
-            None if self.keys_born.is_some() && self.keys_born != core.born => {
-                Err(Error::NotHeld("this device's folder is a copy, so it has to sync before it takes a new key"))
-            }
             None => {
-                let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &(&new, key.earlier));
+                let space = self.id;
+                let existing = self.existing(core, long.as_ref(), &edits)?;
+                let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &(&new, key.by_value.earlier));
                 let (commit, written) = match long {
                     Some(long) => self.finish_write_with(core, long, edits, time_ms, keep_key)?,
                     None => self.write_with(core, edits, time_ms, Binder::default(), keep_key)?,
                 };
-                self.unconfirmed.last_mut().into_iter().for_each(|write| write.key = Some(name.clone()));
+                if let Some(write) = self.unconfirmed.last_mut() {
+                    write.key = Some(name);
+                }
+                if !existing.is_empty() {
+                    for tree in existing {
+                        self.outbox.upset(tree);
+                    }
+                    // The write is made, so it must not fail now. The next turn loads the outbox from the disk.
+                    self.must_reload |= self.refresh_overlays(core, false).is_err();
+                }
                 Ok((commit, Keyed::New(written)))
             }
         }
+    }
+
+    /// Those of a write's new objects that are here already: a part of its batch has come back from the cluster.
+    fn existing(&self, core: &Core, long: Option<&LongWrite>, edits: &[Edit]) -> Result<Vec<TreeId>> {
+        let records = edits.iter().filter_map(|edit| edit.content.signed.as_ref()).map(|signed| &signed.record);
+        let created = records.filter(|record| record.change.is_first()).map(|it| (&it.ty, it.change.tree()));
+        let mut existing = Vec::new();
+        for (ty, tree) in long.into_iter().flat_map(LongWrite::created).chain(created) {
+            let stub = undamaged(core.store.stub(self.id, ty, tree))?.flatten();
+            if stub.is_some() || self.outbox.trees.contains_key(&tree) {
+                existing.push(tree);
+            }
+        }
+        Ok(existing)
     }
 
     /// A write that was refused and then discarded has left no object, and its key is free again.
@@ -172,14 +190,6 @@ impl Space {
         }
     }
 
-    /// Notes that all objects have come back which were made after this folder was copied, if it was.
-    pub fn note_keys_known(&mut self, core: &mut Core) -> Result<()> {
-        if std::mem::replace(&mut self.keys_born, core.born) != core.born {
-            Table::Born.put(&mut core.store, self.id, &[], &core.born)?;
-        }
-        Ok(())
-    }
-
     /// Notes the tag of an own object that comes from the cluster, and not from the outbox.
     pub fn note_if_keyed(&self, core: &mut Core, object: TreeId, root: &Root) -> Result<()> {
         match tag_of(&root.nonce) {
@@ -190,23 +200,41 @@ impl Space {
         }
     }
 
-    /// The object that has come back with this tag, and its first change. A last write alone stands for its batch.
-    fn tagged_with(&self, core: &Core, ty: &TypeName, key: &WriteKey, tag: &Tag) -> Result<Option<(TreeId, ChangeId)>> {
-        let name = Table::Keys.key(self.id, &name_of_tag(ty, tag));
+    /// The object that has come back with one of the key's tags, and its first change. If it is the one that the write
+    /// `makes` and its content is not here, it counts as unknown, since a repeat does no harm.
+    fn tagged_with(
+        &self,
+        core: &Core,
+        ty: &TypeName,
+        key: &WriteKey,
+        makes: TreeId,
+    ) -> Result<Option<(TreeId, ChangeId)>> {
+        for fingerprint in [&key.by_value, &key.by_bytes] {
+            let Some(object) = self.noted_under(core, ty, fingerprint)? else { continue };
+            let stub = match self.locate(core, object) {
+                // A restored cluster has lost it.
+                Err(Error::NotFound(_)) => continue,
+                located => located?.1,
+            };
+            let held = self.entry(ty.clone(), object, stub.clone()).held_heads;
+            return match Replay::new(self, core, ty, object, stub.as_ref(), &held)?.order().first() {
+                Some(first) => Ok(Some((object, *first))),
+                None if object == makes => Ok(None),
+                None => Err(Error::NotHeld("the key has created an object whose content is not here")),
+            };
+        }
+        Ok(None)
+    }
+
+    /// The object that is noted under a batch's tag. A last write alone stands for its batch.
+    fn noted_under(&self, core: &Core, ty: &TypeName, batch: &Fingerprint) -> Result<Option<TreeId>> {
+        let name = Table::Keys.key(self.id, &name_of_tag(ty, &batch.tag));
         let (mut record, type_at) = (core.store.meta(&name)?, name.len() - ty.as_str().len());
-        if record.is_none() && key.earlier == NONE_EARLIER {
-            let start = &name[..type_at - tag.len() + LAST_WRITE_BYTES];
+        if record.is_none() && batch.earlier == NONE_EARLIER {
+            let start = &name[..type_at - batch.tag.len() + LAST_WRITE_BYTES];
             let batches = core.store.scan_meta(start, start).collect::<Result<Vec<_>, _>>()?;
             record = batches.into_iter().find(|(it, _)| it.get(type_at..) == name.get(type_at..)).map(|(_, it)| it);
         }
-        let Some(object) = record.map(|record| meta::decode(&record)).transpose()? else { return Ok(None) };
-        let stub = match self.locate(core, object) {
-            // A restored cluster has lost it.
-            Err(Error::NotFound(_)) => return Ok(None),
-            located => located?.1,
-        };
-        let held = self.entry(ty.clone(), object, stub.clone()).held_heads;
-        let first = Replay::new(self, core, ty, object, stub.as_ref(), &held)?.order().first().copied();
-        Ok(Some((object, first.ok_or(Error::NotHeld("the key has created an object whose content is not here"))?)))
+        record.map(|record| meta::decode(&record)).transpose()
     }
 }

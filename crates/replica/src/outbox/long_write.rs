@@ -72,6 +72,11 @@ impl LongWrite {
         Ok(written)
     }
 
+    /// The objects that it starts.
+    pub(super) fn created(&self) -> impl Iterator<Item = (&TypeName, TreeId)> {
+        self.created.iter().flat_map(|(ty, trees)| trees.iter().map(move |tree| (ty, *tree)))
+    }
+
     /// The room that it takes to give this write's room back: for the flushes that it has begun, and for its removals.
     fn undoing_bytes(&self, core: &Core) -> u64 {
         let unflushed = self.stored_bytes.min(3 * core.store.overlay_bytes());

@@ -30,10 +30,13 @@ use batches::{Batches, Size};
 use buried::Buried;
 use discards::Discard;
 use foldhash::HashMap;
-use instep_model::{ChangeId, DeviceId, Heads, Kind, Prefix, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{
+    ChangeId, DeviceId, Heads, Kind, Operation, Prefix, SetHash, SpaceId, TreeId, TypeName, codec::Reader,
+};
 use instep_rules::OpenOffers;
 use instep_store::{Offset, Stub, device::Store};
 use instep_wire::{OwnChange, PayloadKey, Record};
+pub use keyed::Keyed;
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
 pub(crate) use offers::{LatelySaved, Offers};
@@ -83,6 +86,7 @@ pub(crate) struct Queued {
     pub id: ChangeId,
     pub tree: TreeId,
     pub parents: Heads,
+    pub operation: Option<Operation>,
     pub large: Option<Box<PayloadKey>>,
     is_tombstone: bool,
     /// The content that has to be stored when it leaves, however little room there is.
@@ -106,6 +110,7 @@ impl Queued {
             id: change.id(),
             tree: change.tree(),
             parents: change.parents.clone(),
+            operation: change.operation(),
             large,
             is_tombstone: change.kind == Kind::Tombstone,
             kept_bytes: if change.is_first() { 0 } else { bytes as u32 },
@@ -380,7 +385,6 @@ impl Outbox {
         self.claim.add(claim);
         self.changes.extend(changes);
         self.seqs.extend(seqs);
-        self.trees.extend(trees);
         self.unsaved.extend(unsaved);
         self.payloads.extend(payloads);
         self.names.extend(names);
@@ -394,6 +398,17 @@ impl Outbox {
             totals.hash.add(&hash);
             totals.created += created;
             totals.present += present;
+        }
+        self.trees.reserve(trees.len());
+        for (tree, mut edited) in trees {
+            // Only a repeated keyed write starts a tree that is here already, and it has that placed anew.
+            if let Some(other) = self.trees.remove(&tree) {
+                edited.seqs.extend(other.seqs);
+                edited.seqs.make_contiguous().sort_unstable();
+                edited.detached += other.detached;
+                self.types.entry(other.ty).or_default().replace(&tree, &other.overlay, &Overlay::default());
+            }
+            self.trees.insert(tree, edited);
         }
     }
 

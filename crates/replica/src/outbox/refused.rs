@@ -181,7 +181,7 @@ impl RefusedList {
         }
         // They are older than all local writes, and only their parents and the clock tell their order.
         unnumbered.sort_by_key(|(_, record)| record.change.time_ms);
-        for at in parents_first(unnumbered.iter().map(|(_, it)| (it.change.id(), &it.change.parents)), |_| ()) {
+        for at in parents_first(unnumbered.iter().map(|(_, it)| (it.change.id(), &it.change.parents))) {
             let (seq, (ruling, record)) = (outbox.take_seq(Lane::Lost), &unnumbered[at]);
             list.add(space, record, *ruling, Place::alone(seq));
         }
@@ -221,7 +221,8 @@ impl RefusedList {
         self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));
         self.unchecked.insert((tree, id));
-        let is_first = record.change.is_first();
+        // A keyed object can also begin with a repeat, so its root proves nothing of this change.
+        let is_first = record.change.is_first() && record.change.mark.is_none();
         self.changes.insert(id, Rejection { tree, ruling, place, is_first, large: large.map(Box::new) });
     }
 

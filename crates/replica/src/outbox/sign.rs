@@ -3,7 +3,7 @@
 
 use std::{collections::HashMap, sync::PoisonError};
 
-use instep_model::{Change, Heads, Nonce, Root, SpaceId, TreeId, TypeName, limits::PARENTS};
+use instep_model::{Change, Heads, Mark, Root, SpaceId, TreeId, TypeName, Unsigned, limits::PARENTS};
 use instep_payload::Lease;
 use instep_wire::Record;
 use rand::Rng;
@@ -99,9 +99,7 @@ impl Stager {
                 }
                 Target::After(index) => made.get(index).map(|&(tree, id)| (tree, Heads::one(id))),
             };
-            let sign = |(tree, parents)| {
-                Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())
-            };
+            let sign = |(tree, parents)| content.to_change(tree, parents, time_ms).sign(&self.key);
             let change = place.filter(|(_, parents)| parents.len() <= PARENTS).and_then(|place| sign(place).ok());
             made.extend(change.as_ref().map(|change| (at, (change.tree(), change.id()))));
             content.guess = change.map(|change| {
@@ -150,8 +148,10 @@ impl Stager {
         content: &mut Content,
         time_ms: u64,
     ) -> Result<Signed> {
-        let mut nonce: Nonce = self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random();
-        content.tag.iter().for_each(|tag| nonce[..tag.len()].copy_from_slice(tag));
+        let nonce = match content.derived {
+            Some(derived) => derived.nonce,
+            None => self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random(),
+        };
         let root = Root { space, ty, author: self.key.id(), nonce };
         let tree = root.id();
         let mut signed = self.sign_next(space, (&root.ty, tree), Heads::one(tree.as_change()), content, time_ms)?;
@@ -169,12 +169,17 @@ impl Stager {
         content: &Content,
         time_ms: u64,
     ) -> Result<Signed> {
-        let change = Change::sign(&self.key, tree, parents, time_ms, content.kind, content.payload.clone())?;
+        let change = content.to_change(tree, parents, time_ms).sign(&self.key)?;
         Ok(Signed { space, record: Record { ty: ty.clone(), nonce: None, change } })
     }
 }
 
 impl Content {
+    fn to_change(&self, tree: TreeId, parents: Heads, time_ms: u64) -> Unsigned {
+        let mark = self.derived.map(|derived| Mark::Operation(derived.operation));
+        Unsigned { tree, parents, time_ms, kind: self.kind, mark, payload: self.payload.clone() }
+    }
+
     /// Files the large payload, if it is still a draft.
     pub(super) fn file_under(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<()> {
         if let Some(draft) = self.draft.take() {
@@ -186,7 +191,10 @@ impl Content {
     /// The same for a tree that this write makes.
     fn file_under_new(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<()> {
         self.file_under(space, ty, tree)?;
-        self.lease = self.lease.take().map(Lease::of_new_tree);
+        // If this is a repeat, the tree has been made before, and the file is that write's too.
+        if self.derived.is_none() {
+            self.lease = self.lease.take().map(Lease::of_new_tree);
+        }
         Ok(())
     }
 }

@@ -457,7 +457,8 @@ impl Space {
             filler.hints.remove(tree);
         }
         // A part of a history can be set only against this node's heads.
-        let unstored = filler.unstored.take();
+        // The note may be left from a part that was given up. An answer without changes has left none unstored.
+        let unstored = filler.unstored.take().filter(|_| bytes > 0);
         let long = long.filter(|(tree, _)| has_heads && unstored != Some(*tree));
         let is_long = long.is_some();
         if let Some((tree, rest)) = long {

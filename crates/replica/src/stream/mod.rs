@@ -545,7 +545,6 @@ impl Space {
         let (compare_at, fill_at, freed) = (session.compare_at, session.fill_at, session.freed);
         if session.covers(0) && !core.store.needs_scrub() {
             self.set_index_complete(core, true)?;
-            self.note_keys_known(core)?;
         }
         if core.clock.due(compare_at) {
             self.compare(core)?;

@@ -293,8 +293,7 @@ impl Space {
     pub fn drain_stash(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
         let Some(waiting) = self.stash.take(stub.id) else { return Ok(()) };
         // Changes came parents first from the feed and from a pull, but the two may be mixed.
-        let order =
-            instep_model::parents_first(waiting.changes.iter().map(|change| (change.id(), &change.parents)), drop);
+        let order = instep_model::parents_first(waiting.changes.iter().map(|change| (change.id(), &change.parents)));
         let mut changes: Vec<_> = waiting.changes.into_iter().map(Some).collect();
         for change in order.into_iter().filter_map(|at| changes[at].take()) {
             let outcome = self.try_change(core, ty, stub, &change, Source::Content)?;

@@ -8,8 +8,8 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
-use foldhash::HashSet;
-use instep_model::{ChangeId, TreeId};
+use foldhash::{HashMap, HashSet};
+use instep_model::{ChangeId, Operations, TreeId};
 
 use super::{Item, Merged};
 use crate::{Error, Result};
@@ -74,7 +74,7 @@ pub(super) fn places(order: &[&Item]) -> Vec<usize> {
 }
 
 /// A start of the replay order.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct Prefix {
     /// It has this many of the first changes in stored order,
     pub stored: u64,
@@ -83,6 +83,10 @@ pub(super) struct Prefix {
     last: ChangeId,
     /// The changes outside it whose parents it has, as far as they were known.
     ready: HashSet<ChangeId>,
+    /// Those that its changes have made.
+    pub operations: Operations,
+    /// The changes outside it that were known to have twins.
+    twins: HashSet<ChangeId>,
     /// How many stored changes were known.
     pub length: u64,
     amount: Amount,
@@ -97,14 +101,32 @@ impl Prefix {
         let counted = HashSet::from_iter(items.iter().filter(|it| it.is_among_first(stored)).map(|it| it.id));
         let all = base.into_iter().flat_map(|base| base.later.iter().copied()).chain(taken.iter().map(|item| item.id));
         let ready = rest.iter().filter(|item| !item.parents.iter().any(|id| ids.contains(id)));
+        let mut operations = base.map(|base| base.operations.clone()).unwrap_or_default();
+        for operation in taken.iter().filter_map(|item| item.operation) {
+            operations.note(operation.id);
+        }
+        let mut counts = HashMap::<_, usize>::default();
+        for operation in rest.iter().filter_map(|item| item.operation) {
+            *counts.entry(operation.id).or_default() += 1;
+        }
+        let has_twin = |item: &&&Item| item.operation.is_some_and(|it| counts[&it.id] > 1 || operations.has(it.id));
         Self {
             stored,
             later: all.filter(|id| !counted.contains(id)).collect(),
             last: taken.last().map_or_else(ChangeId::default, |item| item.id),
             ready: ready.map(|item| item.id).collect(),
+            twins: rest.iter().filter(has_twin).map(|item| item.id).collect(),
+            operations,
             length,
             amount: taken.iter().copied().fold(base.map(|base| base.amount).unwrap_or_default(), Amount::with),
         }
+    }
+
+    /// Whether its changes have waited for just the twins among the `rest`, which have these `ids`. One of them would wait
+    /// for a new twin, and a change outside it might not have waited for one that has gone.
+    pub fn has_same_twins<'a>(&self, mut rest: impl Iterator<Item = &'a Item>, ids: &HashSet<ChangeId>) -> bool {
+        let is_repeat = |item: &Item| item.operation.is_some_and(|operation| self.operations.has(operation.id));
+        self.twins.is_subset(ids) && rest.all(|item| !is_repeat(item) || self.twins.contains(&item.id))
     }
 
     /// Whether a change whose parents it has comes after all of it. Any other might have had its turn earlier.
@@ -123,7 +145,9 @@ struct Checkpoint {
 
 impl Checkpoint {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.text.len() + 64 * (self.prefix.later.len() + self.prefix.ready.len())
+        size_of::<Self>()
+            + self.text.len()
+            + 64 * (self.prefix.later.len() + self.prefix.ready.len() + self.prefix.twins.len())
     }
 }
 
@@ -178,6 +202,11 @@ impl Kept {
     fn bytes(&self) -> usize {
         size_of::<Self>() + self.checkpoints.iter().map(|checkpoint| checkpoint.bytes()).sum::<usize>()
     }
+
+    /// With the operations, which its checkpoints share.
+    fn all_bytes(&self) -> usize {
+        self.bytes() + self.checkpoints.last().map_or(0, |newest| newest.prefix.operations.bytes())
+    }
 }
 
 /// The checkpoints of the trees that were read lately, and the memory that they take. Clones share them.
@@ -195,16 +224,16 @@ impl Checkpoints {
 
     pub(super) fn keep(&self, tree: TreeId, kept: Kept) {
         let (trees, bytes) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        *bytes -= trees.remove(&tree).map_or(0, |earlier| earlier.bytes());
+        *bytes -= trees.remove(&tree).map_or(0, |earlier| earlier.all_bytes());
         if kept.checkpoints.is_empty() {
             return;
         }
-        *bytes += kept.bytes();
+        *bytes += kept.all_bytes();
         // Ids are hashes, so the next one is as good as a random one.
         while *bytes > KEPT_BYTES
             && let Some(next) = trees.range(tree..).chain(&*trees).map(|(tree, _)| *tree).next()
         {
-            *bytes -= trees.remove(&next).map_or(0, |other| other.bytes());
+            *bytes -= trees.remove(&next).map_or(0, |other| other.all_bytes());
         }
         trees.insert(tree, kept);
     }
@@ -213,8 +242,7 @@ impl Checkpoints {
 #[test]
 fn a_growing_value_is_written_out_in_proportion_to_its_changes() {
     let (mut kept, mut merged, mut written) = (Kept::default(), Merged::default(), 0);
-    let (later, last, ready) = Default::default();
-    let mut prefix = Prefix { stored: 0, later, last, ready, length: 0, amount: Amount::default() };
+    let mut prefix = Prefix::default();
     for key in 0..20_000 {
         instep_model::merge_patch(&mut merged.value, format!("{{\"{key}\":1}}").parse().unwrap());
         prefix.amount = Amount { changes: key + 1, bytes: 11 * (key + 1) };

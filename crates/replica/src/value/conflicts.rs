@@ -12,7 +12,7 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use instep_model::{ChangeId, Heads, TreeId, parse_patch, replay_order};
+use instep_model::{ChangeId, Heads, Operations, TreeId, parse_patch, replay_order};
 
 use super::{
     STAGE_CHANGES,
@@ -23,12 +23,16 @@ use crate::{Conflict, Error, Result};
 
 /// What is remembered of all trees, counted in waists and in the sides of open conflicts.
 const KEPT_ITEMS: usize = 16_384;
+/// Other memory counts as an item for so many bytes.
+const ITEM_BYTES: usize = 512;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 struct Waist {
     id: ChangeId,
     /// How many changes lead up to it, itself included.
     depth: u64,
+    /// Of those changes.
+    operations: Operations,
     open: Vec<Arc<Open>>,
 }
 
@@ -45,7 +49,8 @@ struct Known {
 impl Known {
     fn items(&self) -> usize {
         let sides: usize = self.open.iter().map(|open| open.sides.len()).sum();
-        1 + sides + self.waists.iter().map(|waist| 1 + waist.open.len()).sum::<usize>()
+        let operations = self.waists.last().map_or(0, |waist| waist.operations.bytes() / ITEM_BYTES);
+        1 + sides + operations + self.waists.iter().map(|waist| 1 + waist.open.len()).sum::<usize>()
     }
 
     /// Keeps the newest waist, and the oldest at each power of two of the distance from `depth`.
@@ -110,7 +115,7 @@ pub(super) fn find(history: &History<'_>, loose: &[Item], is_long: bool) -> Resu
 fn advance(history: &History<'_>, known: &mut Known, length: u64, loose: Option<&[Item]>) -> Result<Vec<Arc<Open>>> {
     let (mut stored, mut unread, mut room_bytes) = (Vec::new(), length, AT_HAND_BYTES);
     loop {
-        let root = || Waist { id: history.entry.id.as_change(), depth: 0, open: Vec::new() };
+        let root = || Waist { id: history.entry.id.as_change(), ..Waist::default() };
         let base = known.waists.last().cloned().unwrap_or_else(root);
         // Parents are stored first, so what follows the base lies beyond its depth.
         let passed = base.depth.min(unread);
@@ -119,29 +124,34 @@ fn advance(history: &History<'_>, known: &mut Known, length: u64, loose: Option<
             Some(_) => Vec::from_iter(history.entry.held_heads.iter().copied()),
             None => Vec::from_iter(stored.iter().map(|item| item.id)),
         };
-        if let Some(order) = order_after(base.id, ends, stored.iter().chain(loose.unwrap_or_default())) {
+        if let Some(order) = order_after(&base, ends, stored.iter().chain(loose.unwrap_or_default())) {
             return replay(history, known, base, &order);
         }
         known.waists.pop().ok_or(Error::Damaged)?;
     }
 }
 
-/// The changes after `base` up to the `ends`, in replay order, if every way back from those leads to it through `items`.
+/// The changes after `base` up to the `ends`, in replay order, if every way back from those leads to it through `items`,
+/// and none is a twin of one before it.
 fn order_after<'a>(
-    base: ChangeId,
+    base: &Waist,
     mut ends: Vec<ChangeId>,
     items: impl Iterator<Item = &'a Item>,
 ) -> Option<Vec<&'a Item>> {
     let items = HashMap::from_iter(items.map(|item| (item.id, item)));
-    let (mut seen, mut found) = (HashSet::from_iter([base]), Vec::new());
+    let (mut seen, mut found) = (HashSet::from_iter([base.id]), Vec::new());
     while let Some(id) = ends.pop() {
         if seen.insert(id) {
             let item = *items.get(&id)?;
+            if item.operation.is_some_and(|operation| base.operations.has(operation.id)) {
+                return None;
+            }
             ends.extend(item.parents.iter());
             found.push(item);
         }
     }
-    Some(replay_order(found.iter().map(|item| (item.id, &item.parents))).into_iter().map(|at| found[at]).collect())
+    let order = replay_order(found.iter().map(|item| item.replayable()), &base.operations);
+    Some(order.into_iter().map(|at| found[at]).collect())
 }
 
 /// Which changes are waists, given the places of each one's parents.
@@ -164,19 +174,29 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
     let parents_of = |item: &&Item| Vec::from_iter(item.parents.iter().filter_map(|id| places.get(id).copied()));
     let parents = Vec::from_iter(order.iter().map(parents_of));
     let (mut open, mut fork, mut fork_start) = (base.open, Fork::default(), 0);
+    let operation_of = |item: &Item| item.operation.map(|operation| operation.id);
+    let last_twins = HashMap::from_iter(order.iter().enumerate().filter_map(|(at, it)| Some((operation_of(it)?, at))));
+    let (mut operations, mut twins_end) = (base.operations, 0);
     for (at, (item, is_waist)) in order.iter().zip(find_waists(&parents)).enumerate() {
         if is_waist {
             open.extend(mem::take(&mut fork).into_conflicts().into_iter().map(Arc::new));
         }
-        let patch = if is_waist && open.is_empty() { None } else { read_patch(history, item)? };
+        let operation = operation_of(item);
+        let is_repeat = operation.is_some_and(|id| operations.note(id));
+        twins_end = twins_end.max(operation.map_or(0, |id| last_twins[&id]));
+        let patch = if is_repeat || is_waist && open.is_empty() { None } else { read_patch(history, item)? };
         patch.iter().for_each(|patch| open.retain(|conflict| !patch.writes(&conflict.path)));
         if is_waist {
             fork_start = at + 1;
             let depth = base.depth + fork_start as u64;
-            known.waists.push(Waist { id: item.id, depth, open: open.clone() });
-            known.thin_out(depth);
+            // Between twins, the order so far depends on what comes later.
+            if at >= twins_end {
+                known.waists.push(Waist { id: item.id, depth, operations: operations.clone(), open: open.clone() });
+                known.thin_out(depth);
+            }
         } else {
-            fork.add(&Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start))), patch);
+            let parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
+            fork.add(&parents, operation, patch);
         }
     }
     open.extend(fork.into_conflicts().into_iter().map(Arc::new));

@@ -2,12 +2,15 @@
 //!
 //! Each field keeps the writes that no later write of it follows. To tell what follows what, the changes are laid out in
 //! *chains*, in which each follows the last, and each change knows how far along every chain it has seen.
+//!
+//! A repeat of a keyed write writes nothing. Whoever has seen it has seen the original's writes, but not what those follow.
 
 mod sides;
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use instep_model::{ChangeId, DeviceId, Json};
+use foldhash::HashMap;
+use instep_model::{ChangeId, DeviceId, Json, OperationId};
 
 use crate::{Conflict, Side};
 
@@ -20,11 +23,23 @@ struct Clock {
     chain: usize,
     place: usize,
     others: Rc<Places>,
+    has_seen_repeat: bool,
+    /// For a change of a keyed write, the first of its repeats on each chain, as far as the fork has come.
+    repeats: Option<Rc<RefCell<Places>>>,
 }
 
 impl Clock {
-    fn sees(&self, chain: usize, place: usize) -> bool {
-        if chain == self.chain { place <= self.place } else { self.others.get(&chain) >= Some(&place) }
+    fn sees(&self, other: &Self) -> bool {
+        let sees = |(chain, place): (usize, usize)| {
+            if chain == self.chain { place <= self.place } else { self.others.get(&chain) >= Some(&place) }
+        };
+        other.places().any(sees)
+    }
+
+    /// The chain and place of the change, and of its repeats.
+    fn places(&self) -> impl Iterator<Item = (usize, usize)> {
+        let repeats = self.repeats.iter().flat_map(|repeats| repeats.borrow().clone());
+        [(self.chain, self.place)].into_iter().chain(repeats)
     }
 }
 
@@ -62,7 +77,7 @@ struct Field {
     /// The writes that no other follows, by chain.
     writes: BTreeMap<usize, Write>,
     /// Where it was last replaced on each chain. That wipes out what others have merged into it, whatever comes after.
-    replaced: Places,
+    replaced: BTreeMap<usize, Clock>,
     below: BTreeMap<String, Field>,
 }
 
@@ -74,7 +89,7 @@ impl Field {
             None
         } else {
             self.drop_all_seen(clock);
-            self.replaced.insert(clock.chain, clock.place);
+            self.replaced.insert(clock.chain, clock.clone());
             Some(Box::new(part))
         };
         self.writes.insert(clock.chain, Write { clock: clock.clone(), origin: origin.clone(), value });
@@ -82,8 +97,8 @@ impl Field {
 
     /// It goes through whichever is shorter, so that thousands of concurrent writes do not each look at all the others.
     fn drop_seen(&mut self, clock: &Clock) {
-        let is_seen = |write: &Write| clock.sees(write.clock.chain, write.clock.place);
-        if self.writes.len() <= clock.others.len() {
+        let is_seen = |write: &Write| clock.sees(&write.clock);
+        if self.writes.len() <= clock.others.len() || clock.has_seen_repeat {
             return self.writes.retain(|_, write| !is_seen(write));
         }
         for chain in clock.others.keys().chain([&clock.chain]) {
@@ -105,7 +120,7 @@ impl Field {
     fn may_clash(&self) -> bool {
         let mut writes = self.writes.values();
         if writes.clone().all(|write| write.value.is_none()) {
-            let has_missed = |write: &Write| self.replaced.iter().any(|(chain, at)| !write.clock.sees(*chain, *at));
+            let has_missed = |write: &Write| self.replaced.values().any(|replaced| !write.clock.sees(replaced));
             return writes.len() > 1 && writes.any(has_missed);
         }
         let first = writes.next().map(|write| &write.value);
@@ -133,16 +148,19 @@ pub(super) struct Fork {
     clocks: Vec<Clock>,
     /// The place of each chain's last change.
     tails: Vec<usize>,
+    /// The [`Clock::repeats`] of each keyed change in it.
+    repeats: HashMap<OperationId, Rc<RefCell<Places>>>,
     value: Field,
 }
 
 impl Fork {
     /// Adds the next change in replay order, given the places of those of its parents that are in the fork.
-    pub fn add(&mut self, parents: &[usize], patch: Option<Patch>) {
+    /// A repeat has no `patch`.
+    pub fn add(&mut self, parents: &[usize], operation: Option<OperationId>, patch: Option<Patch>) {
         let place = self.clocks.len();
-        let clock = match *parents {
+        let mut clock = match *parents {
             [parent] if self.tails[self.clocks[parent].chain] == parent => {
-                Clock { place, ..self.clocks[parent].clone() }
+                Clock { place, repeats: None, ..self.clocks[parent].clone() }
             }
             _ => {
                 let mut others = Places::new();
@@ -152,9 +170,19 @@ impl Fork {
                     }
                 }
                 let seen_whole = others.iter().find(|(chain, at)| self.tails[**chain] == **at);
-                Clock { chain: seen_whole.map_or(self.tails.len(), |(chain, _)| *chain), place, others: others.into() }
+                let chain = seen_whole.map_or(self.tails.len(), |(chain, _)| *chain);
+                let has_seen_repeat = parents.iter().any(|parent| self.clocks[*parent].has_seen_repeat);
+                Clock { chain, place, others: others.into(), has_seen_repeat, repeats: None }
             }
         };
+        if let Some(operation) = operation {
+            if let Some(repeats) = self.repeats.get(&operation) {
+                repeats.borrow_mut().entry(clock.chain).or_insert(place);
+                clock.has_seen_repeat = true;
+            } else {
+                clock.repeats = Some(self.repeats.entry(operation).or_default().clone());
+            }
+        }
         self.tails.resize(self.tails.len().max(clock.chain + 1), place);
         self.tails[clock.chain] = place;
         if let Some(Patch { origin, json }) = patch {

@@ -3,11 +3,16 @@
 use std::{cell::Cell, io, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
-use instep_model::{Change, ChangeId, DeviceId, Heads, Kind, Payload, Since, SpaceId, TreeId};
+use instep_model::{Change, ChangeId, DeviceId, Heads, Kind, Operation, Payload, Replayable, Since, SpaceId, TreeId};
 use instep_store::{Offset, StoredChange, Tip};
 
 use super::{Checkpoints, Waists};
-use crate::{Entry, Error, Replica, Result, core::Core, outbox::read_record, space::Space};
+use crate::{
+    Entry, Error, Replica, Result,
+    core::Core,
+    outbox::{Queued, read_record},
+    space::Space,
+};
 
 /// How much of a stage's changes stays in memory from reading to merging. The others are read twice.
 pub(super) const AT_HAND_BYTES: u64 = 4 << 20;
@@ -24,6 +29,7 @@ pub(crate) type Lend<'a> = &'a dyn Fn(&mut dyn FnMut(&Replica));
 pub(super) struct Item {
     pub id: ChangeId,
     pub parents: Heads,
+    pub operation: Option<Operation>,
     /// Its place in the stored order of an indexed history, from 1.
     pub ordinal: Option<u64>,
     /// About how much there is to parse.
@@ -49,10 +55,15 @@ impl Item {
     /// Keeps the change at hand if there is room.
     fn stored(ordinal: Option<u64>, StoredChange { offset, end, change }: StoredChange, room_bytes: &mut u64) -> Self {
         let (id, parents) = (change.id(), change.parents.clone());
+        let operation = change.operation();
         let bytes = if change.kind == Kind::Patch { change.payload.len() } else { 0 };
         *room_bytes = room_bytes.saturating_sub(end.saturating_sub(offset) + size_of::<Change>() as u64);
         let source = if *room_bytes > 0 { Source::AtHand(change.into()) } else { Source::Stored(offset) };
-        Self { id, parents, ordinal, bytes, source }
+        Self { id, parents, operation, ordinal, bytes, source }
+    }
+
+    pub fn replayable(&self) -> Replayable<'_> {
+        Replayable { id: self.id, parents: &self.parents, operation: self.operation }
     }
 
     pub fn is_among_first(&self, stored: u64) -> bool {
@@ -96,7 +107,8 @@ impl<'a> History<'a> {
                     false => Source::Queued,
                 };
                 let bytes = queued.large.as_ref().map_or(queued.bytes.into(), |key| key.len);
-                loose.push(Item { id: queued.id, parents: queued.parents.clone(), ordinal: None, bytes, source });
+                let Queued { id, operation, .. } = *queued;
+                loose.push(Item { id, parents: queued.parents.clone(), operation, ordinal: None, bytes, source });
             }
             let (entry, checkpoints, waists) =
                 (space.entry(ty, tree, stub), core.checkpoints.clone(), core.waists.clone());
@@ -157,8 +169,8 @@ impl<'a> History<'a> {
         Ok(items)
     }
 
-    /// Reads a change. The patches of an object that `is_deleted` come as empty ones.
-    pub fn step(&self, item: &Item, is_deleted: bool) -> Result<Step> {
+    /// Reads a change. A patch that `is_void` comes as an empty one.
+    pub fn step(&self, item: &Item, is_void: bool) -> Result<Step> {
         let (id, ty, tree) = (self.space, &self.entry.ty, self.entry.id);
         let change = match &item.source {
             Source::AtHand(change) => &**change,
@@ -173,7 +185,7 @@ impl<'a> History<'a> {
             _ if change.id() != item.id => return Err(Error::Damaged),
             (Kind::Tombstone, _) => Step::Tombstone,
             (Kind::Opaque | Kind::Extension, _) => Step::Opaque,
-            (Kind::Patch, _) if is_deleted => patch(Bytes::new()),
+            (Kind::Patch, _) if is_void => patch(Bytes::new()),
             (Kind::Patch, Payload::Inline(bytes)) => patch(bytes.clone()),
             (Kind::Patch, Payload::Large { .. }) => {
                 let reader = self.borrow(|space, core, _| space.open_payload(core, ty, change))?;

@@ -163,12 +163,14 @@ impl Merge<'_> {
         let holds = match base {
             // A queued change may have been refused since.
             Some(base) if is_all && in_base.len() < base.later.len() => false,
+            Some(base) if !base.has_same_twins(rest_items.clone(), &ids) => false,
             Some(base) => rest_items.all(|it| it.parents.iter().any(|id| ids.contains(id)) || base.precedes(it)),
             // Damage can take the content from under unsaved changes.
             None => (rest_items.flat_map(|item| item.parents.iter()).chain(entry.held_heads.iter().filter(|_| is_all)))
                 .all(|id| ids.contains(id) || *id == entry.id.as_change()),
         };
-        let order = holds.then(|| replay_order(rest.iter().map(|at| (items[*at].id, &items[*at].parents))))?;
+        let earlier = base.map(|base| base.operations.clone()).unwrap_or_default();
+        let order = holds.then(|| replay_order(rest.iter().map(|at| items[*at].replayable()), &earlier))?;
         Some(order.into_iter().map(|at| rest[at]).collect())
     }
 
@@ -181,12 +183,15 @@ impl Merge<'_> {
 
     /// Applies the first `steps` of a plan to the base, and leaves checkpoints on the way.
     fn replay(&mut self, plan: &Plan, steps: usize, prefixes: Vec<(usize, Prefix)>) -> Result<Merged> {
+        let mut operations = self.base().map(|base| base.operations.clone()).unwrap_or_default();
         let mut merged = self.live.take().map_or_else(|| self.kept.newest_value(), |(_, merged)| Ok(merged))?;
         let mut prefixes = prefixes.into_iter().peekable();
         for (done, at) in (1..).zip(&plan.order[..steps]) {
             let item = &plan.items[*at];
-            match self.history.step(item, merged.deleted)? {
+            let is_repeat = item.operation.is_some_and(|operation| operations.note(operation.id));
+            match self.history.step(item, merged.deleted || is_repeat)? {
                 Step::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
+                Step::Opaque if is_repeat => {}
                 Step::Opaque => merged.opaque = Some(item.id),
                 Step::Patch { bytes, .. } => {
                     parse_patch(&bytes).into_iter().for_each(|it| merge_patch(&mut merged.value, it))

@@ -12,7 +12,7 @@ use crate::{
 
 fn create(alone: &mut Alone) -> Result<Written> {
     let edit = alone.patch(note(), json!({"a": "x".repeat(9000)}));
-    alone.replica.create_keyed(SPACE, "form 7", edit, 1, alone.now).map(|(_, written)| written)
+    crate::create_keyed(&mut alone.replica, SPACE, edit, alone.now)
 }
 
 #[test]
@@ -42,8 +42,9 @@ fn the_key_of_a_write_whose_fsync_failed_is_free_again() {
         assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
         (0..3).for_each(|_| drop(alone.run()));
         let mut alone = if restarts { alone.lose_power() } else { alone };
+        assert!(alone.replica.entry(SPACE, failed.object).is_err());
         let made = create(&mut alone).unwrap();
-        assert!(made != failed && alone.replica.entry(SPACE, made.object).is_ok());
+        assert!(made.object == failed.object && alone.replica.entry(SPACE, made.object).is_ok());
     }
 }
 

@@ -416,7 +416,7 @@ fn a_device_that_has_lost_all_its_stubs_knows_that_it_has_synced_and_repeats_no_
         world.call(crew, |replica, now| {
             let content = replica.stager().patch("{}".into()).unwrap();
             let edit = instep_replica::Edit { target: Target::Create(ty("order")), content };
-            replica.create_keyed(space, "form 7", edit, 1, now).map(|(_, written)| written.object)
+            crate::create_keyed(replica, space, edit, now).map(|written| written.object)
         })
     };
     // The simulator's writes have no keys, so this one is given its record.

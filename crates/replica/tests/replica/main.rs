@@ -26,11 +26,24 @@ mod values;
 mod within_heads;
 
 use instep_model::{SpaceId, TreeId, TypeName};
+use instep_replica::{Edit, Keyed, Now, Replica, Staged, Written};
 use instep_sim::{Host, Link, Options, Tablet, World, ms};
 
 /// A round trip of 60 ms at 20 Mbit/s.
 const FIELD: Link = Link { delay: ms(30), jitter: ms(0), bits_per_second: 20_000_000 };
 const ROUND_TRIP: std::time::Duration = ms(60);
+
+/// Makes `edit`, which starts an object, always under the same key.
+fn create_keyed(replica: &mut Replica, space: SpaceId, edit: Edit, now: Now) -> instep_replica::Result<Written> {
+    let mut writes = [Staged { target: edit.target, contents: vec![edit.content] }];
+    let key = replica.stager().key_writes("form 7", &mut writes)?;
+    let [Staged { target, mut contents }] = writes;
+    let edits = vec![Edit { target, content: contents.remove(0) }];
+    Ok(match replica.write_keyed(space, &key, (None, edits), 1, now)?.1 {
+        Keyed::New(mut written) => written.remove(0),
+        Keyed::Repeated(written) => written,
+    })
+}
 
 fn ty(name: &str) -> TypeName {
     TypeName::new(name).unwrap()

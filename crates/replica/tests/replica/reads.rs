@@ -9,7 +9,9 @@ mod heads;
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_disk::SimDisk;
-use instep_model::{ChangeId, Heads, Json, Kind, Role, TreeId, TypeName, merge_patch, parse_patch, replay_order};
+use instep_model::{
+    ChangeId, Heads, Json, Kind, Replayable, Role, TreeId, TypeName, merge_patch, parse_patch, replay_order,
+};
 use instep_replica::{ChangeInfo, ChangedCursor, Entry, Error, Filter, Object, Replica, State, Target};
 use instep_sim::{Crash, Tablet, ms, secs};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -32,7 +34,8 @@ fn add_writes(change: ChangeId, path: Vec<String>, part: &Json, writes: &mut Vec
 /// Checks an object against the replay of its `history`, and says how many conflicts it has.
 fn check_against_replay(object: &Object, history: &[ChangeInfo]) -> usize {
     let history = history.get(1..).unwrap_or_default();
-    assert!(replay_order(history.iter().map(|it| (it.id, &it.parents))).is_sorted());
+    let replayable = history.iter().map(|it| Replayable { id: it.id, parents: &it.parents, operation: None });
+    assert!(replay_order(replayable, &Default::default()).is_sorted());
     let (mut value, mut heads, mut writes) = (Json::Null, Heads::default(), Vec::new());
     let mut seen = BTreeMap::from([(object.entry.id.as_change(), BTreeSet::new())]);
     for change in history {

@@ -22,6 +22,7 @@ mod rebuilding;
 mod recovery;
 mod refusals;
 mod relays;
+mod repeats;
 mod rings;
 mod salvage;
 mod seeds;

@@ -31,7 +31,8 @@ fn save(store: &mut Store, trees: &mut Trees, count: u64, mut pick: impl FnMut(&
         let tip = tips.entry(id).or_insert_with(|| indexed(id));
         let parents = if tip.last.is_some() { tip.heads.clone() } else { Heads::one(id.as_change()) };
         let (payload, signature) = (Payload::Inline(PAYLOAD.as_slice().into()), Signature([0; 64]));
-        let body = Body { parents, author: root.author, time_ms: done, kind: Kind::Opaque, payload, signature };
+        let body =
+            Body { parents, author: root.author, time_ms: done, kind: Kind::Opaque, mark: None, payload, signature };
         let change = Change::new(id, body).unwrap();
         assert_eq!(store.fit(root.space, &root.ty, tip, &change).unwrap(), Fit::New);
         let logged = store.log_change(root.space, &root.ty, Some(&root), tip, &change, 0).unwrap();

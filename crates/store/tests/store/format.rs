@@ -136,7 +136,7 @@ fn tombstones_of_an_earlier_format_are_known_before_and_after_the_upgrade() {
             store.is_deleted(SPACE, &root.ty, root.id(), &age::stub(&store, &root).held).unwrap()
         });
         assert_eq!(deleted, [false, true, true]);
-        assert_eq!(stored_format(&disk), if capacity.is_some() { 2 } else { 5 });
+        assert_eq!(stored_format(&disk), if capacity.is_some() { 2 } else { 6 });
     }
 }
 
@@ -149,7 +149,7 @@ fn a_device_of_format_1_is_marked_with_this_format_before_its_first_commit_and_m
     let (disk, photo) = (SimDisk::new(0), ty("photo"));
     load(&fixture_dir(1, "device"), "store", &disk);
     disk.set_capacity(Some(disk.used_bytes()));
-    for (format, numbers) in [(1, 10..40), (5, 30..300)] {
+    for (format, numbers) in [(1, 10..40), (6, 30..300)] {
         let mut store = device(&disk, 4 << 10);
         assert_eq!(stored_format(&disk), format);
         disk.set_capacity(None);
@@ -161,7 +161,7 @@ fn a_device_of_format_1_is_marked_with_this_format_before_its_first_commit_and_m
         }
         let model = Model::read(&store);
         disk.power_loss();
-        assert_eq!(stored_format(&disk), 5);
+        assert_eq!(stored_format(&disk), 6);
         assert_eq!(Model::read(&device(&disk.snapshot(), 4 << 10)), model);
     }
     disk.set_capacity(None);
@@ -206,10 +206,10 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     assert!(refusal::<NodeLog>(&disk).ends_with("it holds the store of a device"));
 
     let mut format = disk.shared().read("store/format").unwrap().unwrap()[..32].to_vec();
-    format[8] = 6;
+    format[8] = 7;
     format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
     disk.shared().replace("store/format", &format.repeat(8)).unwrap();
-    assert!(refusal::<ContentFiles>(&disk).ends_with("it has format 6, and this program reads formats 1 to 5"));
+    assert!(refusal::<ContentFiles>(&disk).ends_with("it has format 7, and this program reads formats 1 to 6"));
 
     ["store/format", "store/spare-format"].iter().for_each(|path| disk.shared().remove(path).unwrap());
     assert!(refusal::<ContentFiles>(&disk).ends_with("store/format is missing"));

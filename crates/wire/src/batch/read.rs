@@ -263,12 +263,15 @@ impl<'a> BatchReader<'a> {
         };
         let step = self.times.number()?;
         self.time_ms = self.time_ms.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg());
-        let ((len, kind), signature) = (Body::split_len_and_kind(self.sizes.number()?), Signature(self.array()?));
+        let len_and_kind = self.sizes.number()?;
+        let len = len_and_kind >> 2;
+        let (kind, mark) = self.hashes.take(|extension| Body::decode_kind(len_and_kind, extension))?;
+        let signature = Signature(self.array()?);
         let payload = match len <= INLINE_PAYLOAD_BYTES as u64 {
             true => Payload::Inline(self.payload(len as usize)?),
             false => Payload::Large { len, hash: PayloadHash(self.array()?) },
         };
-        let body = Body { parents, author, time_ms: self.time_ms, kind, payload, signature };
+        let body = Body { parents, author, time_ms: self.time_ms, kind, mark, payload, signature };
         let (TreeRef::Id(id), true) = (tree, hints.is_empty()) else { return Ok(Carried::Unhashed(body, hints)) };
         let change = hash_change(id, body, root.is_some())?;
         self.previous = Some((id, change.id()));

@@ -243,6 +243,7 @@ impl BatchWriter {
         let step = change.time_ms.wrapping_sub(std::mem::replace(&mut self.time_ms, change.time_ms)) as i64;
         put_varint(&mut self.times, (step << 1 ^ step >> 63) as u64);
         self.sizes.push(change.len_and_kind());
+        change.encode_extension(&mut self.hashes);
         self.hashes.extend_from_slice(&change.signature.0);
         match &change.payload {
             Payload::Inline(bytes) => self.payloads.extend_from_slice(bytes),

@@ -96,8 +96,11 @@ impl<'a> List<'a> {
         }
         sights.values_mut().for_each(|sights| sights.sort_unstable());
         let values = self.values(field, &mut |write| {
-            let sights = sights.get(&write.clock.chain).map_or(&[][..], Vec::as_slice);
-            sights[sights.partition_point(|(at, _)| *at < write.clock.place)..].iter().map(|(_, side)| *side).collect()
+            let seen_by = write.clock.places().flat_map(|(chain, place)| {
+                let sights = sights.get(&chain).map_or(&[][..], Vec::as_slice);
+                &sights[sights.partition_point(|(at, _)| *at < place)..]
+            });
+            seen_by.map(|(_, side)| *side).collect()
         })?;
         let sides = Vec::from_iter(values.into_iter().map(|(place, value)| side(*lasts[&place].origin, value)));
         if sides.iter().any(|side| side.value != sides[0].value) {

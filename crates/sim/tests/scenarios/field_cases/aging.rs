@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use instep_model::{ChangeId, Json, Kind, TreeId, merge_patch, parse_patch, replay_order};
+use instep_model::{ChangeId, Json, Kind, Replayable, TreeId, merge_patch, parse_patch, replay_order};
 use instep_replica::Replica;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -159,7 +159,8 @@ fn telling_patch(number: usize) -> String {
 fn assert_reads_by_the_definitions(world: &World, tablet: Tablet, object: TreeId) {
     let replica = world.replica(tablet);
     let Ok(history) = replica.history(tablet.space, object, Some(object.as_change()), usize::MAX) else { return };
-    let order = replay_order(history.items.iter().map(|change| (change.id, &change.parents)));
+    let replayable = history.items.iter().map(|it| Replayable { id: it.id, parents: &it.parents, operation: None });
+    let order = replay_order(replayable, &Default::default());
     assert!(order.into_iter().eq(0..history.items.len()));
     let mut expected = Json::Null;
     for change in history.items.iter().filter(|change| change.kind == Some(Kind::Patch)) {

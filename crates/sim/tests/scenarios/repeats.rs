@@ -1,0 +1,211 @@
+//! Keyed writes that are repeated from restored folders, among other devices' edits.
+
+use instep_disk::SimDisk;
+use instep_model::{TreeId, parse_patch};
+use instep_replica::{Error, Keyed, Target};
+use instep_sim::{Crash, KeyedWrite, Options, Tablet, World, ms};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::cluster;
+
+const TYPES: [&str; 2] = ["order", "note"];
+const PHOTO_BYTES: usize = 20_000;
+const DAY_MS: u64 = 86_400_000;
+
+fn create(ty: &str) -> Target {
+    Target::Create(ty.parse().unwrap())
+}
+
+fn edit(object: TreeId) -> Target {
+    Target::Append { object, parents: None }
+}
+
+/// Puts a copy back, and starts the tablet without a network.
+fn restore(world: &mut World, tablet: Tablet, backup: &SimDisk) {
+    world.restore(tablet, backup, false);
+    world.isolate(tablet);
+    world.start(tablet);
+}
+
+/// An app on each of three tablets. The first keeps all its keyed writes, and its folder goes back to old copies.
+struct Story {
+    world: World,
+    random: StdRng,
+    tablets: [Tablet; 3],
+    /// Edits go to this many of the first objects.
+    busy_objects: usize,
+    objects: Vec<TreeId>,
+    journal: Vec<KeyedWrite>,
+    backups: Vec<SimDisk>,
+    clock_goes_back: bool,
+}
+
+impl Story {
+    fn new(options: Options, busy_objects: usize, clock_goes_back: bool) -> Self {
+        let random = StdRng::seed_from_u64(options.seed);
+        let (mut world, space, _) = cluster(options);
+        let tablets = [(); 3].map(|()| world.join(space, &TYPES));
+        world.set_wall_clock(tablets[1], 1_800_000_000_000 + DAY_MS);
+        let objects = vec![world.create(tablets[1], "order").object];
+        for tablet in tablets.into_iter().rev().cycle().take(6) {
+            world.sync(tablet);
+        }
+        let backups = vec![world.disk(tablets[0]).snapshot()];
+        Self { world, random, tablets, busy_objects, objects, journal: Vec::new(), backups, clock_goes_back }
+    }
+
+    fn busy_object(&mut self) -> TreeId {
+        *self.objects[..self.objects.len().min(self.busy_objects)].choose(&mut self.random).unwrap()
+    }
+
+    fn plan(&mut self) -> KeyedWrite {
+        let mut writes = Vec::new();
+        for _ in 0..self.random.random_range(0..3) {
+            let target = if self.random.random_ratio(2, 3) { edit(self.busy_object()) } else { create("order") };
+            writes.push((target, None));
+            if self.random.random_ratio(1, 4) {
+                writes.push((Target::After(writes.len() - 1), self.some_bytes()));
+            }
+        }
+        writes.push((create(TYPES.choose(&mut self.random).unwrap()), self.some_bytes()));
+        self.world.plan_keyed(writes)
+    }
+
+    fn some_bytes(&mut self) -> Option<usize> {
+        *[None, None, None, Some(40), Some(PHOTO_BYTES)].choose(&mut self.random).unwrap()
+    }
+
+    fn write(&mut self, tablet: Tablet, write: &KeyedWrite) {
+        match self.world.write_keyed(tablet, write) {
+            Ok(Keyed::New(written)) => {
+                let new = Vec::from_iter(written.iter().map(|it| it.object).filter(|it| !self.objects.contains(it)));
+                self.objects.extend(new);
+            }
+            // An object that it edits is not on this tablet.
+            Ok(Keyed::Repeated(_)) | Err(Error::NotFound(_) | Error::NotHeld(_)) => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    fn step(&mut self) {
+        let (crew, tablet) = (self.tablets[0], *self.tablets.choose(&mut self.random).unwrap());
+        match self.random.random_range(0..40) {
+            0..8 => {
+                let write = self.plan();
+                self.write(crew, &write);
+                self.journal.push(write);
+            }
+            8..11 => {
+                let write = self.plan();
+                self.write(tablet, &write);
+            }
+            11..25 => {
+                let (object, bytes) =
+                    (self.busy_object(), self.some_bytes().filter(|_| self.random.random_ratio(1, 4)));
+                let written = self.world.write_batch(tablet, vec![(edit(object), bytes)]);
+                assert!(matches!(written, Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_))), "{written:?}");
+            }
+            25..33 => {
+                self.world.reconnect(tablet);
+                self.world.sync(tablet);
+            }
+            33..35 => self.world.isolate(tablet),
+            35 => self.backups.push(self.world.disk(crew).snapshot()),
+            36 => {
+                self.world.crash(crew, Crash::Kill);
+                self.world.start(crew);
+            }
+            _ => self.restore_and_repeat(),
+        }
+        self.world.run_for(ms(self.random.random_range(1..20)));
+    }
+
+    fn restore_and_repeat(&mut self) {
+        let crew = self.tablets[0];
+        if self.random.random_ratio(3, 4) {
+            self.world.reconnect(crew);
+            self.world.sync(crew);
+        }
+        restore(&mut self.world, crew, self.backups.choose(&mut self.random).unwrap());
+        if self.clock_goes_back {
+            self.world.set_wall_clock(crew, self.random.random_range(0..1000) * DAY_MS);
+        }
+        // It may be anywhere in its catching up.
+        if self.random.random_ratio(1, 2) {
+            self.world.reconnect(crew);
+        }
+        let recent = &self.journal[self.journal.len().saturating_sub(8)..];
+        let writes = match self.random.random() {
+            true => recent.to_vec(),
+            false => recent.choose_multiple(&mut self.random, 5).cloned().collect(),
+        };
+        for write in writes {
+            self.world.run_for(ms(self.random.random_range(1..12)));
+            self.write(crew, &write);
+        }
+    }
+
+    /// Gives the number of repeats that have been saved.
+    fn play(mut self, steps: usize) -> usize {
+        for _ in 0..steps {
+            self.step();
+            for tablet in self.tablets {
+                let object = self.busy_object();
+                self.world.check_twins(tablet, object, self.clock_goes_back);
+            }
+        }
+        self.world.settle();
+        let check =
+            |tablet| self.objects.iter().map(|it| self.world.check_twins(tablet, *it, self.clock_goes_back)).sum();
+        let repeats: [usize; 3] = self.tablets.map(check);
+        assert_eq!(repeats, [repeats[0]; 3]);
+        repeats[0]
+    }
+}
+
+#[test]
+fn repeats_double_nothing_undo_nothing_and_make_no_conflict() {
+    let repeats: usize = (0..24).map(|seed| Story::new(Options::small(seed), 4, false).play(120)).sum();
+    assert!(repeats > 500, "only {repeats} repeats");
+}
+
+#[test]
+fn nor_in_a_history_that_is_long_enough_for_checkpoints() {
+    let options = |seed| Options { check_each_step: false, ..Options::small(seed) };
+    let repeats: usize = (0..3).map(|seed| Story::new(options(seed), 1, false).play(900)).sum();
+    assert!(repeats > 500, "only {repeats} repeats");
+}
+
+#[test]
+fn nor_does_a_clock_that_has_gone_back_undo_an_edit() {
+    let repeats: usize = (0..12).map(|seed| Story::new(Options::small(seed), 4, true).play(120)).sum();
+    assert!(repeats > 250, "only {repeats} repeats");
+}
+
+#[test]
+fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not_and_has_an_earlier_time() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let [crew, office] = [(); 2].map(|()| world.join(space, &TYPES));
+    let orders = crate::fill(&mut world, office, "order", 20, None);
+    world.sync(crew);
+    let backup = world.disk(crew).snapshot();
+    for order in &orders {
+        world.patch(office, *order, None, r#"{"field0":0,"field1":0,"field2":0}"#.into());
+    }
+    world.sync(office);
+    world.sync(crew);
+    let edits = orders.iter().map(|order| (edit(*order), None));
+    let write = world.plan_keyed(edits.chain([(create("note"), None)]).collect());
+    world.write_keyed(crew, &write).unwrap();
+    world.sync(crew);
+    let values =
+        |world: &World| Vec::from_iter(orders.iter().map(|it| world.replica(crew).object(space, *it).unwrap().value));
+    let before = values(&world);
+    assert!(!before.contains(&parse_patch(br#"{"field0":0,"field1":0,"field2":0}"#).unwrap()));
+
+    restore(&mut world, crew, &backup);
+    world.set_wall_clock(crew, 0);
+    assert!(matches!(world.write_keyed(crew, &write), Ok(Keyed::New(_))));
+    world.settle();
+    assert_eq!(values(&world), before);
+}
