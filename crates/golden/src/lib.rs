@@ -44,6 +44,12 @@ impl Golden {
         }
     }
 
+    /// [`Golden::add`] for the type of a field, under a `title`.
+    pub fn add_field<W, T: Serialize + DeserializeOwned + Debug>(mut self, title: &str, _: fn(&W) -> &T) -> Self {
+        self.text += &format!("# {title}\n");
+        self.add::<T>()
+    }
+
     /// Panics unless the file at `path` has these samples. With `INSTEP_PIN=1` it writes them there.
     pub fn check(self, path: &str) {
         if std::env::var_os("INSTEP_PIN").is_some() {

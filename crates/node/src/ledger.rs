@@ -4,6 +4,7 @@
 //! two copies, overwritten in place, so that neither a torn write nor a full disk can leave the node without one.
 
 mod earlier;
+mod sections;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,7 +39,8 @@ const BOOTS: usize = 256;
 /// How many of a peer's boots a cursor covers, so that it is still of use after that peer is rewound.
 const CURSOR_BOOTS: usize = 4;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// [`sections`] says how each field is stored.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Ledger {
     pub id: DeviceId,
     pub index: NodeIndex,
@@ -86,7 +88,6 @@ pub(crate) struct Ledger {
     /// The last map that had this node, once it has left.
     pub left_map: Option<ClusterMap>,
     /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
-    #[serde(skip)]
     pub old_keepers: BTreeSet<NodeIndex>,
     /// Where the log has spaces that the index may not show. Either they have moved away and are not dropped yet, or they
     /// were dropped while losses may make these the last copies.
@@ -371,9 +372,9 @@ impl LedgerFile {
     }
 }
 
-/// A checksum and a length, then what they cover: the format, the generation and the ledger.
+/// A checksum and a length, then what they cover: the format, the generation and the sections.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let body = instep_wire::encode(&(FORMAT, generation, ledger));
+    let body = instep_wire::encode(&(FORMAT, generation, sections::write(ledger)));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
 }
 
@@ -390,12 +391,14 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     let body = input.slice(u32::from_le_bytes(len) as usize).ok();
     let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
     let found = match body.first() {
-        Some(&FORMAT) => instep_wire::decode(body).ok().map(|(_, generation, ledger): (u8, _, _)| (generation, ledger)),
+        Some(&FORMAT) => instep_wire::decode::<(u8, _, _)>(body)
+            .ok()
+            .and_then(|(_, generation, stored)| Some((generation, sections::read_all(&stored)?))),
         _ => earlier::decode(body),
     };
     found
         .map(Some)
-        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep"))
+        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by a newer version of instep"))
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! The ledger as releases up to 0.8.0 wrote it. The encoding is positional, so nothing here may change. Whoever changes
 //! a type that is used here first copies its old form into this file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
 use instep_store::Offset;
@@ -61,20 +64,87 @@ enum Source {
     Backup,
 }
 
-/// The end of format 4: the batches that each absent peer may have logged. Nothing waits for those any more.
-type Intents = BTreeMap<NodeIndex, Option<Vec<[u8; 8]>>>;
+/// Format 4, of 0.8.0.
+#[derive(Deserialize)]
+struct Fourth {
+    id: DeviceId,
+    index: NodeIndex,
+    layout: Layout,
+    confirmed: bool,
+    agreement: Agreement,
+    boots: Boots,
+    unmet_boots: usize,
+    synced: Offset,
+    saved: Offset,
+    payloads_held: Offset,
+    payloads_lacked: (Offset, u64),
+    cursors: BTreeMap<(NodeIndex, Lane), Vec<Position>>,
+    witnessed: BTreeMap<NodeIndex, Position>,
+    owed: BTreeSet<NodeIndex>,
+    lossy: bool,
+    lost_boots: Vec<BootId>,
+    old_holes: BTreeMap<Offset, u8>,
+    dropped: BTreeMap<SpaceId, Offset>,
+    copied: BTreeMap<NodeIndex, Vec<Position>>,
+    sealed_at: Offset,
+    settled: bool,
+    pledges: Pledges,
+    losses: Losses,
+    lineage: Option<BTreeSet<LossId>>,
+    left_map: Option<ClusterMap>,
+    leftovers: BTreeMap<SpaceId, Range<Offset>>,
+    stranded: BTreeMap<SpaceId, u64>,
+    floors: BTreeMap<(NodeIndex, Lane), Floors>,
+    lost_payloads: BTreeMap<SpaceId, u64>,
+    /// The batches that each absent peer may have logged.
+    _intents: BTreeMap<NodeIndex, Option<Vec<[u8; 8]>>>,
+}
 
 /// The generation and the ledger, if `body` is of an earlier format.
 pub(super) fn decode(body: &[u8]) -> Option<(u64, Ledger)> {
+    if body.first() == Some(&4) { decode_fourth(body) } else { decode_up_to_third(body) }
+}
+
+fn decode_fourth(body: &[u8]) -> Option<(u64, Ledger)> {
+    let (_, generation, old): (u8, u64, Fourth) = instep_wire::decode(body).ok()?;
+    let ledger = Ledger {
+        confirmed: old.confirmed,
+        agreement: old.agreement,
+        boots: old.boots,
+        unmet_boots: old.unmet_boots,
+        synced: old.synced,
+        saved: old.saved,
+        payloads_held: old.payloads_held,
+        payloads_lacked: old.payloads_lacked,
+        cursors: old.cursors,
+        witnessed: old.witnessed,
+        owed: old.owed,
+        lossy: old.lossy,
+        lost_boots: old.lost_boots,
+        old_holes: old.old_holes,
+        dropped: old.dropped,
+        copied: old.copied,
+        sealed_at: old.sealed_at,
+        settled: old.settled,
+        pledges: old.pledges,
+        losses: old.losses,
+        lineage: old.lineage,
+        left_map: old.left_map,
+        leftovers: old.leftovers,
+        stranded: old.stranded,
+        floors: old.floors,
+        lost_payloads: old.lost_payloads,
+        ..Ledger::new(old.id, old.index, old.layout)
+    };
+    Some((generation, ledger))
+}
+
+fn decode_up_to_third(body: &[u8]) -> Option<(u64, Ledger)> {
     let (_, generation, head, tail): (u8, u64, Head, Tail) = match body.first()? {
         1 | 2 => {
             instep_wire::decode(body).map(|(format, generation, head)| (format, generation, head, Tail::default()))
         }
         3 => instep_wire::decode(body),
-        4 => {
-            let (_, generation, ledger, _): (u8, u64, Ledger, Intents) = instep_wire::decode(body).ok()?;
-            return Some((generation, ledger));
-        }
         _ => return None,
     }
     .ok()?;
@@ -162,4 +232,17 @@ fn an_upgraded_ledger_shows_a_loss_of_all_disks_only_to_nodes_that_have_all_begu
         losses.note_birth(9, Some(LossId(7)));
         assert_eq!(losses.loss_between(8, ancestry).is_some(), is_lost);
     }
+}
+
+#[test]
+fn a_node_that_0_8_0_had_closed_in_a_change_of_map_still_is_so_and_its_ledger_is_not_taken_for_0_7_0s() {
+    use instep_disk::Disk;
+    let disk = instep_disk::SimDisk::new(0);
+    let stored = include_bytes!("../../tests/fixtures/ledger-format-4-closed-and-copying");
+    disk.open_or_create(super::COPIES[0]).unwrap().write_at(0, stored).unwrap();
+    let (file, ledger) = super::LedgerFile::open(&*disk.shared()).unwrap();
+    let ledger = ledger.unwrap();
+    assert!(!file.was_old && !ledger.losses.closure().is_empty());
+    assert!(ledger.layout.target().nodes.len() == 4 && ledger.layout.is_signed_by(&ledger.layout.map.admin));
+    assert_eq!(super::parse(&super::frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }

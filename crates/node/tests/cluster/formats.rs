@@ -1,12 +1,13 @@
-//! A node's folder as 0.6.0 left it: a store of format 3 whose log has an extent and parity, and a ledger with a pledge.
+//! Nodes' folders as earlier releases left them, each with a pledge in its ledger. That of 0.6.0 has a store of format 3
+//! whose log has an extent and parity.
 
 use std::path::Path;
 
-use instep_model::SpaceId;
+use instep_model::{ClusterMap, NodeInfo, SpaceId};
 
 use crate::{
     damage::{has_set_apart, is_mended},
-    network::{Cluster, admin, seconds},
+    network::{Cluster, admin, info, seconds},
     salvage::load,
 };
 
@@ -51,4 +52,38 @@ fn its_parity_mends_its_extent_and_its_log() {
         disk.flip_byte("store/log/00000000", 21_000);
     });
     assert_eq!(cluster.status(0).counters.mended_blocks, 2);
+}
+
+/// Real programs of 0.8.0 made it, with 20 notes, one of them edited, and a photo that was saved while node 2 was away. Its
+/// reserve for payloads is left out. The other owners are empty here too.
+#[test]
+fn a_folder_of_0_8_0_opens_whole() {
+    let (mut cluster, space) = (Cluster::cold(3, 1), SpaceId::named(&admin().id(), "depot"));
+    let node = |index| NodeInfo { address: format!("127.0.0.1:{}", 17430 + index), ..info(index) };
+    cluster.map = ClusterMap::new(&admin(), (0..3).map(node).collect()).unwrap();
+    let disk = cluster.machines[0].disk.clone();
+    load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/made-by-0.8.0"), "", &disk);
+    assert_eq!(instep_node::verify(disk.snapshot().shared()).unwrap().problems, [""; 0]);
+    for node in 0..3 {
+        cluster.machines[node].config.map = cluster.map.clone();
+        cluster.start(node);
+    }
+    let status = cluster.status(0);
+    assert!(!status.recovering && !status.has_loss && status.closure.is_empty(), "{status:?}");
+    assert_eq!(status.map, cluster.map);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 21);
+    for node in 0..3 {
+        let copy = cluster.node(node).space(space).unwrap();
+        assert_eq!(copy.digest.to_string(), "434d29030ec7f07b0b2d375f20f2e8f2124c6dfaebbab8408c8a8776637aa38c");
+        assert_eq!(cluster.status(node).missing_payloads, 0);
+    }
+    cluster.open();
+    let other = cluster.create_space("yard");
+    cluster.write(0, other, 1, 100);
+    cluster.stop(0);
+    cluster.start(0);
+    assert!(!cluster.status(0).recovering);
+    cluster.until_ready();
+    assert_eq!([cluster.agree(space), cluster.agree(other)], [21, 1]);
 }
