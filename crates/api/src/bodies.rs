@@ -296,6 +296,20 @@ pub struct Object {
     pub value: JsonText,
     /// The conflicts at `held_heads`, in order of path.
     pub conflicts: Vec<Conflict>,
+    /// True if a `fetch` could reach no node, so that a later version may be saved. Otherwise it is left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
+}
+
+/// An object that has been pinned.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Pinned {
+    /// Its id, type, state and heads.
+    #[serde(flatten)]
+    pub entry: Entry,
+    /// True if it is `present`, but no node has said in time that this is its latest version. Otherwise it is left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
@@ -354,6 +368,7 @@ impl From<device::Object> for Object {
             deleted: object.deleted,
             value: JsonText(object.value.to_string()),
             conflicts: object.conflicts.into_iter().map(Conflict::from).collect(),
+            unchecked: object.unchecked,
         }
     }
 }
@@ -424,6 +439,9 @@ pub struct Change {
     pub time_ms: u64,
     /// False while it waits on this device to be saved.
     pub saved: bool,
+    /// Only in a change of a keyed write. One with the same as an earlier change is a repeat, and has no effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation: Option<String>,
 }
 
 impl From<device::ChangeInfo> for Change {
@@ -433,9 +451,11 @@ impl From<device::ChangeInfo> for Change {
             Some(Kind::Patch) => "patch",
             Some(Kind::Opaque) => "opaque",
             Some(Kind::Tombstone) => "tombstone",
+            Some(Kind::Extension) => "extension",
         };
-        let device::ChangeInfo { id, parents, author, size, time_ms, saved, .. } = change;
-        Self { id, parents, author, size, kind: kind.into(), time_ms, saved }
+        let device::ChangeInfo { id, parents, author, size, time_ms, saved, operation, .. } = change;
+        let operation = operation.map(|operation| operation.to_string());
+        Self { id, parents, author, size, kind: kind.into(), time_ms, saved, operation }
     }
 }
 
@@ -521,6 +541,9 @@ pub struct Refusal {
     pub time_ms: u64,
     /// Why it was refused.
     pub reason: String,
+    /// If false, no node has it, and only a retry can save it. If true, a node may have taken an earlier offer: should it
+    /// turn up saved, it leaves the list and is reported as saved.
+    pub in_doubt: bool,
 }
 
 /// A page of refused changes.

@@ -11,8 +11,8 @@ use instep_model::{ChangeId, Digest, Heads, Selection, SpaceId, TreeId, TypeName
 use instep_replica::{Filter, Replica, SaveState, Target};
 
 use crate::{
-    ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Object, Page, PayloadReader, Query,
-    RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
+    ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Inquiry, Object, Page,
+    PayloadReader, Query, RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
     batch::{Batch, Closed},
     driver::{Driver, Effect, Topic},
 };
@@ -21,6 +21,8 @@ use crate::{
 const LIST_STEP: usize = 1024;
 /// How often a `sync` looks whether it is still wanted.
 const WANTED_POLL: Duration = Duration::from_secs(1);
+/// How long a `pin` waits to hear whether an unknown object exists.
+const PIN_PATIENCE: Duration = Duration::from_secs(10);
 /// The most that are looked up.
 const LOOK_UP_STEP: usize = 128;
 
@@ -74,8 +76,18 @@ impl Space {
     }
 
     /// Keeps one object of a skipped type, read-only, and keeps it current.
+    ///
+    /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`] means that it
+    /// was not saved before the call, and [`Error::NotHeld`] that no node could be asked.
     pub fn pin(&self, object: TreeId) -> Result<()> {
-        self.driver.set(|replica, now| replica.pin(self.id, object, true, now))
+        let pin = || self.driver.set(|replica, now| replica.pin(self.id, object, true, now));
+        match pin() {
+            Err(Error::NotFound(_) | Error::NotHeld(_)) => {
+                self.inquire(object, PIN_PATIENCE)?.find(Duration::MAX)?;
+                pin()
+            }
+            outcome => outcome,
+        }
     }
 
     /// Stops keeping a pinned object.
@@ -83,40 +95,19 @@ impl Space {
         self.driver.set(|replica, now| replica.pin(self.id, object, false, now))
     }
 
-    /// Gets an object ahead of all other content, and waits until it is present. One of a skipped type is pinned, also
-    /// after a time-out.
+    /// Gets an object ahead of all other content, and waits until it is present with all that was saved before the call.
+    /// One of a skipped type is pinned, also after a time-out.
+    ///
+    /// If no node can be reached, an object that is present comes as it is held, with [`Object::unchecked`] set. One that
+    /// the device does not know is then [`Error::NotHeld`].
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
-        let started = Instant::now();
-        let mut state = self.entry_now(object)?.state;
-        if state == State::Skipped || self.driver.read(|replica| replica.has_unconfirmed_pin(self.id, object))? {
-            self.pin(object)?;
-        }
-        loop {
-            if state != State::Present {
-                self.wait_present(object, started, timeout)?;
-            }
-            // Reading takes several steps, so the object may have moved on, or been dropped.
-            let read = self.get(object)?;
-            state = read.entry.state;
-            if state == State::Present {
-                return Ok(read);
-            }
-        }
+        self.inquire(object, timeout)?.fetch(Duration::MAX)
     }
 
-    fn wait_present(&self, object: TreeId, started: Instant, timeout: Duration) -> Result<()> {
-        while let Some(wait) = self.driver.update(|core, now| match core.replica.entry(self.id, object)?.state {
-            State::Present => Ok(None),
-            State::Skipped => Err(Error::NotHeld("the object was unpinned or deselected while being fetched".into())),
-            State::Pending if started.elapsed() > timeout => Err(Error::TimedOut),
-            State::Pending => {
-                core.replica.want(self.id, object, now)?;
-                Ok(Some(core.waiters.begin(Topic::Changed(object))))
-            }
-        })? {
-            self.driver.finish(wait, timeout.saturating_sub(started.elapsed()))?;
-        }
-        Ok(())
+    /// Begins [`Space::fetch`], or a part of it, for a server.
+    #[doc(hidden)]
+    pub fn inquire(&self, object: TreeId, timeout: Duration) -> Result<Inquiry> {
+        Inquiry::begin(self.driver.clone(), self.id, object, timeout)
     }
 }
 
@@ -129,10 +120,13 @@ impl Space {
 
     /// [`Space::create`], safe to repeat: if `key` has already created an object of this type on this device, it gives
     /// that first change again, and writes nothing. Fails with [`Error::KeyReused`] if the payloads differ, and
-    /// with [`Error::Refused`] while that change is on the refused list.
+    /// with [`Error::Refused`] while that change is on the refused list. Patches are compared as values.
+    ///
+    /// A folder that is restored from a copy may not know the key. It then writes a *repeat*: another change of the same
+    /// object, which alters nothing.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
         let batch = self.stage(Some(key), [Write::create(ty.parse()?, content)])?;
-        self.driver.write(|replica, now| batch.commit_keyed(key, replica, now))
+        self.driver.write(|replica, now| batch.commit_one(replica, now))
     }
 
     /// Changes an object, on top of the heads that the device holds.
@@ -161,7 +155,7 @@ impl Space {
     }
 
     /// [`Space::batch`], safe to repeat. The last write starts an object, and has the `key` as in
-    /// [`Space::create_keyed`]. A repeat writes and lists nothing. If any write differs, it is [`Error::KeyReused`].
+    /// [`Space::create_keyed`]. A known repeat writes and lists nothing. If any write differs, it is [`Error::KeyReused`].
     #[doc(hidden)]
     pub fn batch_keyed(&self, key: &str, writes: Vec<Write<'_>>) -> Result<Vec<Written>> {
         let batch = self.stage(Some(key), writes)?;
@@ -194,8 +188,7 @@ impl Space {
     }
 
     fn stage_each<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
-        let key = key.map(instep_replica::WriteKey::new).transpose()?;
-        let (mut batch, mut selection) = (Batch::new(&self.driver, self.id, key), None);
+        let (mut batch, mut selection, mut keyed) = (Batch::new(&self.driver, self.id), None, Vec::new());
         for write in writes {
             // Better to refuse now than after gigabytes have been copied.
             let streamed = match write.streams_to() {
@@ -216,7 +209,14 @@ impl Space {
             if staged.contents.iter().any(instep_replica::Content::is_draft) {
                 self.driver.ensure_writable()?;
             }
-            batch.push(staged)?;
+            if key.is_some() {
+                keyed.push(staged);
+            } else {
+                batch.push(staged)?;
+            }
+        }
+        if let Some(key) = key {
+            batch.push_keyed(key, keyed)?;
         }
         Ok(batch)
     }
@@ -226,14 +226,16 @@ impl Space {
     /// [`Error::NotHeld`] while the object's history is not here.
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
         let wait = self.driver.inspect(|core, _| {
-            if core.replica.object_of(self.id, written.change)?.is_some_and(|object| object != written.id) {
+            let recorded_object = core.replica.object_of(self.id, written.change)?;
+            if recorded_object.is_some_and(|object| object != written.id) {
                 return Err(Error::NotFound("that change is another object's".into()));
             }
             let check_shown = || core.replica.check_shown(self.id, written.id, written.change);
             match core.replica.save_state(self.id, written.change)? {
                 SaveState::Saved => Ok(None),
                 SaveState::Unknown => Ok(check_shown().map(|()| None)?),
-                // One that was on its way when its author was revoked can be saved after all.
+                SaveState::Refused(refusal) if recorded_object.is_some() => Err(Error::Refused(refusal)),
+                // Nothing watches a discarded change, which may have been in doubt.
                 SaveState::Refused(reason) => check_shown().map(|()| None).map_err(|_| Error::Refused(reason)),
                 SaveState::Unsaved => {
                     self.driver.ensure_writable().map(|()| Some(core.waiters.begin(Topic::Saved(written.change))))
@@ -249,6 +251,7 @@ impl Space {
     }
 
     /// Local changes that the cluster refused, in the order of writing. [`Space::payload`] still reads them.
+    /// One that is [in doubt](RefusedChange::in_doubt) leaves the list by itself if it turns up saved.
     pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<RefusedChange, ChangeId>> {
         self.fill(after, limit, |replica, after, limit| replica.refused(self.id, after, limit))
     }

@@ -4,7 +4,7 @@ use std::{fmt::Display, io::Read};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Kind, TreeId, TypeName, limits};
-use instep_replica::{Stager, Target};
+use instep_replica::{Staged, Stager, Target};
 use serde::Serialize;
 
 use crate::{Error, Result};
@@ -63,6 +63,7 @@ impl<'a> Content<'a> {
             Kind::Opaque => Ok(stager.bytes(bytes)?),
             Kind::Tombstone if bytes.is_empty() => Ok(instep_replica::Content::tombstone()),
             Kind::Tombstone => Err(Error::Invalid("a tombstone has no payload".into())),
+            Kind::Extension => Err(Error::Invalid("an object's content is a patch, bytes or a tombstone".into())),
         }
     }
 }
@@ -143,10 +144,4 @@ impl From<&instep_replica::Written> for Written {
     fn from(written: &instep_replica::Written) -> Self {
         Self { id: written.object, change: written.change, parents: written.parents.clone() }
     }
-}
-
-/// A [`Write`] whose content is checked, and on the disk if it is large.
-pub(crate) struct Staged {
-    pub(crate) target: Target,
-    pub(crate) contents: Vec<instep_replica::Content>,
 }

@@ -135,10 +135,8 @@ pub enum State {
     Skipped,
 }
 
-type Kind = device::Kind;
-
 /// How a change's payload is read.
-#[uniffi::remote(Enum)]
+#[derive(uniffi::Enum)]
 pub enum Kind {
     /// As a JSON merge patch.
     Patch,
@@ -146,6 +144,17 @@ pub enum Kind {
     Opaque,
     /// It has none, and deletes the object.
     Tombstone,
+}
+
+impl From<device::Kind> for Kind {
+    /// No object's history has an extension.
+    fn from(kind: device::Kind) -> Self {
+        match kind {
+            device::Kind::Patch => Self::Patch,
+            device::Kind::Opaque | device::Kind::Extension => Self::Opaque,
+            device::Kind::Tombstone => Self::Tombstone,
+        }
+    }
 }
 
 /// An object's place in the index, without content.
@@ -189,6 +198,9 @@ pub struct ObjectView {
     pub json: String,
     /// The conflicts at the held heads, in order of path.
     pub conflicts: Vec<Conflict>,
+    /// Set by a `fetch` that could reach no node. This is then what the device held, and a later version may be saved.
+    #[uniffi(default = false)]
+    pub unchecked: bool,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
@@ -228,7 +240,8 @@ impl From<device::Conflict> for Conflict {
 impl From<device::Object> for ObjectView {
     fn from(object: device::Object) -> Self {
         let conflicts = object.conflicts.into_iter().map(Conflict::from).collect();
-        Self { entry: object.entry.into(), deleted: object.deleted, json: object.value.to_string(), conflicts }
+        let json = object.value.to_string();
+        Self { entry: object.entry.into(), deleted: object.deleted, json, conflicts, unchecked: object.unchecked }
     }
 }
 
@@ -249,11 +262,26 @@ pub struct ChangeInfo {
     pub size: u64,
     /// False while it waits to be saved.
     pub saved: bool,
+    /// Set for a change of a keyed write. One with the same as an earlier change is a repeat, and has no effect.
+    #[uniffi(default = None)]
+    pub operation: Option<String>,
 }
 
 impl From<device::ChangeInfo> for ChangeInfo {
-    fn from(device::ChangeInfo { id, parents, author, time_ms, kind, size, saved, .. }: device::ChangeInfo) -> Self {
-        Self { id: id.to_string(), parents: texts(&parents), author: author.to_string(), time_ms, kind, size, saved }
+    fn from(change: device::ChangeInfo) -> Self {
+        let device::ChangeInfo { id, parents, author, time_ms, kind, size, saved, operation, .. } = change;
+        let kind = kind.map(Kind::from);
+        let operation = operation.map(|operation| operation.to_string());
+        Self {
+            id: id.to_string(),
+            parents: texts(&parents),
+            author: author.to_string(),
+            time_ms,
+            kind,
+            size,
+            saved,
+            operation,
+        }
     }
 }
 
@@ -319,12 +347,17 @@ pub struct RefusedChange {
     pub parents: Vec<String>,
     /// When it was written, in milliseconds since 1970 on this device's clock.
     pub time_ms: u64,
+    /// If false, no node has it, and only a retry can save it. If true, a node may have taken an earlier offer: should it
+    /// turn up saved, it leaves the list and is reported as saved.
+    #[uniffi(default = false)]
+    pub in_doubt: bool,
 }
 
 impl From<device::RefusedChange> for RefusedChange {
-    fn from(device::RefusedChange { id, object, ty, parents, time_ms, reason }: device::RefusedChange) -> Self {
+    fn from(refused: device::RefusedChange) -> Self {
+        let device::RefusedChange { id, object, ty, parents, time_ms, reason, in_doubt } = refused;
         let (change, type_name, parents) = (id.to_string(), ty.to_string(), texts(&parents));
-        Self { id: object.to_string(), change, reason, type_name, parents, time_ms }
+        Self { id: object.to_string(), change, reason, type_name, parents, time_ms, in_doubt }
     }
 }
 

@@ -4,6 +4,7 @@
 //! two copies, overwritten in place, so that neither a torn write nor a full disk can leave the node without one.
 
 mod earlier;
+mod sections;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,13 +23,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     agreement::Agreement,
     layout::{Lane, Layout, Placements},
-    peers::{Floors, Intents, Pledges},
+    peers::{Floors, Pledges},
     restore::{LossId, Losses},
 };
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
-const FORMAT: u8 = 4;
-/// Where a [`frame`] has that.
+const FORMAT: u8 = 5;
+const FORMAT_OF_0_8_0: u8 = 4;
+/// Where a [`frame`] has its format.
 const FORMAT_AT: usize = size_of::<u64>() + size_of::<u32>();
 /// Files grow in steps of this size, so that most writes need no new disk space.
 const ROOM_BYTES: usize = 16 << 10;
@@ -37,7 +39,8 @@ const BOOTS: usize = 256;
 /// How many of a peer's boots a cursor covers, so that it is still of use after that peer is rewound.
 const CURSOR_BOOTS: usize = 4;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// [`sections`] says how each field is stored.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Ledger {
     pub id: DeviceId,
     pub index: NodeIndex,
@@ -85,7 +88,6 @@ pub(crate) struct Ledger {
     /// The last map that had this node, once it has left.
     pub left_map: Option<ClusterMap>,
     /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
-    #[serde(skip)]
     pub old_keepers: BTreeSet<NodeIndex>,
     /// Where the log has spaces that the index may not show. Either they have moved away and are not dropped yet, or they
     /// were dropped while losses may make these the last copies.
@@ -97,8 +99,6 @@ pub(crate) struct Ledger {
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
     /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
     pub lost_payloads: BTreeMap<SpaceId, u64>,
-    /// What the absent peers may have logged, as of the last change of the pledges.
-    pub intents: Intents,
 }
 
 impl Ledger {
@@ -134,7 +134,6 @@ impl Ledger {
             stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
-            intents: Intents::default(),
         }
     }
 
@@ -285,10 +284,12 @@ impl Boots {
 pub(crate) struct LedgerFile {
     copies: Arc<Mutex<Copies>>,
     generation: u64,
-    /// Whether an earlier release had written what was read at opening.
+    /// Whether a release up to 0.7.0 had written what was read at opening.
     pub was_old: bool,
     /// Whether a copy that had been written was gone or empty then. One that fails its checksum may only be torn.
     pub has_lost_a_copy: bool,
+    /// Whether a copy failed its checksum then.
+    pub has_a_torn_copy: bool,
 }
 
 #[derive(Debug)]
@@ -308,6 +309,7 @@ impl LedgerFile {
         disk.sync_dir("")?;
         let mut stored = [disk.read(COPIES[0])?.unwrap_or_default(), disk.read(COPIES[1])?.unwrap_or_default()];
         let found = [parse(&stored[0])?, parse(&stored[1])?];
+        let has_a_torn_copy = found.iter().zip(&stored).any(|(copy, bytes)| copy.is_none() && !bytes.is_empty());
         let generations = found.each_ref().map(|copy| copy.as_ref().map_or(0, |(generation, _)| *generation));
         if generations[0] > generations[1] {
             files.swap(0, 1);
@@ -317,9 +319,9 @@ impl LedgerFile {
         let generation = generations[0].max(generations[1]);
         let has_lost_a_copy = generation >= COPIES.len() as u64 && stored.iter().any(Vec::is_empty);
         let unproven = newest.is_some().then(|| std::mem::take(&mut stored[1]));
-        let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) != Some(&FORMAT));
+        let was_old = unproven.as_ref().is_some_and(|bytes| bytes.get(FORMAT_AT) < Some(&FORMAT_OF_0_8_0));
         let copies = Arc::new(Mutex::new(Copies { files, unproven, generation }));
-        Ok((Self { copies, generation, was_old, has_lost_a_copy }, newest.map(|(_, ledger)| ledger)))
+        Ok((Self { copies, generation, was_old, has_lost_a_copy, has_a_torn_copy }, newest.map(|(_, ledger)| ledger)))
     }
 
     /// Counts the writes of either copy.
@@ -327,14 +329,20 @@ impl LedgerFile {
         self.generation
     }
 
-    /// Makes both copies durable before it returns. For the rare facts that peers must not hear of any sooner.
+    /// Makes both copies durable before it returns.
     pub fn save(&mut self, ledger: &Ledger) -> io::Result<()> {
         self.writer(ledger)()?;
         self.writer(ledger)()
     }
 
-    /// A job that overwrites the older copy.
+    /// [`LedgerFile::save`] as a job. For the rare facts that nobody may hear of any sooner.
     pub fn save_job(&mut self, ledger: &Ledger) -> (Job, Ticket<io::Result<()>>) {
+        let (first, second) = (self.writer(ledger), self.writer(ledger));
+        Job::new("persist the ledger", move || first().and_then(|()| second()))
+    }
+
+    /// A job that overwrites the older copy.
+    pub fn save_one_job(&mut self, ledger: &Ledger) -> (Job, Ticket<io::Result<()>>) {
         Job::new("ledger", self.writer(ledger))
     }
 
@@ -364,10 +372,16 @@ impl LedgerFile {
     }
 }
 
-/// A checksum and a length, then what they cover: the format, the generation and the ledger.
+/// A checksum and a length, then what they cover: the format, the generation and the sections.
 fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
-    let body = instep_wire::encode(&(FORMAT, generation, ledger));
+    let body = instep_wire::encode(&(FORMAT, generation, sections::write(ledger)));
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+}
+
+/// The newest sound one of these copies.
+pub(crate) fn newest_of(copies: [Vec<u8>; 2]) -> Option<Ledger> {
+    let sound = copies.iter().filter_map(|bytes| parse(bytes).ok().flatten());
+    sound.max_by_key(|(generation, _)| *generation).map(|(_, ledger)| ledger)
 }
 
 /// `None` for a copy that is missing, torn or damaged.
@@ -377,12 +391,14 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
     let body = input.slice(u32::from_le_bytes(len) as usize).ok();
     let Some(body) = body.filter(|body| xxh3_64(body) == u64::from_le_bytes(checksum)) else { return Ok(None) };
     let found = match body.first() {
-        Some(&FORMAT) => instep_wire::decode(body).ok().map(|(_, generation, ledger): (u8, _, _)| (generation, ledger)),
+        Some(&FORMAT) => instep_wire::decode::<(u8, _, _)>(body)
+            .ok()
+            .and_then(|(_, generation, stored)| Some((generation, sections::read_all(&stored)?))),
         _ => earlier::decode(body),
     };
     found
         .map(Some)
-        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by another version of instep"))
+        .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it was written by a newer version of instep"))
 }
 
 #[test]

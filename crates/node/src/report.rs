@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use instep_feed::Feed;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_rules::Finding;
 use instep_store::Shown;
-use instep_wire::ConnId;
 
 use crate::{
     AdminReply, AdminRequest, Counters, Lack, PeerStatus, Saver, SpaceStatus, Status, Wait, WaitCause,
@@ -27,6 +27,11 @@ impl Report<'_> {
     /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
     pub fn short_trees(&self) -> u64 {
         self.saver.audit.short_trees
+    }
+
+    /// How often the saving thread has waited for the disk itself: to install a copy, or to build the index again.
+    pub fn blocking_steps(&self) -> u64 {
+        self.saver.shared.log.blocking_steps
     }
 
     /// Whether the disk has not answered for so long that the node has closed its links.
@@ -73,7 +78,7 @@ impl Report<'_> {
             WaitCause::Payloads if lacks_room => Wait { cause: WaitCause::Room, ..wait },
             _ => wait,
         };
-        let (mut waits, mut holders) = (peers.waits(), self.saver.payloads.awaited_holders(shared, peers));
+        let (mut waits, mut holders) = (peers.waits(shared), self.saver.payloads.awaited_holders(shared, peers));
         holders.retain(|peer| waits.iter().all(|wait| wait.peer != *peer));
         waits.splice(..0, holders.into_iter().map(|peer| Wait { peer, cause: WaitCause::Payloads }));
         let (mut can_restart_without, relied_on) =
@@ -84,21 +89,29 @@ impl Report<'_> {
                 && follower.has_answered(peers.first_recent_round(shared.now))
                 && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
         });
+        // A node that has reported itself recovered is not found recovering again after a restart.
+        let durable = if shared.ready.is_held() { self.saver.persister.durable() } else { ledger };
+        let is_lossy = ledger.lossy || durable.lossy;
         let handing_over = self.saver.handover.spaces_left(shared) as u64;
+        let owes_only_votes = !ledger.layout.is_sealed()
+            && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
         Status {
             index: ledger.index,
-            ready: self.saver.peers.is_all_whole()
-                && !ledger.lossy
+            ready: peers.is_whole_in_all_spaces(shared)
+                && (!is_lossy || !ledger.owed.is_empty() && owes_only_votes)
+                && (ledger.losses.own.is_some() || durable.losses.own.is_none())
                 && handing_over == 0
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
-            recovering: !ledger.owed.is_empty() || ledger.lossy || shared.doubts_its_log(),
+            recovering: !ledger.owed.is_empty() || is_lossy || shared.doubts_its_log(),
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: waits.into_iter().map(for_room).collect(),
             only_holders: self.saver.payloads.only_holders(shared, peers).into_iter().collect(),
             can_restart_without,
             storage_full: self.saver.timers.is_disk_failing(),
+            storage_error: self.saver.timers.disk_error().map(Into::into),
+            payload_error: self.saver.payloads.failures.first().map(Into::into),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
             confirmed: ledger.confirmed,
@@ -110,7 +123,7 @@ impl Report<'_> {
             spaces: places.len() as u64,
             closed_spaces: places.iter().filter(|place| shared.is_closed(place.space)).count() as u64,
             closure: ledger.losses.closure().clone(),
-            has_loss: ledger.losses.own.is_some(),
+            has_loss: ledger.losses.own.or(durable.losses.own).is_some(),
             handing_over,
             former_nodes: self.saver.former.waiting(shared),
             spaces_behind: spaces_behind as u64,
@@ -195,6 +208,7 @@ impl Report<'_> {
             () if !peers.is_current(shared, place) => Lack::Changes,
             () => match payloads.lacking().worst(place.space, peers.recent_from(shared))? {
                 Finding::Lost => Lack::LostPayloads,
+                Finding::Owed if payloads.failures.has_any_in(place.space) => Lack::Storage,
                 Finding::Owed if !payloads.fetcher.lacks_room() => Lack::Payloads,
                 Finding::Owed | Finding::Elsewhere(_) => Lack::Room,
             },
@@ -208,13 +222,14 @@ impl Saver {
         self.shared.disk_bytes = bytes;
     }
 
-    pub(crate) fn answer_operator(&mut self, feed: &Feed, conn: ConnId, id: DeviceId, request: &[u8]) {
+    pub(crate) fn answer_operator(&mut self, feed: &Feed, id: DeviceId, request: &[u8]) -> Bytes {
         let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
-        let outcome = match instep_wire::decode(request) {
+        let outcome = match AdminRequest::read(request) {
             _ if id != self.shared.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
-            Err(error) => Err(error.to_string()),
+            Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
+            Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::Open(opened)) => {
                 self.peers.change_losses(&mut self.shared, |losses| losses.open(opened.into_iter()));
                 Ok(status(self))
@@ -228,26 +243,23 @@ impl Saver {
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.shared.ledger;
                 if ledger.may_be_given_up(node) && ledger.pledges.given_up.insert(node) {
-                    self.shared.save_ledger();
+                    self.shared.ready.persist_ledger();
                 }
                 Ok(status(self))
             }
         };
-        let reply = outcome.unwrap_or_else(AdminReply::Refused);
-        // The reply goes with the next turn, which does not come if the ledger has failed.
-        self.shared.replies.admin(conn, instep_wire::encode(&reply));
-        self.stirred = true;
+        instep_wire::encode(&outcome.unwrap_or_else(AdminReply::Refused))
     }
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
         let retired: Vec<_> = self.shared.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
         let mut holders = self.payloads.awaited_holders(&self.shared, &self.peers);
         holders.extend(self.payloads.only_holders(&self.shared, &self.peers));
-        let is_needed = |peer: &&NodeIndex| {
-            (self.peers.standing.awaited.contains(peer) || holders.contains(peer))
-                && !self.shared.ledger.pledges.given_up.contains(peer)
-        };
-        let needed = retired.iter().find(is_needed).filter(|_| !accepts_loss);
+        holders.extend(self.peers.awaited_co_owners(&self.shared));
+        let kept =
+            || retired.iter().filter(|peer| !accepts_loss && !self.shared.ledger.pledges.given_up.contains(peer));
+        let needed = kept().find(|peer| holders.contains(peer));
+        let unheard = kept().find(|peer| self.peers.standing.awaited.contains(peer));
         let leavers = self.shared.ledger.layout.target().nodes.iter().filter(|node| map.node(node.index).is_none());
         let giver = leavers.map(|node| node.index).find(|node| self.peers.may_hand_over(&self.shared, *node));
         let ledger = &mut self.shared.ledger;
@@ -259,6 +271,12 @@ impl Saver {
             if let Some(peer) = needed {
                 return Err(format!(
                     "node {peer} may be the only holder of a saved change; --accept-loss goes on without it"
+                ));
+            }
+            if let Some(peer) = unheard {
+                return Err(format!(
+                    "this node has not heard from node {peer} since it started, and cannot vote on a map before that; \
+                     --accept-loss goes on without it"
                 ));
             }
             if let Some(node) = giver.filter(|_| !accepts_loss) {
@@ -273,7 +291,7 @@ impl Saver {
         let is_named = |peer: &&NodeIndex| !is_new || ledger.layout.target().node(**peer).is_some();
         ledger.pledges.given_up.extend(retired.iter().filter(|peer| accepts_loss && is_named(peer)));
         if is_new || accepts_loss {
-            self.shared.save_ledger();
+            self.shared.ready.persist_ledger();
             self.gossip();
         }
         Ok(())

@@ -5,8 +5,6 @@
 //! not whole before it has made one with all that its peers had. Each further pass tries what did not fit, since a peer
 //! or a device may have brought its parents, and until the node is whole also what could not be read.
 
-mod salvageable;
-
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
@@ -18,10 +16,8 @@ use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TreeId};
 use instep_store::{Entry, Logged, Offset, Result, SetApart, Ties};
 use instep_wire::{Now, Record};
-pub(crate) use salvageable::Salvageable;
 
 use crate::{
-    Output,
     layout::Lane,
     log::{Plan, record_of},
     peers::{LINKS_UP, Peers},
@@ -122,7 +118,6 @@ impl Salvage {
             shared.counters.damaged_log_bytes += log.end;
         }
         shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
-        shared.salvageable = Salvageable::of(&logs);
         let left = Leftovers { spans, ..Leftovers::default() };
         Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
     }
@@ -165,9 +160,6 @@ impl Salvage {
             Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
         self.logged_to = shared.log.end();
         shared.note_stranded(&self.left.stranded);
-        if self.left.spans.iter().all(Span::was_saved) {
-            shared.salvageable = Salvageable::default();
-        }
         if shared.salvaged == Salvaged::NotYet {
             if unreadable_bytes > 0 && peers.may_have_lost_data() {
                 if shared.now < since + PATIENCE {
@@ -200,7 +192,7 @@ impl Salvage {
                 Ok(()) => tracing::info!(log.dir, "the log that was set apart is no longer needed, and is deleted"),
                 Err(error) => tracing::warn!(log.dir, %error, "cannot delete the log that was set apart"),
             };
-            shared.outputs.push_back(Output::Job(Job::new("delete an old log", discard).0));
+            shared.ready.start(Job::new("delete an old log", discard).0);
         }
     }
 }
@@ -213,7 +205,7 @@ impl Shared {
         stranded.retain(|_, trees| *trees > 0);
         if stranded != self.ledger.stranded {
             self.ledger.stranded = stranded;
-            self.save_ledger();
+            self.ready.persist_ledger();
         }
     }
 
@@ -239,7 +231,7 @@ impl Pass {
             let mut unread = std::mem::take(unread);
             let (job, ticket) = Job::new("read an old log", move || (read(&mut unread), unread));
             self.reading = Reading::Job(ticket);
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
         }
         let mut budget = if peers.is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
         while budget > 0
@@ -364,6 +356,10 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
             let change = match record.map(|record| record.entry) {
                 Some(Entry::Change(logged, body)) => record_of(&logged, body).ok().map(|record| (logged, record)),
                 Some(Entry::Note(_)) => continue,
+                Some(Entry::Dead { is_in_batch: goes_on, .. }) => {
+                    is_in_batch = follows && goes_on;
+                    continue;
+                }
                 Some(Entry::Damaged) | None => None,
             };
             let Some((Logged { space, ties, .. }, record)) = change else {

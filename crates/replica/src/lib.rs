@@ -46,14 +46,15 @@ pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
-pub use outbox::{Edit, LongWrite, Retry, Stored, Target, Written};
+pub use outbox::{Edit, Keyed, LongWrite, Retry, Stored, Target, Written};
 pub use problem::Problem;
 pub use replica::Replica;
 pub use snapshot::Snapshot;
 pub use stream::{HEADS_JOB, PREPARE_JOB};
+pub use syncs::{Barrier, Passage};
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,
-    Unsaved,
+    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refusal, Refused, SaveState, Side,
+    State, Status, Unsaved,
 };
-pub use write_key::WriteKey;
+pub use write_key::{Staged, WriteKey};

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{
-    ChangeId, DeviceId, Digest, Heads, Kind, NodeIndex, PayloadHash, Role, Selection, TreeId, TypeName,
+    ChangeId, DeviceId, Digest, Heads, Kind, NodeIndex, OperationId, PayloadHash, Role, Selection, TreeId, TypeName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,9 @@ pub struct Object {
     pub value: instep_model::Json,
     /// The conflicts at the held heads, in order of path. A deleted object has none.
     pub conflicts: Vec<Conflict>,
+    /// Set by a `fetch` that could reach no node. This is then what the device held, and a later version may be saved.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
@@ -121,6 +124,8 @@ pub struct ChangeInfo {
     pub size: u64,
     /// The payload's hash; `None` for the root.
     pub payload_hash: Option<PayloadHash>,
+    /// Set for a change of a keyed write. One with the same as an earlier change is a repeat, and has no effect.
+    pub operation: Option<OperationId>,
     /// False while it is in the outbox and no node has reported it saved.
     pub saved: bool,
     /// The payload, if it is small and the page has room for it. Otherwise read it apart.
@@ -156,6 +161,32 @@ pub struct Refused {
     pub time_ms: u64,
     /// Why, for a person to read.
     pub reason: String,
+    /// See [`Refusal::in_doubt`].
+    pub in_doubt: bool,
+}
+
+/// Why a change is on the refused list. It reads as its `reason`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Refusal {
+    /// For a person to read.
+    pub reason: String,
+    /// If false, no node has the change, and only a retry can save it. If true, a node may have taken an earlier offer of
+    /// it. Should the change then turn up in the cluster, it leaves the list and is reported as saved.
+    pub in_doubt: bool,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.reason.fmt(f)
+    }
+}
+
+impl std::ops::Deref for Refusal {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.reason
+    }
 }
 
 /// What became of a local change.
@@ -167,8 +198,8 @@ pub enum SaveState {
     Saved,
     /// No record of it is left. [`crate::Replica::check_shown`] may still find that it is saved.
     Unknown,
-    /// It was refused, for this reason.
-    Refused(String),
+    /// It is on the refused list, or was discarded from there.
+    Refused(Refusal),
 }
 
 /// Which objects to list. They come in order of type, then id.

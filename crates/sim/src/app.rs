@@ -9,7 +9,7 @@ use instep_replica::{
 };
 use rand::{Rng, RngCore};
 
-use crate::{Host, Link, World, machine::Kind, secs};
+use crate::{Host, Link, World, fetches::FetchCall, machine::Kind, secs};
 
 /// One device in one space.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,7 @@ pub(crate) struct App {
     told: Option<BTreeSet<TreeId>>,
     /// Calls of `sync` that have not ended.
     syncs: BTreeMap<SyncToken, SyncCall>,
+    pub(crate) fetches: Vec<FetchCall>,
     /// How many changes were saved at the latest `sync` that has ended. No crash may take their heads away.
     pub(crate) synced: usize,
 }
@@ -62,6 +63,7 @@ impl App {
 }
 
 /// What to write.
+#[derive(Debug, Clone)]
 pub(crate) enum Body {
     Patch(Bytes),
     Opaque(Bytes),
@@ -367,6 +369,7 @@ impl World {
                     self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
                 }
             }
+            Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
             Event::StorageFailed { .. } => {
                 // Writes that were not yet durable have failed. A crash may still bring them back.
                 self.apps
@@ -374,7 +377,8 @@ impl World {
                     .filter(|(tablet, _)| tablet.host == host)
                     .for_each(|(_, app)| app.unsynced.clear());
             }
-            Event::Changed { .. } | Event::Refused { .. } | Event::Progress { .. } | Event::Left { .. } => {}
+            Event::Refused { change, .. } => self.note_refused(change),
+            Event::Changed { .. } | Event::Progress { .. } | Event::Left { .. } => {}
         }
     }
 

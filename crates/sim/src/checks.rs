@@ -84,6 +84,7 @@ impl World {
             self.name(witness)
         );
         for change in self.record.save(change) {
+            self.check_not_refused(change, witness);
             let written = &self.record.changes[&change];
             assert!(
                 written.forbidden_at != Some(self.record.roles_of(written.author).len()),
@@ -241,6 +242,7 @@ impl World {
         assert!(entry.state == state && !entry.heads.is_empty(), "{name} should have {entry:?} as {state}");
 
         let known = self.record.history(entry.id, &entry.heads);
+        self.check_heads_are_concurrent(tablet, entry);
         let revoked_since = self.record.lacks_since(tablet, Role::Reader);
         for head in entry.heads.iter().chain(entry.held_heads.iter()) {
             let written = &self.record.changes[head];
@@ -254,6 +256,18 @@ impl World {
         if !entry.held_heads.is_empty() {
             self.check_whole(tablet, entry);
         }
+    }
+
+    /// No head is an ancestor of another. Damage can take the changes that link them.
+    fn check_heads_are_concurrent(&self, tablet: Tablet, entry: &Entry) {
+        if entry.heads.len() == 1 || self.machines[tablet.host.0].corrupted {
+            return;
+        }
+        let parents = entry.heads.iter().flat_map(|head| self.record.changes[head].parents.iter().copied());
+        let parents = Vec::from_iter(parents.filter(|parent| *parent != entry.id.as_change()));
+        let ancestors = self.record.history(entry.id, &parents);
+        let stale = entry.heads.iter().find(|head| ancestors.contains(head));
+        assert!(stale.is_none(), "{} shows {stale:?} as a head beside its descendant: {entry:?}", self.name(tablet));
     }
 
     fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {
@@ -314,24 +328,28 @@ impl World {
 
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
     pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
+        let selection = self.apps[&tablet].selection();
+        for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
+            if !content || selection.is_some_and(|types| types.contains(&tree.ty)) {
+                self.check_object_has_saved(tablet, *id, count, content);
+            }
+        }
+    }
+
+    /// [`World::check_has_saved`], for one object.
+    pub(crate) fn check_object_has_saved(&self, tablet: Tablet, object: TreeId, count: usize, content: bool) {
         if count == 0 || self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
             return;
         }
-        let selection = self.apps[&tablet].selection();
-        for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
-            if content && !selection.is_some_and(|types| types.contains(&tree.ty)) {
-                continue;
-            }
-            let entry = self.replica(tablet).entry(tablet.space, *id);
-            let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
-            let covered = self.record.history(*id, heads.unwrap_or_default());
-            let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
-            let missed = tree.changes.iter().filter(is_due).find(|id| !covered.contains(id));
-            assert!(
-                missed.is_none(),
-                "{} lacks {missed:?}, which was saved before a sync that has ended: {entry:?}",
-                self.name(tablet)
-            );
-        }
+        let entry = self.replica(tablet).entry(tablet.space, object);
+        let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
+        let covered = self.record.history(object, heads.unwrap_or_default());
+        let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
+        let missed = self.record.trees[&object].changes.iter().filter(is_due).find(|id| !covered.contains(id));
+        assert!(
+            missed.is_none(),
+            "{} lacks {missed:?}, which was saved before a sync or fetch that has ended: {entry:?}",
+            self.name(tablet)
+        );
     }
 }

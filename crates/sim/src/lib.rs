@@ -8,7 +8,10 @@
 mod app;
 mod batches;
 mod checks;
+mod durability;
 mod faults;
+mod fetches;
+mod keyed;
 mod logs;
 mod machine;
 mod network;
@@ -19,12 +22,14 @@ mod process;
 mod progress;
 mod random;
 mod record;
+mod refusals;
 mod settle;
 mod wiretap;
 mod world;
 
 pub use app::Tablet;
 pub use faults::Crash;
+pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
 pub use network::Link;

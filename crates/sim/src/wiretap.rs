@@ -58,10 +58,12 @@ impl World {
             return frame;
         }
         match (self.nodes.contains(&from), self.nodes.contains(&to)) {
-            (true, true) if self.options.trace => {
-                self.trace(from, format_args!("-> {} {:?}", self.name(to), instep_node::decode(frame.clone())));
+            (true, true) => {
+                if self.options.trace {
+                    self.trace(from, format_args!("-> {} {:?}", self.name(to), instep_node::decode(frame.clone())));
+                }
+                self.check_facts_are_durable(from, &frame);
             }
-            (true, true) => {}
             (true, false) => return self.overhear_node(from, to, frame),
             (false, _) => self.overhear_device(from, to, &frame),
         }
@@ -82,10 +84,10 @@ impl World {
                     Verdict::Refused(why) => self.check_refusal(*change, *why, node),
                     Verdict::ParentMissing
                     | Verdict::Unavailable
+                    | Verdict::Gone
                     | Verdict::Crowded
                     | Verdict::NoRoom
-                    | Verdict::Outdated(_)
-                    | Verdict::Undecided(_) => {}
+                    | Verdict::Outdated(_) => {}
                 }
             }
         }
@@ -101,7 +103,7 @@ impl World {
             self.name(device),
             frame.len()
         );
-        let message = ToNode::read(frame).expect("a device's frames can be decoded");
+        let message = ToNode::read(frame).ok().flatten().expect("a device's frames can be decoded");
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
         match &message {
@@ -134,6 +136,7 @@ impl World {
                 panic!("{} offered {id:?}, from a write that failed", self.name(device))
             };
             let (author, is_repeat) = (written.author, written.signature.is_some());
+            self.check_not_refused(id, device);
             self.catch_if_map_changes(id);
             if is_repeat {
                 continue;

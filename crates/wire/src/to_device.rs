@@ -136,10 +136,10 @@ pub enum ToDevice {
     Admin(Bytes),
     /// Answers [`crate::ToNode::Members`].
     Members {
-        /// The state of those devices, by the saved changes.
-        members: Box<Members>,
         /// The heads of the membership tree.
         heads: Heads,
+        /// The state of those devices, by the saved changes. It comes last, so that it can grow.
+        members: Box<Members>,
     },
     /// Answers [`crate::ToNode::Mark`], ahead of all streams.
     Echo {
@@ -278,6 +278,7 @@ pub struct TypeState {
 
 /// Why a stream is over.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum End {
     /// The device is not, or no longer, a member; or there is no such space. Said only after a barrier.
     NotAMember,
@@ -285,10 +286,15 @@ pub enum End {
     Unavailable,
     /// Subscribe at one of these nodes.
     Redirect(Vec<NodeIndex>),
+    /// Like `Unavailable`, but because the space is closed until an operator opens it.
+    Closed,
 }
+
+crate::extensible!(End, unknown = End::Unavailable);
 
 /// What became of one offered change.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Verdict {
     /// It is fsynced on two owners, and visible on this one: a `Feed` with a state for its type that follows on this
     /// connection covers it.
@@ -297,18 +303,26 @@ pub enum Verdict {
     ParentMissing,
     /// This node cannot take it now. Offer it again, best to another owner.
     Unavailable,
-    /// It will not be saved.
+    /// This offer of it is not logged, and no later one will be while the reason stands. An earlier one may have been.
     Refused(Refusal),
+    /// A deletion covers one of its changes. Wait for that deletion, take those changes out, and offer the rest.
+    Gone,
     /// Like `Unavailable`, but because more is offered than this node can save. Keep less on its way.
     Crowded,
     /// Like `Unavailable`, but because this node's disk has no room for its large payloads. Other changes may still fit.
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
-    /// This node would refuse it, but that owner may have logged it. Offer it again later, to the next owner.
-    /// It names no owner if the change has just reached this node.
-    Undecided(Option<NodeIndex>),
 }
+
+impl Verdict {
+    /// Whether a node gives it only to an offer that it has not logged. `Unavailable` can follow logging.
+    pub fn rules_out_logging(self) -> bool {
+        matches!(self, Self::Refused(_) | Self::Outdated(_) | Self::ParentMissing)
+    }
+}
+
+crate::extensible!(Verdict, unknown = Verdict::Unavailable);
 
 /// Why a change was refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

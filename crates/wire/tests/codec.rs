@@ -201,7 +201,7 @@ fn a_cursor_never_goes_back_within_a_boot_and_keeps_nodes_that_are_not_mentioned
 }
 
 #[test]
-fn a_message_with_bytes_left_over_is_refused() {
+fn a_stored_value_with_bytes_left_over_is_refused() {
     let message = ToNode::Sync { channel: 1, token: 2 };
     assert_eq!(decode(&encode(&message)), Ok(message.clone()));
     assert!(decode::<ToNode>(&[&encode(&message)[..], &[0]].concat()).is_err());
@@ -237,4 +237,28 @@ fn a_batch_takes_more_heads_of_one_tree_than_a_frame_does() {
     batch.root(&root.author, &root.nonce, &heads);
     let item = BatchReader::new(&batch.finish(), root.space, &root.ty).unwrap().next().unwrap().unwrap();
     assert!(item.told == Told::Heads(heads));
+}
+
+#[test]
+fn a_purge_travels_like_any_change_but_only_under_its_own_space_and_type() {
+    let (root, changes) = tree(1);
+    let purge = Change::purge(&SecretKey::from_seed([9; 32]), &root).unwrap();
+    for follows_its_tree in [false, true] {
+        let mut batch = BatchWriter::default();
+        if follows_its_tree {
+            batch.first_change(&root.nonce, &changes[0]);
+        }
+        batch.fed(&purge, Parents::Hinted, false, &Told::Alone);
+        let item = BatchReader::new(&batch.finish(), SPACE, &ty()).unwrap().last().unwrap().unwrap();
+        assert_eq!(item.tree, TreeRef::Id(root.id()));
+        assert_eq!(item.open(root.id()), Ok((Some(purge.clone()), None)));
+    }
+
+    let decode = |ty: TypeName, space| {
+        let mut bytes = Vec::new();
+        Record { ty, nonce: None, change: purge.clone() }.encode(&mut bytes);
+        Record::decode(&mut Reader::new(&bytes), space).map(|record| record.change)
+    };
+    assert_eq!(decode(ty(), SPACE), Ok(purge.clone()));
+    assert!(decode(ty().in_period(1), SPACE).is_err() && decode(ty(), SpaceId([2; 32])).is_err());
 }

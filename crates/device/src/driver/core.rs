@@ -47,6 +47,10 @@ impl Core {
         }
     }
 
+    pub(crate) fn is_offline(&self) -> bool {
+        self.links.is_offline()
+    }
+
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
         let status = self.replica.status(space, now)?;
         let failure = self.links.failure(status.problem.as_ref());
@@ -66,6 +70,7 @@ impl Core {
         for input in arrived {
             match self.links.accept(input) {
                 (conn, LinkEvent::Connected(_)) => self.replica.connected(conn, now),
+                (conn, LinkEvent::Hello(hello)) => self.replica.greeted(conn, hello.capabilities),
                 (conn, LinkEvent::Frame(frame)) => self.replica.received(conn, frame, now),
                 (conn, LinkEvent::Arriving(bytes)) => self.replica.arriving(conn, bytes, now),
                 (conn, LinkEvent::Flushed(bytes)) => self.replica.sent(conn, bytes, now),

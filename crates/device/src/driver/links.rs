@@ -64,6 +64,10 @@ impl Links {
         (links, received)
     }
 
+    pub(super) fn is_offline(&self) -> bool {
+        self.is_offline
+    }
+
     /// Returns whether the device was offline.
     pub(super) fn go_online(&mut self) -> bool {
         std::mem::take(&mut self.is_offline)
@@ -112,7 +116,7 @@ impl Links {
                     self.last_failure = Some(format!("no link to the node at {}: {cause}", open.address));
                 }
             }
-            (_, LinkEvent::Arriving(_) | LinkEvent::Flushed(_)) => {}
+            (_, LinkEvent::Hello(_) | LinkEvent::Arriving(_) | LinkEvent::Flushed(_)) => {}
         }
         input
     }

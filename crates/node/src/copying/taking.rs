@@ -9,7 +9,7 @@ use std::{
 use instep_disk::{Disk, Job};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
-use instep_store::{Error, Shown};
+use instep_store::{Error, Shown, Tally};
 use instep_wire::ConnId;
 
 use super::{
@@ -17,10 +17,9 @@ use super::{
     heads_first::{HeadsFirst, Step},
     last_shown::LastShown,
     sources::{Class, Sources},
-    transfer::{Transfer, Work},
+    transfer::{Sink, Transfer, Work},
 };
 use crate::{
-    Output,
     incoming::Frame,
     message::{Inventory, Message},
     payloads::Payloads,
@@ -57,7 +56,7 @@ pub(crate) struct Taking {
 enum Failure {
     /// The link or the own disk failed.
     Broken,
-    /// The giver cannot read all of it.
+    /// The giver cannot read all of it, or what came does not add up.
     Refused,
 }
 
@@ -109,18 +108,18 @@ impl Taking {
     pub fn dialled(&mut self, shared: &mut Shared, number: u64, conn: ConnId, id: DeviceId) {
         let is_awaited = |it: &&mut Transfer| shared.ledger.layout.index_of(&id) == Some(it.source);
         let Some(transfer) = self.transfers.get_mut(&number).filter(is_awaited) else {
-            return shared.outputs.push_back(Output::Close { conn });
+            return shared.ready.close(conn);
         };
         (transfer.conn, transfer.heard) = (Some(conn), shared.now);
         let (name, stage) = ((shared.boot(), number), shared.ledger.layout.stage());
         if let Some(since) = self.heads_first.since(number) {
-            return shared.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
+            return shared.ready.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
         }
         let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
         let want = Want { name, received_bytes: transfer.received_bytes, stage, spaces };
-        shared.send(conn, &Message::Copy(Note::Want(want)));
+        shared.ready.send(conn, &Message::Copy(Note::Want(want)));
         if transfer.proceeds_since.is_some() {
-            shared.send(conn, &Message::Copy(Note::Proceed));
+            shared.ready.send(conn, &Message::Copy(Note::Proceed));
         }
         self.let_proceed(shared);
     }
@@ -167,6 +166,9 @@ impl Taking {
         for space in &transfer.spaces {
             self.sources.failed(*space, transfer.source, failure == Failure::Refused, shared.now);
         }
+        if failure == Failure::Refused {
+            self.heads_first.want_every_head(number);
+        }
         self.end(shared, number);
     }
 
@@ -176,7 +178,7 @@ impl Taking {
         self.heads_first.ended(number, shared.now);
         shared.log.store.forget_import(number);
         transfer.hang_up(shared);
-        shared.outputs.push_back(Output::Job(Job::new("clean up", move || drop(transfer)).0));
+        shared.ready.start(Job::new("clean up", move || drop(transfer)).0);
     }
 
     /// Gives up every copy, since the index or the map is no longer what they were begun for.
@@ -211,7 +213,9 @@ impl Taking {
         }
         failed.into_iter().for_each(|(number, failure)| self.fail(shared, number, failure));
         for (number, conn) in silent {
-            shared.outputs.extend(conn.map(|conn| Output::Close { conn }));
+            if let Some(conn) = conn {
+                shared.ready.close(conn);
+            }
             self.lost(shared, peers, number);
         }
         self.let_proceed(shared);
@@ -240,13 +244,25 @@ impl Taking {
         for step in self.heads_first.plan(shared, peers, beat) {
             match step {
                 Step::Begin(giver) => self.begin_heads(shared, peers, giver),
-                Step::Ask(number, spaces) => {
-                    let conn = self.transfers.get(&number).and_then(|transfer| transfer.conn);
-                    conn.into_iter().for_each(|conn| shared.send(conn, &Message::Copy(Note::Asks(spaces.clone()))));
-                }
+                Step::Ask(number, spaces) => self.ask_for_heads(shared, number, spaces),
                 Step::End(number) => self.end(shared, number),
             }
         }
+    }
+
+    fn ask_for_heads(&mut self, shared: &mut Shared, number: u64, spaces: Vec<SpaceId>) {
+        let Some(transfer) = self.transfers.get_mut(&number) else { return };
+        let Some(conn) = transfer.conn else { return };
+        // Without a cursor the giver lists every tree, and nothing of the own index counts.
+        if self.heads_first.since(number).flatten().is_some() {
+            for &space in &spaces {
+                match shared.log.store.baseline(space) {
+                    Ok(baseline) => transfer.baselines.push(baseline),
+                    Err(_) => return self.fail(shared, number, Failure::Refused),
+                }
+            }
+        }
+        shared.ready.send(conn, &Message::Copy(Note::Asks(spaces)));
     }
 
     fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Peers, giver: NodeIndex) {
@@ -254,7 +270,7 @@ impl Taking {
         let (number, now) = (self.last_number, shared.now);
         self.heads_first.began(shared, peers, giver, number);
         tracing::info!(giver, "far behind; taking heads ahead of the records");
-        self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), shared.log.store.import_heads(number), now));
+        self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), Sink::Heads(Tally::default()), now));
         peers.dial_for(shared, giver, Dial::Copy(number));
     }
 
@@ -269,7 +285,7 @@ impl Taking {
             let count = counts.entry(transfer.class).or_default();
             if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
                 (transfer.proceeds_since, *count) = (Some(shared.now), *count + 1);
-                shared.send(conn, &Message::Copy(Note::Proceed));
+                shared.ready.send(conn, &Message::Copy(Note::Proceed));
             }
         }
     }
@@ -280,7 +296,7 @@ impl Taking {
         match shared.log.store.import(number, spaces.iter().copied().collect()) {
             Ok(import) => {
                 tracing::info!(source, spaces = spaces.len(), "copying spaces");
-                self.transfers.insert(number, Transfer::new(source, class, spaces, import, now));
+                self.transfers.insert(number, Transfer::new(source, class, spaces, Sink::Copy(import.into()), now));
                 peers.dial_for(shared, source, Dial::Copy(number));
             }
             Err(error) => {
@@ -305,7 +321,7 @@ impl Taking {
         let bytes = installed.extent.end - installed.extent.start;
         tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
         payloads.need_all(installed.payloads);
-        shared.outputs.push_back(Output::Job(installed.cleanup));
+        shared.ready.start(installed.cleanup);
         peers.copied(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
         peers.stop_withholding(shared, &spaces);
         spaces.iter().for_each(|space| self.sources.remove(space));

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use instep_disk::{Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Files;
-use instep_store::{Build, Built, Import, Records, Result, Shown, Taken};
+use instep_store::{Baseline, Build, Built, Import, Records, Result, Shown, Taken, Tally};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
-use crate::{Output, message::Message, shared::Shared};
+use crate::{message::Message, shared::Shared};
 
 /// The most bytes of pieces that one job takes in, and that one writes.
 const TAKEN_BYTES: u64 = 64 << 20;
@@ -30,6 +30,8 @@ pub(super) struct Transfer {
     /// When the giver was told to send the records.
     pub proceeds_since: Option<Now>,
     pub work: Work,
+    /// For heads alone: what the own index had of the spaces that were asked for since the last job began.
+    pub baselines: Vec<Baseline>,
     pieces: Queue<Bytes>,
     records: Writes<Records>,
     payloads: Writes<Bytes>,
@@ -41,12 +43,27 @@ pub(super) struct Transfer {
 
 #[derive(Default)]
 pub(super) enum Work {
-    Waiting(Box<Import>),
-    Taking(Ticket<(Box<Import>, Result<AllTaken>)>),
+    Waiting(Sink),
+    Taking(Ticket<(Sink, Result<AllTaken>)>),
     Building(Build),
     Built(Built),
     #[default]
     Over,
+}
+
+/// What the pieces go into.
+pub(super) enum Sink {
+    Copy(Box<Import>),
+    Heads(Tally),
+}
+
+impl Sink {
+    fn take(&mut self, piece: &Bytes) -> Result<Taken> {
+        match self {
+            Self::Copy(import) => import.take(piece),
+            Self::Heads(tally) => Ok(Taken { shown: tally.take(piece)?, records: None }),
+        }
+    }
 }
 
 /// Something, and the length of the piece that it came in.
@@ -92,14 +109,14 @@ impl<T: Send + 'static> Writes<T> {
             let write = write.clone();
             let (job, ticket) = Job::new("write a copy", move || write(items));
             self.jobs.push((ticket, lens.iter().sum()));
-            shared.outputs.push_back(Output::Job(job));
+            shared.ready.start(job);
         }
         Ok(written_bytes)
     }
 }
 
 impl Transfer {
-    pub fn new(source: NodeIndex, class: Class, spaces: Vec<SpaceId>, import: Import, now: Now) -> Self {
+    pub fn new(source: NodeIndex, class: Class, spaces: Vec<SpaceId>, sink: Sink, now: Now) -> Self {
         Self {
             source,
             class,
@@ -108,7 +125,8 @@ impl Transfer {
             heard: now,
             proceeds_since: None,
             covers: None,
-            work: Work::Waiting(import.into()),
+            work: Work::Waiting(sink),
+            baselines: Vec::new(),
             pieces: Queue(VecDeque::new()),
             records: Writes::new(),
             payloads: Writes::new(),
@@ -121,8 +139,8 @@ impl Transfer {
     /// Lets the giver forget the copy.
     pub fn hang_up(&mut self, shared: &mut Shared) {
         if let Some(conn) = self.conn.take() {
-            shared.send(conn, &Message::Copy(Note::Ended));
-            shared.outputs.push_back(Output::Close { conn });
+            shared.ready.send(conn, &Message::Copy(Note::Ended));
+            shared.ready.close(conn);
         }
     }
 
@@ -149,7 +167,7 @@ impl Transfer {
     ) -> Result<()> {
         let written_before = self.written_bytes;
         if let Work::Taking(ticket) = &self.work
-            && let Some((import, all)) = ticket.take()
+            && let Some((sink, all)) = ticket.take()
         {
             for (taken, bytes) in all? {
                 taken.shown.into_iter().for_each(&mut *shown);
@@ -158,19 +176,19 @@ impl Transfer {
                     None => self.written_bytes += bytes,
                 }
             }
-            self.work = Work::Waiting(import);
+            self.work = Work::Waiting(sink);
         }
         let files = files.clone();
         self.written_bytes += self.records.advance(shared, |all| all.into_iter().try_for_each(Records::write))?;
         self.written_bytes += self.payloads.advance(shared, move |all| parcels::store(&files, &all))?;
         if let Some(conn) = self.conn.filter(|_| beat || self.written_bytes > written_before) {
-            shared.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
+            shared.ready.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
         }
         self.work = match std::mem::take(&mut self.work) {
-            Work::Waiting(import) if !self.pieces.0.is_empty() => self.take_pieces(shared, import),
-            Work::Waiting(import) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
+            Work::Waiting(sink) if !self.pieces.0.is_empty() => self.take_pieces(shared, sink),
+            Work::Waiting(Sink::Copy(import)) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
                 let (build, jobs) = shared.log.store.build(*import)?;
-                shared.outputs.extend(jobs.into_iter().map(Output::Job));
+                shared.ready.start_all(jobs);
                 Work::Building(build)
             }
             Work::Building(build) => build.finish()?.map_or_else(Work::Building, Work::Built),
@@ -179,13 +197,18 @@ impl Transfer {
         Ok(())
     }
 
-    fn take_pieces(&mut self, shared: &mut Shared, mut import: Box<Import>) -> Work {
+    fn take_pieces(&mut self, shared: &mut Shared, mut sink: Sink) -> Work {
+        if let Sink::Heads(tally) = &mut sink {
+            for baseline in self.baselines.drain(..) {
+                tally.start_from(baseline);
+            }
+        }
         let pieces = self.pieces.take(TAKEN_BYTES);
         let (job, ticket) = Job::new("take a copy", move || {
-            let taken = pieces.into_iter().map(|(piece, bytes)| Ok((import.take(&piece)?, bytes))).collect();
-            (import, taken)
+            let taken = pieces.into_iter().map(|(piece, bytes)| Ok((sink.take(&piece)?, bytes))).collect();
+            (sink, taken)
         });
-        shared.outputs.push_back(Output::Job(job));
+        shared.ready.start(job);
         Work::Taking(ticket)
     }
 }

@@ -40,6 +40,7 @@ const UNSAVED_OVERHEAD_BYTES: u64 = 1100;
 
 /// How a change relates to the log.
 pub(crate) enum Placed {
+    /// It is there already, or it is dead.
     Held,
     New(Basis),
     /// A parent is missing.
@@ -104,6 +105,8 @@ pub(crate) struct Log {
     tear: Option<store::Error>,
     /// The copies that have been installed, in order.
     pub spliced: Vec<Spliced>,
+    /// How often a copy has been installed or the index begun anew. Only those make fsyncs outside jobs.
+    pub blocking_steps: u64,
 }
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
@@ -138,6 +141,7 @@ impl Log {
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
             tear: None,
+            blocking_steps: 0,
         }
     }
 
@@ -181,6 +185,9 @@ impl Log {
     /// Finds how a change relates to the log. Its tree may have been `foreseen`.
     pub fn place(&self, space: SpaceId, record: &Record, foreseen: Option<&Foreseen>) -> Result<Placed> {
         let Record { ty, change, .. } = record;
+        if self.store.is_dead(space, ty, change) {
+            return Ok(Placed::Held);
+        }
         let (tree, parents) = (change.tree(), &change.parents);
         let placed = |fit, basis| match fit {
             Fit::Held => Placed::Held,
@@ -215,11 +222,6 @@ impl Log {
     /// Whether a change is one of the last that came from peers. If not, it may be held all the same.
     pub fn is_repeat(&self, record: &Record) -> bool {
         self.lately.has(record.change.id())
-    }
-
-    /// The same, by the start of its id.
-    pub fn has_lately(&self, start: [u8; 8]) -> bool {
-        self.lately.has_start(start)
     }
 
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
@@ -259,7 +261,9 @@ impl Log {
         }
         self.unsaved_bytes += weight(&logged);
         self.fresh_changes += 1;
-        unsaved.push(self.store.shard_of(logged.space, &logged.ty), logged, prior, change);
+        // A deletion reaches beyond its own type, so no shard can index it.
+        let shard = self.store.shard_of(logged.space, &logged.ty).filter(|_| !logged.is_extension);
+        unsaved.push(shard, logged, prior, change);
     }
 
     /// Remembers that the records of `run` include all that was logged since `start`, to ship that without reading it back.
@@ -301,6 +305,7 @@ impl Log {
     /// Makes a copy of spaces that the node has nothing of part of the log and the index. After an error, stop.
     pub fn install(&mut self, copy: Built, spaces: &[SpaceId]) -> Result<Installed> {
         spaces.iter().for_each(|space| _ = self.members.remove(space));
+        self.blocking_steps += 1;
         self.store.install(copy)
     }
 
@@ -373,7 +378,11 @@ impl Log {
             self.unsaved_edits(space).for_each(|change| logged.apply(change));
             self.members.insert(space, Membership { saved, logged });
         }
-        Ok(&self.members[&space])
+        let members = &self.members[&space];
+        if members.logged.needs_upgrade() {
+            return Err(store::Error::Invalid("a later version has edited the space's members: upgrade this node"));
+        }
+        Ok(members)
     }
 
     /// Whether any logged edit of the space's members is as `wanted`. It reads them all.
@@ -439,4 +448,25 @@ impl Log {
         let root = self.store.root(tree.space, &tree.ty, tree.id)?.or_else(|| roots.find_map(|root| root));
         root.map(|root| root.nonce).ok_or(store::Error::Damaged("a tree has lost its root"))
     }
+}
+
+#[test]
+fn a_dead_change_is_held_although_the_log_lacks_it_and_its_parent() {
+    use instep_model::{Kind, Payload, Root, SecretKey};
+    let (key, space) = (SecretKey::from_seed([1; 32]), SpaceId([2; 32]));
+    let store = Store::open(instep_disk::SimDisk::new(0).shared(), store::Config::node(0)).unwrap();
+    let mut log = Log::new(store, key.id(), None);
+    let root = Root { space, ty: "photo".parse().unwrap(), author: key.id(), nonce: [3; 16] };
+    let record = |change: Result<Change, _>| Record { ty: root.ty.clone(), nonce: None, change: change.unwrap() };
+    let (parents, payload) = (Heads::one(ChangeId([4; 32])), Payload::Inline("late".into()));
+    let late = record(Change::sign(&key, root.id(), parents, 0, Kind::Opaque, payload));
+    let purge = record(Change::purge(&key, &root));
+
+    let Placed::New(basis) = log.place(space, &purge, None).unwrap() else { panic!("a purge fits any log") };
+    log.append(space, &purge, &basis, None).unwrap();
+    log.store.log_sync_job().unwrap().run();
+    assert!(matches!(log.place(space, &late, None), Ok(Placed::Orphan)), "an unsaved purge covers nothing");
+    let end = log.end();
+    log.reveal(|_| end, (end, 0), |_, _| {}, &mut Default::default()).unwrap();
+    assert!([late, purge].iter().all(|record| matches!(log.place(space, record, None), Ok(Placed::Held))));
 }

@@ -11,18 +11,17 @@ use std::{
 
 use instep_disk::{Job, Ticket};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
-use instep_wire::{ConnId, Now, PayloadKey};
+use instep_wire::{Backoff, ConnId, Now, PayloadKey};
 
 use super::{Naming, naming};
-use crate::{Output, Saver, layout::Lane, message::Message, peers::Round};
+use crate::{Saver, layout::Lane, message::Message, peers::Round};
 
 /// How many changes are read on one beat, and of one tree. The payloads of a longer history are kept.
 const READS: usize = 1024;
 /// How many orphans are dealt with at a time.
 const ORPHANS: usize = 1024;
 /// The pause after a look, which doubles while none finds any.
-const FIRST_PAUSE: Duration = Duration::from_secs(2);
-const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
 /// How long the co-owners have for their part.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -84,7 +83,7 @@ impl Saver {
                 orphans.suspects.clear();
                 let files = self.payloads.files.clone();
                 let (job, ticket) = Job::new("list payloads", move || files.whole_keys());
-                self.shared.outputs.push_back(Output::Job(job));
+                self.shared.ready.start(job);
                 Step::Listing(ticket)
             }
             Step::Idle => return,
@@ -92,7 +91,9 @@ impl Saver {
             Step::Sifting(keys) => self.sift(keys),
             Step::Asking { until, .. } if now >= until => Step::Idle,
             Step::Asking { links, unanswered, round, until } => match round {
-                Some(round) if self.has_read_co_owners(&links, round) => self.give_up_orphans(),
+                Some(round) if self.has_read_co_owners(&links, round) && !self.shared.ready.is_held() => {
+                    self.give_up_orphans()
+                }
                 None if unanswered.is_empty() => {
                     let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.peek_place(key.space));
                     let round = places.map(|place| self.peers.begin_round(self.shared.me(), &place)).max();
@@ -103,7 +104,7 @@ impl Saver {
         };
         let orphans = &mut self.payloads.orphans;
         if matches!(orphans.step, Step::Idle) {
-            orphans.pause = (2 * orphans.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            orphans.pause = PAUSES.following(orphans.pause);
             orphans.look_at = now + orphans.pause;
         }
     }
@@ -137,7 +138,7 @@ impl Saver {
         let links = BTreeMap::from_iter(links);
         for (peer, link) in &links {
             let keys = suspects.iter().filter(|key| shared.peek_place(key.space).is_owner(*peer)).cloned().collect();
-            shared.send(*link, &Message::WhetherUsed { question: until, keys });
+            shared.ready.send(*link, &Message::WhetherUsed { question: until, keys });
         }
         Step::Asking { unanswered: links.values().copied().collect(), links, round: None, until }
     }

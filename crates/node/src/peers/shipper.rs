@@ -12,7 +12,7 @@ use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
-    Follower, HEARTBEAT, LULL, LaneOf, Rhythm, Round, Stamp, Trust,
+    Follower, HEARTBEAT, LULL, LaneOf, Rhythm, Trust,
     need::Need,
     pace::{TICK, floor},
     parts::Parts,
@@ -58,10 +58,6 @@ pub(crate) struct Shipper {
     pub is_held_back: bool,
     /// Times the acknowledgements of changes.
     pub acks: Stopwatch,
-    /// The last `Ping` on which the follower was told all of this node's intents, and when that came.
-    pub renewal: Option<(Round, Now)>,
-    /// This node's words when the follower was last told those of absent nodes.
-    pub words: Option<Stamp>,
     spoke: Now,
     shipped_at: Now,
     /// The next record to look at.
@@ -110,8 +106,6 @@ impl Shipper {
             barred: Vec::new(),
             is_held_back: true,
             acks: Stopwatch::default(),
-            renewal: None,
-            words: None,
             shipped_at: shared.now,
             spoke: shared.now,
             next: 0,
@@ -129,7 +123,7 @@ impl Shipper {
         let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
         (shipper.next, shipper.told) = (start, start);
         let witnessed = shared.ledger.witnessed.get(&follower).copied();
-        shared.send(conn, &Message::Welcome { boot: shared.boot(), start, witnessed });
+        shared.ready.send(conn, &Message::Welcome { boot: shared.boot(), start, witnessed });
         shipper
     }
 
@@ -257,10 +251,10 @@ impl Shipper {
             if self.told < self.next && (self.load.due.is_some() || !is_busy) {
                 self.ship(shared);
             }
-            shared.send(self.conn, &Message::Pong(Box::new(pong)));
+            shared.ready.send(self.conn, &Message::Pong(Box::new(pong)));
             self.spoke = shared.now;
         } else if shared.now >= self.spoke + 2 * Rhythm::of(&shared.ledger.layout).heartbeat() {
-            shared.send_frame(self.conn, Bytes::new());
+            shared.ready.send_frame(self.conn, Bytes::new());
             self.spoke = shared.now;
         }
         Ok(())
@@ -328,11 +322,11 @@ impl Shipper {
     /// Sends a `Ship` that reaches `next`, with this many bytes of records.
     fn send(&mut self, shared: &mut Shared, frame: Bytes, bytes: usize) {
         if frame.len() <= FRAGMENT_BYTES {
-            shared.send_frame(self.conn, frame);
+            shared.ready.send_frame(self.conn, frame);
         } else {
             for start in (0..frame.len()).step_by(FRAGMENT_BYTES) {
                 let end = frame.len().min(start + FRAGMENT_BYTES);
-                shared.send(
+                shared.ready.send(
                     self.conn,
                     &Message::Fragment { bytes: frame.slice(start..end), is_last: end == frame.len() },
                 );

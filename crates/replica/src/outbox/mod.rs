@@ -4,16 +4,19 @@
 
 mod batches;
 mod buried;
+mod discards;
 mod keyed;
 mod leaving;
 mod long_write;
 mod marks;
 mod offers;
+mod orphans;
 mod refused;
 mod refusing;
 mod retry;
 mod settle;
 mod sign;
+mod turning_up;
 mod withdraw;
 mod write;
 
@@ -25,13 +28,19 @@ use std::{
 
 use batches::{Batches, Size};
 use buried::Buried;
+use discards::Discard;
 use foldhash::HashMap;
-use instep_model::{ChangeId, DeviceId, Heads, Kind, SetHash, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{
+    ChangeId, DeviceId, Heads, Kind, Operation, Prefix, SetHash, SpaceId, TreeId, TypeName, codec::Reader,
+};
+use instep_rules::OpenOffers;
 use instep_store::{Offset, Stub, device::Store};
-use instep_wire::{PayloadKey, Record};
+use instep_wire::{OwnChange, PayloadKey, Record};
+pub use keyed::Keyed;
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
 pub(crate) use offers::{LatelySaved, Offers};
+pub(crate) use orphans::Descent;
 pub(crate) use refused::{Reason, RefusedList};
 pub use retry::Retry;
 pub(crate) use sign::{Guess, Signed};
@@ -41,7 +50,7 @@ pub use write::{Edit, Target, Written};
 use crate::{
     Error, Result,
     core::{Claim, Core},
-    meta::{self, Table},
+    meta::Table,
     space::Space,
 };
 
@@ -77,6 +86,7 @@ pub(crate) struct Queued {
     pub id: ChangeId,
     pub tree: TreeId,
     pub parents: Heads,
+    pub operation: Option<Operation>,
     pub large: Option<Box<PayloadKey>>,
     is_tombstone: bool,
     /// The content that has to be stored when it leaves, however little room there is.
@@ -89,6 +99,7 @@ pub(crate) struct Queued {
     pub overlaid: bool,
     /// Whether the index covers it. It then stays only for a verdict, on itself or on a change that it follows.
     is_covered: bool,
+    open_offers: OpenOffers,
 }
 
 impl Queued {
@@ -99,6 +110,7 @@ impl Queued {
             id: change.id(),
             tree: change.tree(),
             parents: change.parents.clone(),
+            operation: change.operation(),
             large,
             is_tombstone: change.kind == Kind::Tombstone,
             kept_bytes: if change.is_first() { 0 } else { bytes as u32 },
@@ -106,7 +118,13 @@ impl Queued {
             commit,
             overlaid: false,
             is_covered: false,
+            open_offers: OpenOffers::UNKNOWN,
         }
+    }
+
+    /// A change that is being written.
+    fn written(space: SpaceId, record: &Record, bytes: usize) -> Self {
+        Self { overlaid: true, open_offers: OpenOffers::NONE, ..Self::new(space, record, bytes, 0) }
     }
 
     fn claim(&self) -> Claim {
@@ -246,6 +264,8 @@ pub(crate) struct Outbox {
     discarded: Vec<Seq>,
     /// The changes with large payloads, by the start of the payload's hash.
     payloads: BTreeSet<(u64, Seq)>,
+    /// The changes by the start of their ids, which is how the feed names them.
+    names: BTreeSet<(u64, Seq)>,
     /// The changes by the start of each parent's id, unless that is the root.
     children: BTreeSet<(u64, Seq)>,
     buried: HashMap<TreeId, Buried>,
@@ -271,8 +291,9 @@ impl Outbox {
     fn load(store: &Store, (space, me): (SpaceId, DeviceId), earlier: &Self, marks: &mut Marks) -> Result<Self> {
         let unused = store.committed().min(1 << (LANE_BITS - 1 - NUMBER_BITS_PER_BYTE)) << NUMBER_BITS_PER_BYTE;
         let mut outbox = Self { taken: earlier.taken.map(|taken| taken.max(unused)), ..Self::default() };
-        let discards =
-            Table::Discarded.scan(store, space).map(|entry| entry.map(|(id, it)| (id, meta::decode(&it).ok())));
+        let discards = Table::Discarded
+            .scan(store, space)
+            .map(|entry| entry.map(|(id, it)| (id, Discard::decode(&it).map(|it| it.seq))));
         let discards: HashMap<Vec<u8>, Option<Seq>> = discards.collect::<Result<_>>()?;
         let mut entries = Table::Outbox.scan(store, space).peekable();
         let unsynced = if entries.peek().is_some() { store.unsynced_meta_keys()? } else { BTreeSet::new() };
@@ -347,6 +368,7 @@ impl Outbox {
             types,
             unsaved,
             payloads,
+            names,
             children,
             buried,
             stale,
@@ -363,9 +385,9 @@ impl Outbox {
         self.claim.add(claim);
         self.changes.extend(changes);
         self.seqs.extend(seqs);
-        self.trees.extend(trees);
         self.unsaved.extend(unsaved);
         self.payloads.extend(payloads);
+        self.names.extend(names);
         self.children.extend(children);
         self.buried.extend(buried);
         self.stale.extend(stale);
@@ -376,6 +398,17 @@ impl Outbox {
             totals.hash.add(&hash);
             totals.created += created;
             totals.present += present;
+        }
+        self.trees.reserve(trees.len());
+        for (tree, mut edited) in trees {
+            // Only a repeated keyed write starts a tree that is here already, and it has that placed anew.
+            if let Some(other) = self.trees.remove(&tree) {
+                edited.seqs.extend(other.seqs);
+                edited.seqs.make_contiguous().sort_unstable();
+                edited.detached += other.detached;
+                self.types.entry(other.ty).or_default().replace(&tree, &other.overlay, &Overlay::default());
+            }
+            self.trees.insert(tree, edited);
         }
     }
 
@@ -406,6 +439,7 @@ impl Outbox {
         self.children.extend(queued.child_entries(seq));
         self.unsaved.insert(seq);
         self.seqs.insert(queued.id, seq);
+        self.names.insert((short(&queued.id.0), seq));
         self.changes.insert(seq, queued);
     }
 
@@ -418,6 +452,7 @@ impl Outbox {
             Table::Verdicts.remove(store, space, &seq.to_be_bytes())?;
         }
         self.seqs.remove(&queued.id);
+        self.names.remove(&(short(&queued.id.0), seq));
         queued.payload_entry(seq).into_iter().for_each(|entry| _ = self.payloads.remove(&entry));
         queued.child_entries(seq).for_each(|entry| _ = self.children.remove(&entry));
         if let Some(edited) = self.trees.get_mut(&queued.tree) {
@@ -505,6 +540,15 @@ impl Outbox {
         self.runs(last).flatten()
     }
 
+    /// Updates what is known of the offers of a batch.
+    fn count_offers(&mut self, last: Seq, count: impl Fn(&mut OpenOffers)) {
+        for run in Vec::from_iter(self.runs(last)) {
+            for (_, queued) in self.changes.range_mut(run) {
+                count(&mut queued.open_offers);
+            }
+        }
+    }
+
     fn runs(&self, last: Seq) -> impl DoubleEndedIterator<Item = Range<Seq>> {
         let runs = self.batches.get(last).map(|batch| &batch.runs);
         let alone = runs.is_none().then_some(last..last + 1);
@@ -525,6 +569,13 @@ impl Outbox {
     pub fn find(&self, id: &ChangeId) -> Option<(Seq, &Queued)> {
         let seq = *self.seqs.get(id)?;
         Some((seq, self.changes.get(&seq)?))
+    }
+
+    /// The oldest queued change that has this name, to a tree with this prefix.
+    pub fn find_named(&self, prefix: Prefix, name: OwnChange) -> Option<Seq> {
+        let name = u64::from_be_bytes(name.0);
+        let mut seqs = self.names.range((name, 0)..=(name, Seq::MAX)).map(|(_, seq)| *seq);
+        seqs.find(|seq| self.changes[seq].tree.prefix() == prefix)
     }
 
     /// Whether the change is queued, and no node has reported it saved.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, Prefix, Since, TreeId, TypeName};
-use instep_wire::{Fetch, Now, TreeRef, limits::PULL_TREES};
+use instep_wire::{Backoff, Fetch, Now, TreeRef, limits::PULL_TREES};
 
 pub(crate) use self::guesses::Guesses;
 use self::parts::Parts;
@@ -36,8 +36,7 @@ const INBOX_BYTES: usize = 1 << 20;
 /// A type with no more pending trees than these is catching up on live changes, and may use the disk's headroom.
 const FEW_TREES: u64 = 64;
 /// Trees are often pending for a moment, so a sweep waits this long. The wait doubles while sweeps do not help.
-const SWEEP_PAUSE: Duration = Duration::from_millis(250);
-const SWEEP_DOUBLINGS: u32 = 5;
+const SWEEP_PAUSES: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 
 #[derive(Debug)]
 pub(crate) struct Filler {
@@ -144,7 +143,7 @@ impl Filler {
             return;
         }
         let since = *self.unexplained_since.get_or_insert(core.clock.now);
-        if self.eager || core.clock.due(since + SWEEP_PAUSE * (1 << self.sweeps.min(SWEEP_DOUBLINGS))) {
+        if self.eager || core.clock.due(since + SWEEP_PAUSES.after(self.sweeps)) {
             self.sweeps += u32::from(!self.eager);
             (self.sweep, self.eager, self.unexplained_since) = (Some(Prefix::MIN), false, None);
         }
@@ -458,7 +457,8 @@ impl Space {
             filler.hints.remove(tree);
         }
         // A part of a history can be set only against this node's heads.
-        let unstored = filler.unstored.take();
+        // The note may be left from a part that was given up. An answer without changes has left none unstored.
+        let unstored = filler.unstored.take().filter(|_| bytes > 0);
         let long = long.filter(|(tree, _)| has_heads && unstored != Some(*tree));
         let is_long = long.is_some();
         if let Some((tree, rest)) = long {

@@ -203,6 +203,17 @@ impl Session {
         self.requests.remove(&request)
     }
 
+    /// The highest token for whose barrier the index has a type's heads, or else 0.
+    pub fn passed_by(&self, ty: &TypeName) -> u64 {
+        let covered = self.beat.map_or(0, |(covered, _)| covered);
+        self.types.get(ty).filter(|followed| followed.matched).map_or(0, |followed| followed.token.max(covered))
+    }
+
+    /// The same for all types, those that are new included.
+    pub fn passed_by_all(&self) -> u64 {
+        self.beat.filter(|_| self.covers(0)).map_or(0, |(covered, _)| covered)
+    }
+
     /// Whether the index has the heads of all that was saved before the barrier for `token`.
     pub fn covers(&self, token: u64) -> bool {
         self.beat.is_some_and(|(covered, _)| covered >= token) && self.types.values().all(|followed| followed.matched)
@@ -424,6 +435,10 @@ impl Space {
         let Some(conn) = self.session.as_ref().map(|session| session.conn) else { return Ok(()) };
         match why {
             End::Unavailable => self.fail_session(core, "the node cannot serve the space"),
+            End::Closed => {
+                self.route.is_told_closed = true;
+                self.fail_session(core, "the space is closed");
+            }
             End::Redirect(nodes) => {
                 if let Some(node) = self.end_session(core) {
                     self.route.redirected(core, node, &nodes);
@@ -483,7 +498,7 @@ impl Space {
         let Some(denial) = self.denied.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
         // Verdicts on the outbox come in between, and say nothing of the appeal.
         for (id, verdict) in verdicts {
-            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Undecided(_));
+            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded);
             if denial.appealed.remove(id) && is_put_off {
                 return denial.appealed.clear();
             }
@@ -530,7 +545,6 @@ impl Space {
         let (compare_at, fill_at, freed) = (session.compare_at, session.fill_at, session.freed);
         if session.covers(0) && !core.store.needs_scrub() {
             self.set_index_complete(core, true)?;
-            self.note_keys_known(core)?;
         }
         if core.clock.due(compare_at) {
             self.compare(core)?;
