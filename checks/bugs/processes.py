@@ -30,6 +30,16 @@ def noise(size: int) -> str:
     return base64.b64encode(os.urandom(size)).decode()
 
 
+class Trickle(bytes):
+    """Bytes that take half a second to send."""
+
+    def pieces(self) -> Iterator[bytes]:
+        step = len(self) // 10 + 1
+        for start in range(0, len(self), step):
+            time.sleep(0.05)
+            yield self[start : start + step]
+
+
 class Process:
     def __init__(self, program: Path, data: Path) -> None:
         self.program, self.data, self.name = program, data, data.name
@@ -113,7 +123,7 @@ class Process:
         elif body is not None:
             headers["Content-Type"], data = "application/json", json.dumps(body).encode()
         with contextlib.closing(http.client.HTTPConnection(HOST, self.http_port, timeout=timeout)) as connection:
-            connection.request(method, path, data, headers)
+            connection.request(method, path, body.pieces() if isinstance(body, Trickle) else data, headers)
             reply = connection.getresponse()
             raw = reply.read()
             return reply.status, json.loads(raw) if raw and "json" in reply.getheader("Content-Type", "") else raw

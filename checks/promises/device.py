@@ -33,9 +33,9 @@ class Device(Process):
         for space in spaces:
             self.grant(space, role)
 
-    def grant(self, space: str, role: str) -> None:
+    def grant(self, space: str, role: str, *options: str) -> None:
         with self.rig.during(self.name, "grant", space, id=self.id, role=role):
-            self.cluster.space("grant", self.spaces[space], self.id, "--role", role)
+            self.cluster.space("grant", self.spaces[space], self.id, "--role", role, *options)
 
     def revoke(self, space: str) -> None:
         with self.rig.during(self.name, "revoke", space):

@@ -11,7 +11,8 @@ A private folder alone leaves the race, and anybody who opened the file before t
 
 **Fix.** `api/` is open only to those who can read the token. Each host also announces a salt, and commands send the hash of salt and token, which only that host takes.
 
-**Left.** Whoever wins the race for a dead host's port sees one request, and can answer it falsely.
+**Again.** Whoever won the race for a dead host's port still saw one request, which may be a write, and could answer it falsely. Each new connection now begins with a random challenge, which the host answers with a hash keyed by that pass.
+It is a step of the HTTP client's connector, since a proof in a request of its own would not cover a connection that the client opens again. Passing the challenge on to the next host gains nothing, as that has another salt. It costs one round trip on loopback for each connection.
 
 **Cost.** Commands of 0.7.0 and 0.8.0 cannot serve each other.
 

@@ -9,4 +9,4 @@
 **Fix.** Each page of contents says whether the index was complete before and after it was read, and the objects seen are counted against the status. A check at the end alone would miss an index that had healed by then.
 Offline work is a device that has never learned the space's name, and whose every object has an unsaved change.
 
-**Test.** `meanwhile::an_export_fails_if_objects_go_before_it_has_reached_them`. The two cases with damage were checked on real processes only.
+**Test.** `meanwhile::an_export_fails_if_objects_go_before_it_has_reached_them`. With damage: `device_damage/export_from_a_damaged_index_leaves_records_out` in `checks/bugs`.

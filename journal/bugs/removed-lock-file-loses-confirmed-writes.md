@@ -13,7 +13,11 @@
 | lock the folder itself as well | any user who can list the folder could then keep its owner out, and NFS refuses such a lock |
 | fail a write whenever the claim fails | a write that has failed because its folder was moved must still be withdrawn there |
 
-**Left.** A process that is stopped between that look and its write, for as long as the removal and another's opening take, still makes that one write.
+**Again.** A process that was stopped between that look and its write, for as long as the removal and another's opening took, still made that one write. No look can close that gap, so the second opening has to fail.
+A device now locks `device.key` as well, which only its owner can open and nobody takes for stale. A key that is missing or cannot be locked does not keep the folder from opening.
+The test is `a_device_whose_lock_file_was_removed…` in `crates/cli/tests/device`.
+
+**Left.** A node's key is not in its folder, so nodes have only the look. A second node on one folder also needs another address.
 
 **Cost.** One `fstatat` for each write.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in the project: the two steps were made one.
+**Test.** `device_damage/repair_harms_a_running_device` in `checks/bugs`.

@@ -121,7 +121,7 @@ def test_refused_writes_are_listed_in_order_and_a_retry_saves_them(site: Site) -
     assert listed == [(written.change, "note", written.parents) for written in [first, *edits]]
     assert all(refused.in_doubt for refused in space.refused().items), "an earlier opening has made them"
 
-    site.admin("grant", site.name, device, "--role=writer")
+    site.admin("grant", site.name, device, "--role=writer", "--reinstate")
     space.retry_refused()
     space.wait_saved(edits[-1], WAIT)
     assert space.refused().items == []

@@ -1,4 +1,4 @@
-"""A command gives away a secret, or doubles what it imports."""
+"""A command gives away a secret, doubles what it imports, or takes its own sleep for a fault."""
 
 import collections
 import contextlib
@@ -86,3 +86,47 @@ def records_are_doubled_when_their_host_is_killed(rig: Rig) -> Seen:
         device.kill()
     need(cut_short, "an import is interrupted")
     return wrong > 0, f"records are doubled or missing after {wrong} of {cut_short} interrupted imports"
+
+
+@case(50)
+def suspended_commands_blame_the_cluster(rig: Rig) -> Seen:
+    """Each is suspended for 33 s while it dials, and for one import its host is. The control suspends them for 2 s."""
+    nodes, manuals, order = rig.start(), rig.folder / "manuals", rig.folder / "order.json"
+    office, laptop, van, tablet, phone = map(rig.device, ["office", "laptop", "van", "tablet", "phone"])
+    for device in (laptop, van, tablet, phone):
+        device.stop()
+    manuals.mkdir()
+    order.write_text("{}")
+    for number in range(20):
+        (manuals / f"part-{number}.txt").write_text(f"torque {number}")
+    rig.instep("import", manuals, "--wait", "--device", office.data)
+    # This stands for a slow dial.
+    for node in nodes:
+        node.pause()
+    van.start()
+    lines: dict[str, list[object]] = {
+        "import": ["import", manuals, "--wait", "--device", laptop.data],
+        "import-as-a-client": ["import", manuals, "--wait", "--device", van.data],
+        "sync": ["sync", "--device", tablet.data],
+        "put": ["put", order, "--type", "order", "--wait", "--timeout", 30, "--device", phone.data],
+        "grant": ["space", "grant", rig.space, office.id, "--role", "admin", *rig.admin],
+        "status": ["cluster", "status", rig.cluster, "--wait", 30],
+    }
+    commands = {name: Process(rig.program, rig.folder / name) for name in lines}
+    for name, command in commands.items():
+        rig.processes.append(command)
+        command.spawn(*lines[name])
+    time.sleep(2)
+    need(all(command.is_running() for command in commands.values()), "the commands wait for the nodes")
+    sleepers = [van if name == "import-as-a-client" else command for name, command in commands.items()]
+    for process in sleepers:
+        process.pause()
+    time.sleep(2 if rig.is_control else 33)
+    for process in sleepers:
+        process.resume()
+    time.sleep(1)
+    for node in nodes:
+        node.resume()
+    failed = [name for name, command in commands.items() if command.exit_code() != 0]
+    office.sync()
+    return bool(failed) or office.held("txt") != 20, f"{office.held('txt')} objects for 20 files; failed: {failed}"

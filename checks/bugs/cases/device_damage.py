@@ -1,16 +1,20 @@
 """A flipped bit in a device's commit log, or a power cut, costs more than what it hits."""
 
+import contextlib
+import itertools
 import json
 import os
 import shutil
+import subprocess
 import time
+from pathlib import Path
 
 from catalogue import Seen, case
 from disks import Ext4
 from network import Link
-from processes import Device
+from processes import Device, Process, Trickle
 from rig import Rig
-from waits import need, shell
+from waits import SetUpFailed, aside, need, shell, until
 
 
 def _flip_last(device: Device, text: bytes) -> None:
@@ -115,3 +119,92 @@ def power_cut_empties_a_folder_that_was_just_restored(rig: Rig) -> Seen:
     verified, unsaved = rig.attempt("verify", tablet.data), rig.attempt("unsaved", "-d", tablet.data)
     left = len(unsaved.out.splitlines())
     return (verified.code, left) != (0, 2), f"{left} of 2 confirmed writes are left, and `verify` gives {verified.code}"
+
+
+@case(40)
+def repair_harms_a_running_device(rig: Rig) -> Seen:
+    """A device starts and stores photos while repairs are tried, slowed at each lock. The control tries none."""
+    rig.start()
+    tablet = rig.device("tablet")
+    rig.offline(tablet)
+    slowly = ["strace", "-fqq", "-o/dev/null", "-etrace=flock", "-einject=flock:delay_exit=700ms"]
+    photos: dict[str, bytes] = {}
+    failures: list[str] = []
+
+    def store_photos() -> None:
+        for photo in map(os.urandom, [2 << 20] * 4):
+            status, made = tablet.call("POST", f"{tablet.base}/objects?type=photo", Trickle(photo))
+            if status == 200:
+                photos[f"{tablet.base}/objects/{made['id']}/changes/{made['change']}"] = photo
+            else:
+                failures.append(f"a write gives {made}")
+
+    def opens() -> bool:
+        with contextlib.suppress(SetUpFailed):
+            tablet.start()
+        return tablet.is_running()
+
+    for has_lock_file in (True, False):
+        tablet.stop()
+        early = Process(rig.program, rig.folder / "repair")
+        early.prefix = list(slowly)
+        if not rig.is_control:
+            early.spawn("verify", "--repair", tablet.data)
+            until(lambda: "in use" in rig.attempt("verify", tablet.data).error, "the repair has the folder")
+        until(opens, "the device opens after the repair")
+        store_photos()
+        storing = aside(store_photos)
+        if not has_lock_file and not rig.is_control:
+            storing.result()
+            (tablet.data / ".lock").unlink()
+        while not rig.is_control:
+            if "in use" not in (late := rig.attempt("verify", "--repair", tablet.data)).error:
+                failures.append(f"a repair beside the device gives {late}")
+            if storing.done():
+                break
+        storing.result()
+    tablet.restart()
+    lost = sum(tablet.call("GET", path)[1] != photo for path, photo in photos.items())
+    tablet.stop()
+    verified = rig.attempt("verify", tablet.data).code
+    return bool(failures or lost or verified), f"{lost} photos are lost, `verify` gives {verified}; {failures[:2]}"
+
+
+def _flip_the_middle(file: Path) -> None:
+    with file.open("r+b") as opened:
+        byte = os.pread(opened.fileno(), 1, file.stat().st_size // 2)
+        os.pwrite(opened.fileno(), bytes([byte[0] ^ 1]), file.stat().st_size // 2)
+
+
+@case(60)
+def export_from_a_damaged_index_leaves_records_out(rig: Rig) -> Seen:
+    """A bit of each file of the index is flipped in turn, before an export or during it. The control flips none."""
+    nodes, count = rig.start(), 60_000
+    tablet, sound = rig.device("tablet"), rig.folder / "sound"
+    records = sorted(json.dumps({"n": number, "text": "x" * 100}) for number in range(count))
+    of_orders = ["--type", "order", "--device", tablet.data]
+    rig.instep("import", "--records", "-", "--wait", *of_orders, given="\n".join(records))
+    tablet.stop()
+    for node in nodes:
+        node.stop()
+    shutil.copytree(tablet.data, sound)
+    files = [it.relative_to(sound) for it in sound.glob("store/index-*/*") if it.is_file() and it.stat().st_size > 1e5]
+    wrong, failed = [], 0
+    for file, is_meanwhile in itertools.product(files, [False, True]):
+        shutil.rmtree(tablet.data)
+        shutil.copytree(sound, tablet.data)
+        if not is_meanwhile and not rig.is_control:
+            _flip_the_middle(tablet.data / file)
+        line = [str(word) for word in (rig.program, "export", "--records", "-", *of_orders)]
+        with subprocess.Popen(line, stdout=subprocess.PIPE, text=True) as export:
+            assert export.stdout
+            # The export then waits for its reader.
+            text = export.stdout.readline()
+            if is_meanwhile and not rig.is_control and (tablet.data / file).exists():
+                _flip_the_middle(tablet.data / file)
+            exported = (text + export.stdout.read()).splitlines()
+        failed += export.returncode != 0
+        if export.returncode == 0 and sorted(exported) != records:
+            wrong.append(f"{len(exported)} records with {file.name} damaged")
+    need(failed or wrong or rig.is_control, "some damage reaches an export")
+    return bool(wrong), f"of {2 * len(files)} exports of {count} records {failed} fail, and these do not: {wrong}"

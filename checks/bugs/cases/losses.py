@@ -2,7 +2,7 @@
 
 import time
 
-from catalogue import Seen, case
+from catalogue import HERE, Seen, case
 from network import Link
 from processes import HOST, Node
 from rig import Rig
@@ -62,7 +62,11 @@ def genuine_node_exits_as_a_twin(rig: Rig) -> Seen:
     time.sleep(6)
     genuine.resume()
     time.sleep(15)
-    return not genuine.is_running(), f"the genuine node runs: {genuine.is_running()}; the twin: {twin.is_running()}"
+    code = None if twin.is_running() else twin.exit_code()
+    unit = (HERE / "../../deploy/instep-node.service").read_text()
+    is_restarted = code is not None and f"\nRestartPreventExitStatus={code}\n" not in unit
+    seen = f"the genuine node runs: {genuine.is_running()}; the twin exits with {code}, to be restarted: {is_restarted}"
+    return not genuine.is_running() or is_restarted, seen
 
 
 def _remove_the_last_node_after_its_backup(rig: Rig, nodes: int, objects: int, size: int) -> str:

@@ -5,6 +5,7 @@ pub mod bodies;
 mod bounded;
 mod error;
 mod extract;
+mod handover;
 mod json_text;
 pub mod limits;
 mod routes;
@@ -13,6 +14,7 @@ mod streams;
 mod text;
 
 pub use error::{ApiError, Code};
+pub use handover::{CONFIRMED_WRITE, PROOF_HEADER, WRITE_HEADER, proof};
 pub use json_text::{JsonText, from_json};
 pub use routes::openapi;
 pub use server::{IMPORT_HEADER, OFFLINE_HEADER, Server, VERSION, VERSION_HEADER};

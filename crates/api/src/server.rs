@@ -26,7 +26,12 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Code, error::Result, limits, routes, streams};
+use crate::{
+    Code,
+    error::Result,
+    handover::{self, Writes},
+    limits, routes, streams,
+};
 
 /// The header in which every answer gives the server's [`VERSION`].
 pub const VERSION_HEADER: &str = "instep-version";
@@ -63,12 +68,14 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send
 ///
 /// Start and drop it outside any async runtime.
 pub struct Server {
+    writes: Writes,
     stopping: CancellationToken,
     running: Option<(Runtime, JoinHandle<io::Result<()>>)>,
 }
 
 impl Server {
-    /// Serves `device` on `listener`, to the requests that bear one of `tokens`.
+    /// Serves `device` on `listener`, to the requests that bear one of `tokens`. The first is the commands' pass, which
+    /// the server [proves](crate::proof) to have to anybody, so it must be random.
     pub fn start(device: Device, listener: TcpListener, tokens: &[&str]) -> io::Result<Self> {
         Self::serve(device, listener, tokens, false)
     }
@@ -80,7 +87,7 @@ impl Server {
 
     fn serve(device: Device, listener: TcpListener, tokens: &[&str], is_offline: bool) -> io::Result<Self> {
         let tokens: Arc<[String]> = tokens.iter().map(|token| token.trim().into()).collect();
-        if tokens.iter().any(String::is_empty) {
+        if tokens.is_empty() || tokens.iter().any(String::is_empty) {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the device's token is empty"));
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -97,11 +104,15 @@ impl Server {
             waiters: Arc::new(Semaphore::new(limits::WAITERS)),
             event_streams: Arc::new(Semaphore::new(limits::EVENT_STREAMS)),
         };
+        let writes = Writes::default();
+        let pass = Arc::from(tokens[0].as_str());
         let router = routes::router()
             .layer(middleware::from_fn_with_state(Arc::default(), order_imports))
             .layer(middleware::from_fn(streams::drain_unread_body))
+            .layer(middleware::from_fn_with_state(writes.clone(), handover::admit))
             .layer(middleware::map_request_with_state(offline, go_online))
             .layer(middleware::from_fn_with_state(tokens, authorize))
+            .layer(middleware::from_fn_with_state(pass, handover::prove))
             .layer(middleware::map_response(async |answer: Response| ([(VERSION_HEADER, VERSION)], answer)))
             .with_state(api);
         listener.set_nonblocking(true)?;
@@ -110,7 +121,12 @@ impl Server {
         let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
         let serving = axum::serve(listener, router).with_graceful_shutdown(stopping.clone().cancelled_owned());
         let serving = runtime.spawn(serving.into_future());
-        Ok(Self { stopping, running: Some((runtime, serving)) })
+        Ok(Self { writes, stopping, running: Some((runtime, serving)) })
+    }
+
+    /// Turns away the further writes of commands, and says whether those under way have ended. Reads go on.
+    pub fn end_writes(&self) -> bool {
+        self.writes.end()
     }
 }
 

@@ -34,6 +34,8 @@ fn other_exit_code(error: &anyhow::Error) -> u8 {
         Some(ClientError::Refused(_, Refusal::NotPermitted)) => 5,
         _ if is_bad_file || error.is::<MapError>() => 2,
         _ if error.is::<Unprinted>() => 7,
+        // A service manager must not start it again, since each start interrupts the node whose key it has.
+        _ if matches!(error.downcast_ref(), Some(instep_server::Error::Node(instep_node::Error::Twin))) => 9,
         _ => 1,
     }
 }

@@ -388,6 +388,21 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
 }
 
 #[test]
+fn an_old_list_does_not_let_a_revoked_device_in_again() {
+    let cluster = TestCluster::start(3);
+    let (shell, space) = (Shell::beside(&cluster), cluster.create_space("north"));
+    let [stolen, new] = [(); 2].map(|()| generate_key().id());
+    cluster.grant(space, &[stolen], instep_model::Role::Writer);
+    cluster.revoke(space, &[stolen]);
+    fs::write(shell.path("list"), format!("{stolen}\n{new}\n")).unwrap();
+    let grant = format!("space grant north --from list --role reader {ACCESS}");
+    shell.fails(2, &grant, &format!("has revoked {stolen};"));
+    assert_eq!(shell.run(&format!("space members north {ACCESS}")), "");
+    shell.run(&format!("{grant} --reinstate"));
+    assert_eq!(shell.run(&format!("space members north {ACCESS}")).lines().count(), 2);
+}
+
+#[test]
 fn a_revocation_outranks_a_first_grant_that_is_saved_after_it() {
     use instep_model::{Change, Heads, Kind, Members, Role, Root};
 
@@ -405,7 +420,7 @@ fn a_revocation_outranks_a_first_grant_that_is_saved_after_it() {
     instep_server::testing::block_on(cluster.client().offer(space, &[record])).unwrap();
     assert_eq!(shell.run(&format!("space members north {ACCESS}")), "");
 
-    shell.run(&format!("space grant north {device} --role reader {ACCESS}"));
+    shell.run(&format!("space grant north {device} --role reader --reinstate {ACCESS}"));
     assert_eq!(shell.run(&format!("space members north {ACCESS}")), format!("{device} reader\n"));
 }
 

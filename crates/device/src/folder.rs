@@ -94,7 +94,11 @@ pub(crate) fn open<T>(
         return Err(Error::NotADevice(dir.into()));
     }
     let (stored, cluster) = (StoredKey::read(dir)?, read_cluster(&dir.join(CLUSTER_FILE))?);
-    let disk: Arc<dyn Disk> = if read_only { Arc::new(ShadowDisk::over(dir)?) } else { Arc::new(RealDisk::open(dir)?) };
+    let disk: Arc<dyn Disk> = if read_only {
+        Arc::new(ShadowDisk::over(dir)?)
+    } else {
+        Arc::new(RealDisk::open(dir)?.also_locking(KEY_FILE))
+    };
     let opened = open(disk, stored.key.clone(), cluster);
     opened.map(|opened| (opened, stored)).map_err(|error| match error {
         instep_replica::Error::Locked => Error::Locked(dir.into()),

@@ -20,6 +20,7 @@ mod link;
 mod meter;
 mod ports;
 mod shared;
+mod stopwatch;
 mod tls;
 mod turnstile;
 
@@ -36,5 +37,6 @@ pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;
 pub use ports::LocalPorts;
 pub use shared::SharedStream;
+pub use stopwatch::Stopwatch;
 pub use tls::Endpoint;
 pub use turnstile::Turnstile;

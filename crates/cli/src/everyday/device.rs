@@ -1,11 +1,11 @@
 //! `instep device`: makes a device's folder, and runs it.
 
 use std::{
-    net::TcpListener,
+    net::{TcpListener, ToSocketAddrs},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use instep_api::{ApiError, Code, bodies::DeviceInfo};
 use instep_device::{Device, Error};
@@ -14,6 +14,7 @@ use ureq::http::Method;
 
 use super::space::with_device;
 use crate::{
+    exit::bad_input,
     link::{Link, Request},
     output::{Format, print},
     signals::Meaning,
@@ -43,6 +44,9 @@ pub enum DeviceCommand {
         /// Where to listen: HOST:PORT, or a port on loopback. Port 0 is any free one
         #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
         http: String,
+        /// Allow an address beyond loopback. The API is plain HTTP, so the network can then read the token and the data
+        #[arg(long)]
+        insecure_http: bool,
     },
     /// Print the device's id, which an admin grants access to
     #[command(after_help = "Example:\n  instep device id tablet --json    with the spaces that it has joined")]
@@ -69,7 +73,7 @@ impl DeviceCommand {
                 let id = id.with_context(|| format!("cannot make a device for {}", cluster.display()))?;
                 format.print(&json!({"id": id}), id)
             }
-            Self::Run { dir, http } => run(&dir, &http),
+            Self::Run { dir, http, insecure_http } => run(&dir, &http, insecure_http),
             Self::Id { dir, format } => with_device(&dir, Meaning::Interrupt, true, |client| {
                 let device: DeviceInfo = client.call(Request::new(Method::GET, "device"))?;
                 format.print(&device, device.id)
@@ -79,20 +83,25 @@ impl DeviceCommand {
     }
 }
 
-fn run(dir: &Path, http: &str) -> Result<()> {
+fn run(dir: &Path, http: &str, may_be_insecure: bool) -> Result<()> {
     let link = Link::new(dir, Meaning::Stop, false)?;
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files, which bounds the API's connections");
     }
-    let listener = match http.trim_start_matches(':').parse::<u16>() {
-        Ok(port) => TcpListener::bind(("127.0.0.1", port)),
-        Err(_) => TcpListener::bind(http),
+    let cannot_listen = || format!("cannot listen on {http}; give --http a free HOST:PORT");
+    let places = match http.trim_start_matches(':').parse::<u16>() {
+        Ok(port) => ("127.0.0.1", port).to_socket_addrs(),
+        Err(_) => http.to_socket_addrs(),
     };
-    let listener = listener.with_context(|| format!("cannot listen on {http}; give --http a free HOST:PORT"))?;
-    let address = listener.local_addr()?;
-    if !address.ip().is_loopback() {
-        tracing::warn!("{address} is not loopback: the API is plain HTTP, so the network can read the token and data");
+    let places = Vec::from_iter(places.with_context(cannot_listen)?);
+    if let Some(place) = places.iter().find(|place| !place.ip().to_canonical().is_loopback()) {
+        let risk =
+            format!("{place} is not loopback: the API is plain HTTP, so the network can read the token and data");
+        ensure!(may_be_insecure, bad_input(format!("{risk}; --insecure-http serves it there all the same")));
+        tracing::warn!("{risk}");
     }
+    let listener = TcpListener::bind(&places[..]).with_context(cannot_listen)?;
+    let address = listener.local_addr()?;
     link.run(listener, || {
         tracing::info!("serving {} on http://{address}", dir.display());
         // A service goes on whether or not anything reads its output.

@@ -1,6 +1,7 @@
 //! The commands that work on a device. Each is a client of its HTTP API, whether or not `device run` is up.
 
 mod device;
+mod input;
 mod lists;
 mod prefixes;
 mod read;

@@ -4,7 +4,7 @@ use std::{
     panic::resume_unwind,
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -14,6 +14,7 @@ use instep_api::{
     bodies::{Changes, Conflicted, Contents, DeviceInfo, Entries, Refusals, Resolved, Status, Types, UnsavedChanges},
 };
 use instep_device::{ChangeId, SpaceId, TreeId};
+use instep_net::Stopwatch;
 use serde::de::DeserializeOwned;
 use ureq::http::Method;
 
@@ -161,7 +162,7 @@ impl Space {
     /// [`Space::status`], once the device has ended the writes that imports have sent it. `None` if that takes so long
     /// that its disk probably hangs.
     pub fn status_after_imports(&self) -> Result<Option<Status>> {
-        let began = Instant::now();
+        let began = Stopwatch::start();
         wait_saying("waiting for the device to store a write of an import", || {
             match self.client.call(self.get("").header(instep_api::IMPORT_HEADER, 1)) {
                 Err(error) if code_of(&error) == Some(Code::TimedOut) => {

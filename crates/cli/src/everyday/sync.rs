@@ -16,6 +16,7 @@ use instep_api::{
     limits,
 };
 use instep_device::ChangeId;
+use instep_net::Stopwatch;
 use ureq::http::Method;
 
 use super::{Action, Space, select::warn_of_unknown_types, space::parse_timeout};
@@ -38,6 +39,29 @@ const MORE_THAN_BEATS_BYTES: u64 = 2048;
 const DENIAL_PATIENCE: Duration = Duration::from_secs(1);
 const TYPES_POLL: Duration = Duration::from_millis(20);
 
+/// A longer time between two looks at a device's status was spent asleep, by this process or by the device's host.
+const LONGEST_LOOK: Duration = DENIAL_PATIENCE.saturating_add(Duration::from_secs(2));
+
+/// For how long a device has been seen to get nowhere.
+struct Standstill {
+    seen: Duration,
+    looked_at: Instant,
+}
+
+impl Standstill {
+    fn new() -> Self {
+        Self { seen: Duration::ZERO, looked_at: Instant::now() }
+    }
+
+    /// The device's status. Nothing is known of a long time before it, so that counts for one step.
+    fn look(&mut self, space: &Space) -> Result<Status> {
+        let status = space.status()?;
+        let step = std::mem::replace(&mut self.looked_at, Instant::now()).elapsed();
+        self.seen += if step > LONGEST_LOOK { PROGRESS_INTERVAL } else { step };
+        Ok(status)
+    }
+}
+
 #[derive(Args)]
 pub struct ShowStatus {}
 
@@ -46,7 +70,7 @@ impl Action for ShowStatus {
     const OFFLINE: bool = false;
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        let started = Instant::now();
+        let started = Stopwatch::start();
         let mut status = space.status()?;
         while !space.client.link.is_run()
             && !status.in_step
@@ -156,31 +180,32 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
             }
         }
     });
-    let started = Instant::now();
-    let (mut last_connected, mut told, mut told_held_up, mut most_left) = (started, false, false, 0);
+    let started = Stopwatch::start();
+    let mut offline = Standstill::new();
+    let (mut told, mut told_held_up, mut most_left) = (false, false, 0);
     let bar = object_bar("syncing", 0);
     let after = loop {
         if let Ok(synced) = outcome.recv_timeout(PROGRESS_INTERVAL) {
             break synced?;
         }
-        let status = space.status()?;
+        let status = offline.look(space)?;
         let left = status.pending + status.unsaved;
         most_left = left.max(most_left);
         bar.set_length(most_left);
         bar.set_position(most_left - left);
         bar.set_message(format!("({} in, {} out)", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)));
         if status.connected {
-            last_connected = Instant::now();
+            offline = Standstill::new();
         }
         let held_up = status.problem.as_deref().filter(|_| status.connected);
         let held_up = held_up.map(|problem| format!("{}; {}", plain(problem), how_far_behind(&status)));
-        if timeout.map_or(last_connected.elapsed() > OFFLINE_LIMIT, |timeout| started.elapsed() > timeout) {
+        if timeout.map_or(offline.seen > OFFLINE_LIMIT, |timeout| started.elapsed() > timeout) {
             let why = if status.connected { held_up.unwrap_or("out of time".into()) } else { why_offline(&status) };
             let left =
                 format!("{} pending and {} unsaved", count(status.pending, "object"), count(status.unsaved, "change"));
             return Err(failure(Code::TimedOut, format!("gave up with {left}: {why}")));
         }
-        if last_connected.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
+        if offline.seen > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
             bar.suspend(|| note(format_args!("{}; still trying", why_offline(&status))));
         }
         if let Some(held_up) = held_up.filter(|_| !std::mem::replace(&mut told_held_up, true)) {
@@ -215,27 +240,30 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
     let started = Instant::now();
     // The device may be in the pause between two dials.
     space.client.open(Request::new(Method::POST, "wake"))?;
-    let (mut status, mut advanced_at, mut is_current, mut told) = (space.status()?, started, false, false);
+    let mut standstill = Standstill::new();
+    let (mut status, mut is_current, mut told) = (space.status()?, false, false);
     let is_whole = |status: &Status| {
         status.index_complete && status.by_type.iter().all(|(ty, counts)| counts.pending == 0 || !is_wanted(ty))
     };
     let (mut received, mut least) = (status.bytes_received, [u64::MAX; 2]);
-    while !(is_current && is_whole(&status)) && advanced_at.elapsed() < OFFLINE_LIMIT {
+    while !(is_current && is_whole(&status)) && standstill.seen < OFFLINE_LIMIT {
         thread::sleep(TYPES_POLL);
         let waited = started.elapsed();
-        status = space.status()?;
+        status = standstill.look(space)?;
         is_current |= heads_age(&status).is_some_and(|age| age <= waited);
         // In a busy space something may always be pending, so then only a new low counts as getting somewhere.
         let left = [status.pending, status.progress.as_ref().map_or(0, |progress| progress.bytes_left)];
         if is_current && left.iter().zip(least).any(|(left, least)| *left < least) {
-            (least, advanced_at) = ([0, 1].map(|at| left[at].min(least[at])), Instant::now());
+            least = [0, 1].map(|at| left[at].min(least[at]));
+            standstill = Standstill::new();
         } else if !is_current && status.bytes_received.abs_diff(received) > MORE_THAN_BEATS_BYTES {
-            (received, advanced_at) = (status.bytes_received, Instant::now());
+            received = status.bytes_received;
+            standstill = Standstill::new();
         }
         if !status.connected && status.problem.is_some() {
             fail_if_denied(space)?;
         }
-        if !status.connected && advanced_at.elapsed() > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
+        if !status.connected && standstill.seen > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
             note(format_args!("{}; still trying", why_offline(&status)));
         }
     }

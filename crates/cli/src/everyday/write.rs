@@ -2,24 +2,29 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, Read, Seek},
-    path::{Path, PathBuf},
-    time::{Duration, Instant},
+    io::{self, Read, Seek},
+    path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::{ArgGroup, Args, ValueEnum, builder::NonEmptyStringValueParser};
+use clap::{ArgGroup, Args, builder::NonEmptyStringValueParser};
 use indicatif::ProgressBar;
-use instep_api::{Code, as_utf8, bodies::Written};
+use instep_api::{Code, bodies::Written};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
+use instep_net::Stopwatch;
 use serde::de::IgnoredAny;
-use ureq::{SendBody, http::Method};
+use ureq::http::Method;
 
-use super::{Action, Space, space::parse_timeout};
+use super::{
+    Action, Space,
+    input::{Kind, guess_kind, json_text},
+    space::parse_timeout,
+};
 use crate::{
     exit::{code_of, failure},
-    link::Request,
-    output::{Format, byte_bar, note},
+    link::{Payload, Request},
+    output::{Format, byte_bar},
     signals,
     transfer::{Secrets, Steady, open_input},
 };
@@ -29,14 +34,6 @@ Examples:
   instep put order.json --type work_order               a new object, with a JSON value
   echo '{\"done\": true}' | instep put - --object 3fa9    change one field
   instep put axle.jpg --type photo --wait               opaque bytes, saved on return";
-
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-enum Kind {
-    /// An RFC 7396 merge patch
-    Json,
-    /// Opaque bytes
-    Bytes,
-}
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("place").required(true))]
@@ -55,7 +52,8 @@ pub struct Put {
     /// Make the command safe to repeat: with the same key, type and payload, it gives the same object
     #[arg(long, conflicts_with = "object", value_parser = NonEmptyStringValueParser::new())]
     key: Option<String>,
-    /// How to read the payload [default: json for a .json file, or a JSON object with no extension; else bytes]
+    /// How to read the payload [default: json for a .json file, or a JSON object with no extension; else bytes.
+    /// Text for an object that has only JSON is not taken for bytes]
     #[arg(long = "as", value_name = "KIND")]
     kind: Option<Kind>,
     #[command(flatten)]
@@ -99,7 +97,7 @@ impl Waiting {
 
     /// A write keeps its host from stopping, so the wait is a request of its own, which any host can answer.
     fn until_saved(&self, space: &Space, Written { id, change, .. }: &Written) -> Result<()> {
-        let started = Instant::now();
+        let started = Stopwatch::start();
         loop {
             let slice = self.timeout.saturating_sub(started.elapsed()).min(WAIT_SLICE).as_millis();
             let request = space.get(&format!("/objects/{id}/changes/{change}/saved")).query("timeout_ms", slice);
@@ -132,7 +130,7 @@ impl Action for Put {
             return Err(failure(Code::Invalid, message));
         }
         signals::tidy(CUT_OFF);
-        let guess = || guess_kind(&self.file, &file, object.is_some());
+        let guess = || guess_kind(&self.file, &file, object.map(|object| (space, object)));
         let written = match self.kind.map_or_else(guess, Ok)? {
             Kind::Json => {
                 let text = json_text(&file).with_context(|| format!("cannot read {name}"))?;
@@ -140,7 +138,7 @@ impl Action for Put {
                 let how = if is_bad { " as JSON (--as bytes stores it as it is)" } else { "" };
                 space
                     .client
-                    .write(request.header("content-type", "application/json"), text)
+                    .write(request.header("content-type", "application/json"), &mut io::Cursor::new(text))
                     .with_context(|| format!("cannot put {name}{how}"))?
             }
             Kind::Bytes => {
@@ -179,55 +177,34 @@ fn file_in_memory() -> Option<File> {
     None
 }
 
-fn guess_kind(path: &Path, mut file: &File, is_change: bool) -> Result<Kind> {
-    // This is what a program that has failed leaves behind. As bytes, it would take the place of the value.
-    let nothing = || failure(Code::Invalid, "the input is empty or blank; --as bytes stores it as it is");
-    ensure!(!is_change || file.metadata()?.len() > 0, nothing());
-    if let Some(extension) = path.extension() {
-        return Ok(if extension.eq_ignore_ascii_case("json") { Kind::Json } else { Kind::Bytes });
-    }
-    let text = json_text(file)?;
-    ensure!(!is_change || !text.trim_ascii().is_empty(), nothing());
-    if !text.trim_ascii_start().starts_with(b"{") {
-        return Ok(Kind::Bytes);
-    }
-    // What is over the limit has been cut off, so only the whole file tells whether it is JSON.
-    let parsed = match text.len() as u64 > PATCH_BYTES {
-        true => file.rewind().map(|()| serde_json::from_reader::<_, IgnoredAny>(BufReader::new(as_utf8(file))))?,
-        false => serde_json::from_slice(&text),
-    };
-    let Err(error) = parsed else { return Ok(Kind::Json) };
-    if is_change {
-        // As bytes, a mistyped edit would leave the value as it was, and take its place in `get`.
-        let message = format!("the input only starts like a JSON object: {error}; --as bytes stores it as it is");
-        return Err(failure(Code::Invalid, message));
-    }
-    note(format_args!("warning: storing opaque bytes, as the input only starts like a JSON object: {error}"));
-    Ok(Kind::Bytes)
+/// A file on its way to the device, which moves a bar.
+struct Upload<'a> {
+    file: &'a mut Steady,
+    bar: &'a ProgressBar,
 }
 
-/// Reads a patch, or enough of one to show that it is over the limit.
-fn json_text(mut file: &File) -> Result<Vec<u8>> {
-    let mut text = Vec::new();
-    // Even in UTF-16, a larger one is no patch, and need not be read whole.
-    let source: Box<dyn Read> = if file.metadata()?.len() > 4 * PATCH_BYTES {
-        file.rewind()?;
-        Box::new(file)
-    } else {
-        Box::new(Steady::new(file.try_clone()?)?)
-    };
-    as_utf8(source).take(PATCH_BYTES + 1).read_to_end(&mut text)?;
-    Ok(text)
+impl Read for Upload<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer).inspect(|count| self.bar.inc(*count as u64))
+    }
+}
+
+impl Payload for Upload<'_> {
+    fn size(&self) -> u64 {
+        self.file.size()
+    }
+
+    fn start_over(&mut self) -> Result<()> {
+        self.bar.dec(self.file.start_over()?);
+        Ok(())
+    }
 }
 
 impl Space {
     /// Streams `file` as the opaque payload of the write that `request` asks for.
     pub fn upload(&self, request: Request, mut file: Steady, bar: &ProgressBar) -> Result<Written> {
-        let size = file.size();
-        // With `expect`, a write that is refused for its size or place fails before the payload is sent.
-        let request = if size > 0 { request.header("expect", "100-continue") } else { request };
-        let request = request.header("content-type", "application/octet-stream").header("content-length", size);
-        let written = self.client.write(request, SendBody::from_reader(&mut bar.wrap_read(&mut file)));
+        let request = request.header("content-type", "application/octet-stream");
+        let written = self.client.write(request, &mut Upload { file: &mut file, bar });
         written.map_err(|error| file.failure.unwrap_or(error))
     }
 }
@@ -244,6 +221,6 @@ impl Action for Remove {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let request = space.request(Method::DELETE, &format!("/objects/{}", space.object(&self.object)?));
         signals::tidy(CUT_OFF);
-        self.waiting.report(space, space.client.write(request, ())?, format)
+        self.waiting.report(space, space.client.write(request, &mut io::Cursor::new(Vec::new()))?, format)
     }
 }

@@ -1,21 +1,28 @@
-//! HTTP requests to whichever process is the host. Reads are repeated if the host goes away; writes never are.
+//! HTTP requests to whichever process is the host. If the host goes away, a read is repeated, and so is a write
+//! whose body had not been sent to its end.
 
 use std::{
-    io::{self, Read, Write},
-    sync::Arc,
+    io::{self, Cursor, Read, Write},
+    net::SocketAddr,
+    sync::{Arc, Mutex, PoisonError},
     thread,
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, bail};
-use instep_api::{ApiError, Code, OFFLINE_HEADER, VERSION, VERSION_HEADER};
+use anyhow::{Result, anyhow, ensure};
+use instep_api::{ApiError, CONFIRMED_WRITE, Code, OFFLINE_HEADER, VERSION, VERSION_HEADER, WRITE_HEADER};
+use instep_net::Stopwatch;
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
-    Agent, AsSendBody, Body,
+    Agent, AsSendBody, Body, SendBody,
     http::{self, Method, Response},
+    unversioned::{
+        resolver::DefaultResolver,
+        transport::{Connector, TcpConnector},
+    },
 };
 
-use super::{Link, RESTART, folder::Address};
+use super::{Link, RESTART, folder::Address, proof::Proof, wait_saying};
 use crate::signals;
 
 /// How often in a row a request is made again, and the pause before each.
@@ -60,8 +67,37 @@ impl Request {
 enum Failure {
     /// The host went away.
     Lost(String),
+    /// The host is stopping, and has written nothing.
+    NotBegun,
     /// Making the request again would not help.
     Final(anyhow::Error),
+}
+
+impl Failure {
+    fn of_write(self) -> anyhow::Error {
+        match self {
+            Self::Lost(why) => CutOff(why).into(),
+            Self::NotBegun => anyhow!("the device's host is stopping, and has written nothing"),
+            Self::Final(error) => error,
+        }
+    }
+}
+
+/// How often in a row one host has failed to answer a request.
+#[derive(Default)]
+struct Losses {
+    host: Option<SocketAddr>,
+    count: u32,
+}
+
+impl Losses {
+    /// Pauses before the next try, or fails if there is to be none.
+    fn note(&mut self, address: &Address, why: &str) -> Result<()> {
+        self.count = if self.host.replace(address.socket) == Some(address.socket) { self.count + 1 } else { 0 };
+        ensure!(self.count < RETRIES, "no answer from the device at {}: {why}", address.socket);
+        thread::sleep(RETRY_PAUSE);
+        Ok(())
+    }
 }
 
 /// The host went away during a write.
@@ -69,23 +105,45 @@ enum Failure {
 #[error("the write was cut off, and may or may not have been made ({0})")]
 pub struct CutOff(String);
 
+/// The body of a write.
+pub trait Payload: Read {
+    /// Its length.
+    fn size(&self) -> u64;
+
+    /// Goes back to its start.
+    fn start_over(&mut self) -> Result<()>;
+}
+
+impl Payload for Cursor<Vec<u8>> {
+    fn size(&self) -> u64 {
+        self.get_ref().len() as u64
+    }
+
+    fn start_over(&mut self) -> Result<()> {
+        self.set_position(0);
+        Ok(())
+    }
+}
+
 /// Makes requests of one device.
 #[derive(Clone)]
 pub struct Client {
     /// The device.
     pub link: Arc<Link>,
-    agent: Agent,
+    /// The connections to the last host.
+    connections: Arc<Mutex<Option<(Address, Agent)>>>,
 }
 
 impl Client {
-    /// A client that never uses a proxy, which would learn the pass.
+    /// A client with no connection yet.
     pub fn new(link: Arc<Link>) -> Self {
-        let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
-        // A host that refuses a payload unread breaks the connection of whoever sends it unasked, and that hides the answer.
-        let config = config.timeout_await_100(None);
-        let config =
-            config.max_idle_connections_per_host(10).input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES);
-        Self { link, agent: config.build().new_agent() }
+        Self { link, connections: Arc::default() }
+    }
+
+    fn agent(&self, address: &Address) -> Agent {
+        let mut connections = self.connections.lock().unwrap_or_else(PoisonError::into_inner);
+        connections.take_if(|(last, _)| last != address);
+        connections.get_or_insert_with(|| (address.clone(), agent_for(address))).1.clone()
     }
 
     /// Makes a request that is safe to repeat.
@@ -99,26 +157,44 @@ impl Client {
     }
 
     /// Makes a request that must happen at most once.
-    pub fn write<T: DeserializeOwned>(&self, request: Request, body: impl AsSendBody) -> Result<T> {
-        self.once(|address| parse(self.send(address, &request, body)?))
+    pub fn write<T: DeserializeOwned>(&self, request: Request, payload: &mut dyn Payload) -> Result<T> {
+        parse(self.once(request, payload)?).map_err(Failure::of_write)
     }
 
     /// [`Client::write`], with no body either way.
     pub fn remove(&self, request: Request) -> Result<()> {
-        self.once(|address| self.send(address, &request, ()).map(drop))
-    }
-
-    fn once<T>(&self, attempt: impl FnOnce(&Address) -> Result<T, Failure>) -> Result<T> {
-        let (address, _writing) = self.link.address_for_write()?;
-        attempt(&address).map_err(|failure| match failure {
-            Failure::Final(error) => error,
-            Failure::Lost(why) => CutOff(why).into(),
-        })
+        self.once(request, &mut Cursor::new(Vec::new())).map(drop)
     }
 
     /// [`Client::write`], with a JSON body.
     pub fn write_json<T: DeserializeOwned>(&self, request: Request, body: &impl Serialize) -> Result<T> {
-        self.write(request.header("content-type", "application/json"), serde_json::to_vec(body)?)
+        self.write(request.header("content-type", "application/json"), &mut Cursor::new(serde_json::to_vec(body)?))
+    }
+
+    fn once(&self, request: Request, payload: &mut dyn Payload) -> Result<Response<Body>> {
+        let mut confirmation = Cursor::new(b"yes".to_vec());
+        let (kind, payload): (_, &mut dyn Payload) =
+            if payload.size() == 0 { (CONFIRMED_WRITE, &mut confirmation) } else { ("1", payload) };
+        let size = payload.size();
+        let request =
+            request.header(WRITE_HEADER, kind).header("expect", "100-continue").header("content-length", size);
+        let mut losses = Losses::default();
+        wait_saying("waiting for the device's host to end the writes of other commands", || {
+            let address = self.link.address_for_write()?;
+            let sending = Stopwatch::start();
+            let mut unsent = (&mut *payload).take(size);
+            let answer = self.send(&address, &request, SendBody::from_reader(&mut unsent));
+            let may_be_made = unsent.limit() == 0;
+            match answer {
+                Ok(answer) => return Ok(Some(answer)),
+                Err(Failure::NotBegun) => thread::sleep(RETRY_PAUSE),
+                Err(Failure::Lost(why)) if !may_be_made => losses.note(&address, &why)?,
+                // The host has tired of waiting for the rest.
+                Err(Failure::Final(_)) if !may_be_made && sending.has_slept() => {}
+                Err(failure) => return Err(failure.of_write()),
+            }
+            payload.start_over().map(|()| None)
+        })
     }
 
     /// Copies a payload to `out`. If the host changes on the way, the rest comes from the next.
@@ -142,17 +218,14 @@ impl Client {
     }
 
     fn retry<T>(&self, mut attempt: impl FnMut(&Address) -> Result<T, Failure>) -> Result<T> {
-        let (mut failures, mut last_host) = (0, None);
+        let mut losses = Losses::default();
         loop {
             let address = self.link.address()?;
-            failures = if last_host.replace(address.socket) == Some(address.socket) { failures + 1 } else { 0 };
             match attempt(&address) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
-                Err(Failure::Lost(why)) if failures == RETRIES => {
-                    bail!("no answer from the device at {}: {why}", address.socket)
-                }
-                Err(Failure::Lost(_)) => thread::sleep(RETRY_PAUSE),
+                Err(Failure::Lost(why)) => losses.note(&address, &why)?,
+                Err(Failure::NotBegun) => losses.note(&address, "it is stopping")?,
             }
         }
     }
@@ -169,9 +242,12 @@ impl Client {
             head = head.header(*name, value);
         }
         let request = head.body(body).map_err(|error| Failure::Final(error.into()))?;
-        let response = self.agent.run(request).map_err(lost)?;
+        let response = self.agent(address).run(request).map_err(lost)?;
         if response.status().is_success() {
             return Ok(response);
+        }
+        if response.headers().contains_key(WRITE_HEADER) {
+            return Err(Failure::NotBegun);
         }
         let mismatch = other_version(&response);
         let error: ApiError = parse(response)?;
@@ -185,6 +261,17 @@ impl Client {
             _ => Failure::Final(error.into()),
         })
     }
+}
+
+/// It never uses a proxy, which would learn the pass.
+fn agent_for(host: &Address) -> Agent {
+    let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+    // Only a host that has begun a write is sent its body.
+    let config = config.timeout_await_100(None);
+    let config =
+        config.max_idle_connections_per_host(10).input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES);
+    let connector = ().chain(TcpConnector::default()).chain(Proof { pass: host.pass.clone() });
+    Agent::with_parts(config.build(), connector, DefaultResolver::default())
 }
 
 fn lost(why: impl ToString) -> Failure {

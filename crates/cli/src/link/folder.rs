@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `host.lock` | the host, from before it opens the device until it has closed it |
 //! | `address` | the host, while it serves. It holds the [`Address`], and counts only while it is locked. |
-//! | `write.lock` | each client (shared) during a write, and a reader while it has the device open. The host waits for them |
+//! | `write.lock` | each reader (shared) while it has the device open. The next host waits for them |
 //! | `run.lock` | `device run`, to which any other host gives way |
 //! | `select.lock`, `import.lock` | a command whose [`Turn`] it is |
 //!
@@ -29,7 +29,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use instep_api::{Code, VERSION};
 
 pub use self::announcement::Announcement;
-use self::announcement::{Own, TAKES_WRITES};
+use self::announcement::Own;
 use super::RESTART;
 use crate::{exit::failure, ownership::why_read_only};
 
@@ -43,8 +43,6 @@ pub struct Address {
     /// What commands send in place of the token. A host can die at any moment, and anybody can then listen at its
     /// address, so this is good for that host alone.
     pub pass: String,
-    /// It does not while it waits to stop.
-    pub takes_writes: bool,
 }
 
 /// What one command at a time does, since it acts on what it has read.
@@ -134,13 +132,13 @@ impl Folder {
         Ok(self.try_lock("run.lock", File::try_lock_shared)?.is_none())
     }
 
-    /// Keeps the host, if it has an [`address`](Self::address) after this call, from stopping.
-    pub fn try_begin_write(&self) -> Result<Option<Lock>> {
+    /// Has the next host wait for the device.
+    pub fn try_begin_reading(&self) -> Result<Option<Lock>> {
         self.try_lock("write.lock", File::try_lock_shared)
     }
 
-    /// Whether any client is in the middle of a write.
-    pub fn is_written_to(&self) -> Result<bool> {
+    /// Whether a process that is no host may have the device open.
+    pub fn has_reader(&self) -> Result<bool> {
         Ok(self.try_lock("write.lock", File::try_lock)?.is_none())
     }
 
@@ -173,10 +171,10 @@ impl Folder {
     /// The address of the host, if there is one.
     pub fn address(&self) -> Result<Option<Address>> {
         let Some(text) = announcement::read(&self.path, &self.own)? else { return Ok(None) };
-        let [takes, socket, salt] = Vec::from_iter(text.split_whitespace())[..] else {
+        let [socket, salt] = Vec::from_iter(text.split_whitespace())[..] else {
             bail!("this is instep {VERSION}, but the device is served by an older one: {RESTART}");
         };
-        Ok(Some(Address { socket: socket.parse()?, pass: self.pass(salt), takes_writes: takes == TAKES_WRITES }))
+        Ok(Some(Address { socket: socket.parse()?, pass: self.pass(salt) }))
     }
 
     fn try_lock(&self, name: &str, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Option<Lock>> {

@@ -37,7 +37,7 @@ impl Host {
     ) -> Result<Self> {
         let device = wait_for(|| {
             // A reader gives way once it sees that there is a host.
-            let may_be_read = folder.is_written_to()?;
+            let may_be_read = folder.has_reader()?;
             let options = Options { observer: Some(observer.clone()), offline, ..Options::default() };
             match Device::open_with(&folder.path, options) {
                 Err(Error::Locked(_)) if may_be_read => Ok(None),
@@ -46,7 +46,7 @@ impl Host {
         })?;
         let (socket, salt) = (reachable(listener.local_addr()?), new_salt());
         let start = if offline { Server::start_offline } else { Server::start };
-        let server = start(device.clone(), listener, &[&folder.token, &folder.pass(&salt)])?;
+        let server = start(device.clone(), listener, &[&folder.pass(&salt), &folder.token])?;
         Ok(Self { device, server, announced: folder.announce(socket, &salt)?, last_synced: None, role })
     }
 
@@ -58,10 +58,9 @@ impl Host {
 
     /// Lets the writes in progress finish, serving reads meanwhile, and closes the device. Clients then find or become
     /// another host.
-    pub fn stop(self, folder: &Folder) -> Result<()> {
+    pub fn stop(self) -> Result<()> {
         let Self { device, server, announced, mut last_synced, role } = self;
-        let announced = announced.end_writes();
-        while folder.is_written_to()? {
+        while !server.end_writes() {
             // A write can take any time, and the other commands must not go without news for so long.
             drop(last_synced.take().map(|space| space.end_on_sync(false)));
             thread::sleep(POLL);
@@ -85,7 +84,7 @@ impl Reader {
     /// Opens the device without writing in its folder, unless there is a host.
     pub fn start(folder: &Folder) -> Result<Option<Self>> {
         // In this order, either the reader sees the host, or the host the reader.
-        let Some(reading) = folder.try_begin_write()? else { return Ok(None) };
+        let Some(reading) = folder.try_begin_reading()? else { return Ok(None) };
         if folder.has_host()? {
             return Ok(None);
         }
@@ -96,7 +95,7 @@ impl Reader {
         let (listener, pass) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, folder.pass(&new_salt()));
         let socket = listener.local_addr()?;
         let server = Server::start(device.clone(), listener, &[&pass])?;
-        Ok(Some(Self { address: Address { socket, pass, takes_writes: false }, device, server, reading }))
+        Ok(Some(Self { address: Address { socket, pass }, device, server, reading }))
     }
 
     /// Closes the device, so that a host can open it.

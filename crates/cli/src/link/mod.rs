@@ -6,6 +6,7 @@
 mod client;
 mod folder;
 mod host;
+mod proof;
 
 use std::{
     collections::HashMap,
@@ -18,9 +19,10 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use instep_device::{Error, Event, SpaceId};
+use instep_net::Stopwatch;
 
 pub use self::{
-    client::{Client, CutOff, Request},
+    client::{Client, CutOff, Payload, Request},
     folder::Turn,
 };
 use self::{
@@ -85,8 +87,8 @@ impl Link {
     /// device stops by itself, so that a service manager starts it again.
     pub fn run(&self, listener: TcpListener, ready: impl FnOnce()) -> Result<()> {
         self.folder.ensure_writable()?;
-        let started = Instant::now();
-        let _run = wait_for(|| {
+        let started = Stopwatch::start();
+        let _run = wait_for(move || {
             // Commands take this lock for an instant, to see whether it is held.
             ensure!(
                 started.elapsed() < Duration::from_secs(1),
@@ -153,7 +155,7 @@ impl Link {
             return Ok(());
         }
         match std::mem::replace(&mut *role, next) {
-            Role::Host(host) => host.stop(&self.folder),
+            Role::Host(host) => host.stop(),
             Role::Reader(reader) => {
                 reader.stop();
                 Ok(())
@@ -201,16 +203,13 @@ impl Link {
         if self.folder.read_only.is_some() && self.folder.has_host()? { Ok(()) } else { self.folder.ensure_writable() }
     }
 
-    /// The address of a host that will not stop of its own accord until the lock is dropped.
-    fn address_for_write(self: &Arc<Self>) -> Result<(Address, Lock)> {
-        wait_for(|| {
-            self.address()?;
-            if matches!(*self.role(), Role::Reader(_)) {
-                self.folder.ensure_writable()?;
-            }
-            let Some(writing) = self.folder.try_begin_write()? else { return Ok(None) };
-            Ok(self.folder.address()?.filter(|address| address.takes_writes).map(|address| (address, writing)))
-        })
+    /// [`Link::address`], unless that is of a reader.
+    fn address_for_write(self: &Arc<Self>) -> Result<Address> {
+        let address = self.address()?;
+        if matches!(*self.role(), Role::Reader(_)) {
+            self.folder.ensure_writable()?;
+        }
+        Ok(address)
     }
 
     fn try_to_host(self: &Arc<Self>) -> Result<()> {

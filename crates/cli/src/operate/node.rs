@@ -1,5 +1,6 @@
 //! `instep node run`: one sync node in this process.
 
+use std::fs;
 use std::io;
 use std::net::TcpListener;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use instep_disk::RealDisk;
+use instep_disk::{RealDisk, durable};
 use instep_model::{ClusterMap, DeviceId};
 use instep_net::{Rerouted, read_cluster, read_key};
 use instep_node::Error;
@@ -115,7 +116,7 @@ fn options(run: &Run) -> Result<Options> {
     let (listed, map) = find_place(run, map, key.id()).ok_or_else(|| {
         bad_input(format!(
             "{} is not the key of any node in {}; is the cluster file up to date? The last one that had a node which is \
-             leaving, or has left, is node-N.toml in the cluster's folder",
+             leaving, or has left, is node-N.toml in the cluster's folder: put it beside the cluster file",
             run.key.display(),
             run.cluster.display()
         ))
@@ -170,10 +171,23 @@ fn find_place(run: &Run, map: ClusterMap, id: DeviceId) -> Option<(String, Clust
     if let Some(disk) = disk.filter(|disk| instep_node::has_ledger(disk)) {
         return Some((instep_node::stored_address(&disk, run.recover)?, map));
     }
-    let last = read_cluster(&last_cluster_file(&run.key)).ok().filter(|last| last.admin == map.admin)?;
+    let earlier = earlier_cluster_files(run).into_iter().filter_map(|file| read_cluster(&file).ok());
+    let has_node = |last: &ClusterMap| last.admin == map.admin && last.node_with_id(&id).is_some();
+    let last = earlier.filter(has_node).max_by_key(|last| last.version)?;
     let address = last.node_with_id(&id)?.address.clone();
     // If another node has taken over the address, it is that one's key that was meant.
     map.nodes.iter().all(|node| node.address != address).then_some((address, last))
+}
+
+/// The `node-N.toml` beside the key, and all those beside the cluster file: a service manager hands over the key alone, in
+/// a folder of its own and under another name.
+fn earlier_cluster_files(run: &Run) -> Vec<PathBuf> {
+    let is_of_a_node = |path: &PathBuf| {
+        let name = path.file_name().and_then(|name| name.to_str());
+        name.is_some_and(|name| name.starts_with("node") && name.ends_with(".toml"))
+    };
+    let neighbours = fs::read_dir(durable::parent_of(&run.cluster)).into_iter().flatten().flatten();
+    neighbours.map(|entry| entry.path()).filter(is_of_a_node).chain([last_cluster_file(&run.key)]).collect()
 }
 
 /// Where the last cluster file that had the node with this key is kept.

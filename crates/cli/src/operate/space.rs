@@ -18,7 +18,7 @@ use crate::exit::{bad_input, failure};
 use crate::output::{Format, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
-const STRANGERS_NAMED: usize = 10;
+const DEVICES_NAMED: usize = 10;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -43,6 +43,9 @@ pub enum Command {
         /// What they may do; it replaces any role that they had
         #[arg(long)]
         role: RoleName,
+        /// Also let in those that have been revoked. Without it, a grant that names one changes nothing
+        #[arg(long)]
+        reinstate: bool,
         #[command(flatten)]
         access: Access,
     },
@@ -118,15 +121,15 @@ pub async fn run(command: Command) -> Result<()> {
             let id = client.create_space(&name).await?;
             format.print(&json!({"id": id, "name": name}), id)
         }
-        Command::Grant { whom, role, access } => {
+        Command::Grant { whom, role, reinstate, access } => {
             let role = match role {
                 RoleName::Reader => Role::Reader,
                 RoleName::Writer => Role::Writer,
                 RoleName::Admin => Role::Admin,
             };
-            set_role(&access.client()?, whom, Some(role)).await
+            set_role(&access.client()?, whom, Some(role), reinstate).await
         }
-        Command::Revoke { whom, access } => set_role(&access.client()?, whom, None).await,
+        Command::Revoke { whom, access } => set_role(&access.client()?, whom, None, false).await,
         Command::List { access, format } => list_spaces(&access, format).await,
         Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }
@@ -173,11 +176,15 @@ fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
         ClientError::NoSuchSpace => {
             failure(Code::NotFound, format!("space {space:?}: {error}; `instep space list` shows the spaces"))
         }
+        ClientError::Revoked(devices) => bad_input(format!(
+            "nothing was changed: space {space:?} has revoked {}; leave those out, or give --reinstate to let them in again",
+            name_some(&devices)
+        )),
         _ => anyhow::Error::new(error).context(format!("space {space:?}")),
     }
 }
 
-async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()> {
+async fn set_role(client: &Client, whom: Whom, role: Option<Role>, reinstate: bool) -> Result<()> {
     let named = device_list::read(&whom.devices, whom.from.as_deref());
     let devices = named.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
     let map = client.map();
@@ -201,7 +208,11 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>) -> Result<()>
     if role.is_none() {
         ensure_known(client, space, &devices, &members).await?;
     }
-    let before = client.set_role(space, &devices, role).await.map_err(in_space(&whom.space))?;
+    let before = match role {
+        Some(role) if reinstate => client.reinstate(space, &devices, role).await,
+        _ => client.set_role(space, &devices, role).await,
+    };
+    let before = before.map_err(in_space(&whom.space))?;
     let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
     let (done, already) =
         if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
@@ -217,10 +228,7 @@ async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], mem
     if strangers.is_empty() {
         return Ok(());
     }
-    let mut named = Vec::from_iter(strangers.iter().take(STRANGERS_NAMED).map(ToString::to_string)).join(", ");
-    if strangers.len() > STRANGERS_NAMED {
-        named += &format!(" and {} more", strangers.len() - STRANGERS_NAMED);
-    }
+    let named = name_some(&strangers);
     if !is_closed(client, space).await {
         client.set_role(space, &strangers, None).await.context("no member was revoked")?;
         let cause = format!(
@@ -231,6 +239,14 @@ async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], mem
     }
     note(format_args!("the backup has no grant for {named}; check that no id is mistyped"));
     Ok(())
+}
+
+fn name_some(devices: &[DeviceId]) -> String {
+    let mut named = Vec::from_iter(devices.iter().take(DEVICES_NAMED).map(ToString::to_string)).join(", ");
+    if devices.len() > DEVICES_NAMED {
+        named += &format!(" and {} more", devices.len() - DEVICES_NAMED);
+    }
+    named
 }
 
 /// Only the cluster's admin can ask, and get into a space that is.

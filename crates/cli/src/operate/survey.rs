@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
-use instep_net::{Client, read_key};
+use instep_net::{Client, Stopwatch, read_key};
 use instep_node::{AdminReply, AdminRequest, Closure, FormerNode, Lack, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use serde::Serialize;
@@ -24,8 +24,18 @@ pub fn read_admin_key(path: &Path, map: &ClusterMap) -> Result<SecretKey> {
     Ok(key)
 }
 
-/// One request to one node.
+/// One request to one node. All are safe to repeat, and a failure while this process was suspended says nothing of the node.
 pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply> {
+    loop {
+        let asking = Stopwatch::start();
+        match ask_once(client, node, request).await {
+            Err(_) if asking.has_slept() => {}
+            reply => return reply,
+        }
+    }
+}
+
+async fn ask_once(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply> {
     let mut session = client.session(node);
     session.send(&ToNode::Admin(instep_wire::encode(request)));
     let deadline = Instant::now() + ANSWER_WITHIN;

@@ -27,7 +27,8 @@ Examples:
   instep export copy --type pdf
   instep export --records orders.jsonl --type work_order
 
-An object that was not imported from a file has its JSON written as TYPE/ID.json, and its bytes as TYPE/ID.";
+An object that was not imported from a file has its JSON written as TYPE/ID.json, and its bytes as TYPE/ID.
+So has a file its JSON, if fields have been added to that.";
 
 // The arguments of `instep export`.
 #[derive(Args)]
@@ -98,7 +99,7 @@ fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
         let id = content.id;
         let label = FileLabel::path_of(content);
         let unnamed = Path::new(&content.ty.as_str().replace('/', "%2F")).join(id.to_string());
-        if let (None, Some(json)) = (&label, json_of(content)) {
+        if let Some(json) = json_of(content).filter(|json| label.is_none() || !FileLabel::is_all_of(json)) {
             let text = format!("{}\n", json.trim());
             write(id, &unnamed.with_extension("json"), text.len() as u64, &|out| Ok(out.write_all(text.as_bytes())?));
         }

@@ -1,6 +1,7 @@
 //! How a file is kept as an object: a first change that labels it with its path, and then its bytes.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsString,
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
@@ -12,7 +13,7 @@ use instep_api::{
     bodies::{Base64, Content},
 };
 use instep_device::TypeName;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use crate::exit::failure;
 
@@ -44,6 +45,12 @@ impl FileLabel {
         // After a rename, which changes only `path`, the bytes are out of date.
         let exact = label.path_bytes.filter(|bytes| String::from_utf8_lossy(&bytes.0) == label.path);
         label.is_file.then(|| exact.map_or(label.path.into(), |bytes| OsString::from_vec(bytes.0).into()))
+    }
+
+    /// Whether this JSON of a file has nothing but its label, and so nothing that the file and its path leave out.
+    pub fn is_all_of(json: &str) -> bool {
+        let is_label = |name: &String| ["$file", "path", "path_bytes"].contains(&name.as_str());
+        serde_json::from_str::<BTreeMap<String, IgnoredAny>>(json).is_ok_and(|fields| fields.keys().all(is_label))
     }
 
     /// Fails if the object is a file that has only its label.

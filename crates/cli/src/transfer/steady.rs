@@ -52,6 +52,15 @@ impl Steady {
         self.size
     }
 
+    /// Goes back to the start, and says how far it had got.
+    pub fn start_over(&mut self) -> Result<u64> {
+        if let Some(failure) = self.failure.take() {
+            return Err(failure);
+        }
+        self.file.rewind()?;
+        Ok(std::mem::take(&mut self.read).count())
+    }
+
     fn read_on(&mut self, buffer: &mut [u8]) -> Result<usize> {
         signals::check()?;
         let left = self.size - self.read.count();

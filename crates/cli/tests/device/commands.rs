@@ -146,7 +146,7 @@ fn an_import_on_a_revoked_device_fails_on_the_denial_and_works_after_a_grant() {
     cluster.admin(&format!("revoke {} {}", cluster.space, device.id));
     let _run = device.serve();
     device.run("import notes").fails(5, "nothing was imported: this device is not a member any more");
-    cluster.admin(&format!("grant {} {} --role writer", cluster.space, device.id));
+    cluster.admin(&format!("grant {} {} --role writer --reinstate", cluster.space, device.id));
     assert_eq!(device.run("import notes --json").json()["imported"], 1);
 }
 
@@ -163,7 +163,7 @@ fn sync_fails_when_queued_writes_are_refused_and_a_retry_saves_them_after_a_gran
     assert_eq!([&listed["type"], &listed["parents"]], [&json!("note"), &json!([draft.id])]);
     assert!(listed["time_ms"].as_u64() > Some(0));
 
-    cluster.admin(&format!("grant {} {} --role writer", cluster.space, device.id));
+    cluster.admin(&format!("grant {} {} --role writer --reinstate", cluster.space, device.id));
     assert_eq!(device.run("refused --retry").text().trim(), "1 change queued again");
     let status = device.sync();
     assert_eq!([&status["refused"], &status["unsaved"], &status["present"]], [0, 0, 1]);

@@ -9,15 +9,17 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
     },
     thread,
+    time::Duration,
 };
 
 use instep_server::testing::wait_for;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    fixture::{Api, Cluster, JSON, Process},
+    fixture::{Api, Cluster, Device, JSON, Process, noise_bytes},
     sharing::watch,
 };
 
@@ -38,19 +40,119 @@ fn a_put_that_waits_holds_up_no_host_and_goes_on_with_the_next() {
     assert!(put.0.wait().unwrap().success());
 }
 
+/// A command's write whose body has no end until it is finished.
+struct LongWrite {
+    finish: mpsc::Sender<()>,
+    sending: thread::JoinHandle<String>,
+}
+
+fn host_of_tablet(cluster: &Cluster) -> String {
+    let address = fs::read_to_string(cluster.path("tablet/api/address")).unwrap();
+    address.split_whitespace().next().unwrap().into()
+}
+
+/// Sends the head of a command's write, and gives the connection with the first line of the answer.
+fn begin_write(cluster: &Cluster, device: &Device) -> (TcpStream, String) {
+    let token = fs::read_to_string(cluster.path("tablet/token")).unwrap();
+    let mut connection = TcpStream::connect(host_of_tablet(cluster)).unwrap();
+    let line = format!("POST /v1/spaces/{}/objects?type=order HTTP/1.1", device.space);
+    let headers = "host: a\r\ninstep-write: 1\r\nexpect: 100-continue\r\ntransfer-encoding: chunked\r\ncontent-type: application/json";
+    write!(connection, "{line}\r\n{headers}\r\nauthorization: Bearer {}\r\n\r\n", token.trim()).unwrap();
+    let answer = read_head(&connection);
+    (connection, answer)
+}
+
+fn read_head(mut connection: &TcpStream) -> String {
+    let (mut head, mut byte) = (String::new(), [0]);
+    while !head.ends_with("\r\n\r\n") {
+        connection.read_exact(&mut byte).unwrap();
+        head.push(byte[0].into());
+    }
+    head
+}
+
+impl LongWrite {
+    fn begin(cluster: &Cluster, device: &Device) -> Self {
+        let (mut connection, answer) = begin_write(cluster, device);
+        assert!(answer.contains("100 Continue"), "{answer}");
+        let (finish, is_finished) = mpsc::channel();
+        let sending = thread::spawn(move || {
+            while is_finished.recv_timeout(Duration::from_millis(50)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                connection.write_all(b"1\r\n \r\n").unwrap();
+            }
+            connection.write_all(b"2\r\n{}\r\n0\r\n\r\n").unwrap();
+            read_head(&connection)
+        });
+        Self { finish, sending }
+    }
+
+    fn finish(self) {
+        drop(self.finish);
+        assert!(self.sending.join().unwrap().contains("200 OK"));
+    }
+}
+
+fn wait_until_stopping(cluster: &Cluster, device: &Device) {
+    wait_for("the host to begin to stop", || begin_write(cluster, device).1.contains("not begun").then_some(()));
+}
+
+#[test]
+fn a_host_does_not_wait_for_a_write_that_has_stopped_coming() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let mut api = device.serve();
+    let (connection, _) = begin_write(&cluster, &device);
+    assert_eq!(api.process.stop(Signal::TERM), Some(0));
+    assert!(read_head(&connection).contains("not begun"));
+}
+
+#[test]
+fn a_suspended_put_holds_up_no_host_and_goes_on_with_the_next() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let mut api = device.serve();
+    let scan = noise_bytes("scan", 64 << 20);
+    fs::write(cluster.path("scan.bin"), &scan).unwrap();
+    // The command reaches the host through this, which passes on no more than the start of the file.
+    let (gate, host) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.url.replace("http://", ""));
+    announce(&cluster, &host, &gate);
+    let mut put = Process::start(&mut device.command("put scan.bin --type scan"));
+    let (mut near, mut far) = (gate.accept().unwrap().0, TcpStream::connect(&host).unwrap());
+    let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+    let answers = thread::spawn(move || io::copy(&mut from, &mut to));
+    assert_eq!(io::copy(&mut (&mut near).take(1 << 20), &mut far).unwrap(), 1 << 20);
+    kill_process(Pid::from_child(&put.0), Signal::STOP).unwrap();
+
+    kill_process(Pid::from_child(&api.process.0), Signal::TERM).unwrap();
+    assert!(wait_for("the host to end", || api.process.0.try_wait().unwrap()).success());
+    drop((answers.join(), near, gate));
+    device.pipe("put - --type order", "{}").text();
+    kill_process(Pid::from_child(&put.0), Signal::CONT).unwrap();
+    let id = put.lines().next().unwrap().unwrap();
+    assert!(put.0.wait().unwrap().success() && device.run(&format!("get {id}")).bytes() == scan);
+    assert_eq!(device.run("status --json").json()["present"], 2);
+}
+
+#[test]
+fn a_device_whose_lock_file_was_removed_is_not_opened_again() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let _app = instep_device::Device::open(cluster.path("tablet")).unwrap();
+    fs::remove_file(cluster.path("tablet/.lock")).unwrap();
+    device.pipe("put - --type order", "{}").fails(1, "is held by an app");
+}
+
 #[test]
 fn a_host_that_is_interrupted_serves_reads_until_a_write_has_ended() {
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "--all");
-    let (mut host, address) = (watch(&device), || fs::read_to_string(cluster.path("tablet/api/address")).unwrap());
-    let serving = address();
-    let writing = File::create(cluster.path("tablet/api/write.lock")).unwrap();
-    writing.lock_shared().unwrap();
+    let mut host = watch(&device);
+    let (serving, writing) = (host_of_tablet(&cluster), LongWrite::begin(&cluster, &device));
     kill_process(Pid::from_child(&host.0), Signal::INT).unwrap();
-    wait_for("the host to begin to stop", || (address() != serving).then_some(()));
+    wait_until_stopping(&cluster, &device);
     device.run("ls").text();
-    assert!(host.0.try_wait().unwrap().is_none() && address()[1..] == serving[1..]);
-    writing.unlock().unwrap();
+    assert!(host.0.try_wait().unwrap().is_none() && host_of_tablet(&cluster) == serving);
+    writing.finish();
     assert_eq!(host.0.wait().unwrap().code(), Some(0));
 }
 
@@ -64,21 +166,20 @@ fn so_does_one_whose_terminal_is_closed_and_under_nohup_it_goes_on() {
         run.args([hangups, env!("CARGO_BIN_EXE_instep"), "device", "run"]).arg(cluster.path("tablet"));
         let mut run = Process::start(&mut run);
         run.lines().next().unwrap().unwrap();
-        (run, || fs::read_to_string(cluster.path("tablet/api/address")).unwrap())
+        run
     };
     let hang_up = |host: &Process| kill_process(Pid::from_child(&host.0), Signal::HUP).unwrap();
-    let (mut host, address) = start("--default-signal=HUP");
-    let (serving, writing) = (address(), File::create(cluster.path("tablet/api/write.lock")).unwrap());
-    writing.lock_shared().unwrap();
+    let mut host = start("--default-signal=HUP");
+    let writing = LongWrite::begin(&cluster, &device);
     hang_up(&host);
-    wait_for("the host to begin to stop", || (address() != serving).then_some(()));
+    wait_until_stopping(&cluster, &device);
     hang_up(&host);
     device.run("ls").text();
     assert!(host.0.try_wait().unwrap().is_none());
-    writing.unlock().unwrap();
+    writing.finish();
     assert_eq!(host.0.wait().unwrap().code(), Some(0));
 
-    let (mut host, _) = start("--ignore-signal=HUP");
+    let mut host = start("--ignore-signal=HUP");
     hang_up(&host);
     device.pipe("put - --type order", "{}").text();
     assert!(host.0.try_wait().unwrap().is_none());
@@ -123,12 +224,17 @@ fn a_reader_that_may_not_write_gives_way_to_the_owner() {
 
 /// Has commands reach the tablet's `api` over a connection that is cut in place of every other answer with this `mark`.
 fn reroute(cluster: &Cluster, api: &Api, mark: &'static str) {
-    let address = cluster.path("tablet/api/address");
     let (lossy, host) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.url.replace("http://", ""));
-    let rerouted = fs::read_to_string(&address).unwrap().replace(&host, &lossy.local_addr().unwrap().to_string());
+    announce(cluster, &host, &lossy);
+    thread::spawn(move || lose_answers(lossy, host, mark));
+}
+
+/// Puts this listener in the place of the tablet's `host`.
+fn announce(cluster: &Cluster, host: &str, listener: &TcpListener) {
+    let address = cluster.path("tablet/api/address");
+    let rerouted = fs::read_to_string(&address).unwrap().replace(host, &listener.local_addr().unwrap().to_string());
     // The host would write the file again if it saw it empty.
     File::options().write(true).open(address).unwrap().write_all(rerouted.as_bytes()).unwrap();
-    thread::spawn(move || lose_answers(lossy, host, mark));
 }
 
 fn lose_answers(listener: TcpListener, host: String, mark: &'static str) {
@@ -230,7 +336,7 @@ fn an_import_whose_records_are_unconfirmed_does_not_say_that_none_is_in() {
     // Every fsync fails from now on.
     fs::rename(cluster.path("tablet"), cluster.path("moved")).unwrap();
     // By then the host has looked at its address, and must not have given that up.
-    thread::sleep(std::time::Duration::from_millis(1200));
+    thread::sleep(Duration::from_millis(1200));
     assert!(File::open(cluster.path("moved/api/address")).unwrap().try_lock_shared().is_err(), "it cannot be found");
     device.pipe("import --records - --type log -d moved", "{}").fails(8, "it is not known whether the next 1 were");
 }
@@ -245,7 +351,7 @@ fn a_host_whose_folder_is_gone_gives_its_address_to_no_other_at_that_path() {
     wait_for("the removal", || fs::remove_dir_all(cluster.path("removed")).ok());
     let others = ["moved/api", "removed/api"].map(|name| cluster.path(name));
     others.iter().for_each(|other| fs::create_dir_all(other).unwrap());
-    thread::sleep(std::time::Duration::from_millis(1200));
+    thread::sleep(Duration::from_millis(1200));
     assert_eq!(others.map(|other| other.join("address").exists()), [false; 2]);
 }
 

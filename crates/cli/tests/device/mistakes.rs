@@ -77,16 +77,26 @@ fn a_command_says_when_another_version_serves_the_device() {
     let (path, socket) = (cluster.path("tablet/api/address"), other.local_addr().unwrap());
     let address = File::open(&path).unwrap();
     address.lock().unwrap();
-    fs::write(&path, socket.to_string()).unwrap();
-    tablet.run("status").fails(1, "served by an older one: restart `instep device run`");
+    for of_an_older_one in [socket.to_string(), format!("+ {socket} salt")] {
+        fs::write(&path, of_an_older_one).unwrap();
+        tablet.run("status").fails(1, "served by an older one: restart `instep device run`");
+    }
 
-    fs::write(&path, format!("+ {socket} salt")).unwrap();
+    fs::write(&path, format!("{socket} salt")).unwrap();
+    let token = fs::read_to_string(cluster.path("tablet/token")).unwrap();
+    let pass =
+        blake3::Hash::from(blake3::derive_key("instep command pass 1", format!("salt{}", token.trim()).as_bytes()));
     let no_route = r#"{"error": "not_found", "message": "there is no route"}"#;
     for (status, body, exit_code) in [(200, "{}", 1), (404, no_route, 3)] {
         thread::scope(|scope| {
             scope.spawn(|| {
                 let mut stream = other.accept().unwrap().0;
-                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                let mut lines = BufReader::new(stream.try_clone().unwrap()).lines().map(Result::unwrap);
+                let challenge = lines.find_map(|line| Some(line.strip_prefix("instep-proof: ")?.to_owned())).unwrap();
+                lines.find(String::is_empty);
+                let proof = instep_api::proof(&pass.to_string(), challenge.as_bytes());
+                write!(stream, "HTTP/1.1 200 OK\r\ninstep-proof: {proof}\r\n\r\n").unwrap();
+                lines.find(String::is_empty);
                 let headers = format!("instep-version: 99.0.0\r\ncontent-length: {}", body.len());
                 write!(stream, "HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{body}").unwrap();
             });
@@ -146,4 +156,29 @@ fn a_repair_replaces_a_lost_token() {
         device.run("verify").text();
         assert_eq!(device.run("unsaved").text().lines().count(), 1);
     }
+}
+
+#[test]
+fn a_patch_that_is_not_quite_json_does_not_become_bytes() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let order = device.pipe("put - --type order", r#"{"done": false}"#).text();
+    let change = format!("put - --object {order}");
+    for comment in ["// night shift\n", "# a\r\n# b\r\n", "/* {a} */ ", "\u{feff}\n-- a\n"] {
+        for command in [&change, "put - --type order"] {
+            device.pipe(command, format!("{comment}{{\"done\": true}}")).fails(2, "JSON has no comments");
+        }
+    }
+    let texts: [&[u8]; 5] =
+        [b"done: true", b"[{\"done\": true}]", b"warning: \xe4lter\n{}", b"```json\n{}\n```", b"\x1b[1m{}\x1b[0m"];
+    for text in texts {
+        device.pipe(&change, text).fails(2, "the object has only JSON");
+    }
+    std::fs::write(cluster.path("patch.jsonc"), r#"{"done": true}"#).unwrap();
+    device.run(&format!("put patch.jsonc --object {order}")).fails(2, "the object has only JSON");
+    assert_eq!(device.run("export --records - --type order").text(), r#"{"done": false}"#);
+
+    device.pipe("put - --type script", "#!/bin/sh\n{ date; } >log\n").text();
+    device.pipe(&change, b"\xff\xd8\xff\xe0\0\x10JFIF").text();
+    device.pipe(&change, "text in place of those bytes").text();
 }

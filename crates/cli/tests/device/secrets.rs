@@ -2,9 +2,11 @@
 
 use std::{
     fs::{self, File},
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     net::TcpListener,
     os::unix::fs::{MetadataExt, PermissionsExt},
+    sync::{Arc, Mutex},
+    thread,
 };
 
 use instep_model::DeviceId;
@@ -38,7 +40,7 @@ fn a_secret_is_not_stored_however_it_comes() {
 }
 
 #[test]
-fn who_poses_as_the_host_learns_nothing_that_the_next_host_takes() {
+fn who_poses_as_the_host_is_sent_no_request_and_is_not_believed() {
     let cluster = Cluster::offline();
     let (device, api) = (cluster.device("tablet", "--all"), cluster.path("tablet/api"));
     // As 0.7.0 left it.
@@ -52,13 +54,31 @@ fn who_poses_as_the_host_learns_nothing_that_the_next_host_takes() {
     fs::write(&address, stale.replace(port, &stranger.local_addr().unwrap().to_string())).unwrap();
     let lock = File::open(&address).unwrap();
     lock.lock().unwrap();
-    let command = Process::start(&mut device.command("status"));
-    let mut lines = BufReader::new(stranger.accept().unwrap().0).lines().map(Result::unwrap);
-    let learned = lines.find_map(|line| Some(line.split_once("Bearer ")?.1.to_owned())).unwrap();
-    drop(command);
-    lock.unlock().unwrap();
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    let noted = heard.clone();
+    thread::spawn(move || {
+        for connection in stranger.incoming().map(Result::unwrap) {
+            for line in BufReader::new(&connection).lines().map_while(Result::ok) {
+                if line.is_empty() {
+                    let answer = "HTTP/1.1 200 OK\r\ninstep-proof: 00\r\ncontent-length: 0\r\n\r\n";
+                    (&connection).write_all(answer.as_bytes()).unwrap();
+                }
+                noted.lock().unwrap().push(line);
+            }
+        }
+    });
+    device.pipe("put - --type order", "{}").fails(1, "is not the device's host");
+    let heard = heard.lock().unwrap().join("\n");
+    assert!(!heard.is_empty() && !heard.contains("Bearer") && !heard.contains("/v1"), "{heard}");
+}
 
-    let mut next = device.serve();
-    next.token = learned;
-    next.call("GET").fails(401, "unauthorized");
+#[test]
+fn the_api_is_not_served_beyond_loopback_unasked() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    for address in ["0.0.0.0:0", "[::]:0"] {
+        device.run(&format!("device run --http {address}")).fails(2, "--insecure-http");
+    }
+    let mut run = Process::start(&mut device.command("device run --http localhost:0 --log warn"));
+    assert!(run.lines().next().unwrap().unwrap().starts_with("http://"));
 }

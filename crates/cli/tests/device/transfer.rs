@@ -177,3 +177,20 @@ fn an_import_makes_no_second_object_of_a_file_whose_first_has_yet_to_arrive() {
     cluster.run("select md --device tablet").text();
     cluster.run("import manuals --device tablet").fails(4, "may be these very files");
 }
+
+#[test]
+fn fields_that_were_added_to_a_file_are_exported_beside_it() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    fs::create_dir(cluster.path("photos")).unwrap();
+    fs::write(cluster.path("photos/weld.jpg"), "pixels").unwrap();
+    device.run("import photos --always-new").text();
+    assert_eq!(device.run("export plain --json").json()["exported"], 1);
+    let id = device.run("ls --json").json()["objects"][0]["id"].as_str().unwrap().to_owned();
+    device.pipe(&format!("put - --object {id}"), r#"{"caption": "crack"}"#).text();
+    device.run("export out").text();
+    let read = |name: &str| fs::read_to_string(cluster.path("out").join(name)).unwrap();
+    let fields: serde_json::Value = serde_json::from_str(&read(&format!("jpg/{id}.json"))).unwrap();
+    assert_eq!(fields, serde_json::json!({"$file": true, "path": "weld.jpg", "caption": "crack"}));
+    assert_eq!(read("weld.jpg"), "pixels");
+}

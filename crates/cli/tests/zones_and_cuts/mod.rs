@@ -150,3 +150,17 @@ fn a_change_of_map_begins_although_the_first_node_is_cut_off_from_the_others() {
     shell.run(&format!("cluster add-node c {address} --no-wait"));
     wait_for_status(&shell, "the change to begin", |status| status["moving_to_version"] == json!(2));
 }
+
+#[test]
+fn a_leaving_node_finds_its_last_cluster_file_although_its_key_is_handed_over_alone() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let (mut nodes, (_port, address)) = (start_all(&shell, 3, ""), reserve_port());
+    shell.run("cluster status c --wait 30");
+    shell.run(&format!("cluster replace-node c 2 --address {address} --no-wait"));
+    nodes.pop();
+    in_shell(&shell, "rm -r d2; mkdir etc credentials; cp c/*.toml etc; cp c/node-2.key credentials/node.key");
+    let run = "node run --cluster etc/cluster.toml --key credentials/node.key --data d2";
+    let _leaver = Running { child: shell.command(run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() };
+    wait_for_status(&shell, "it to run", |status| status["nodes"][2]["up"] == true);
+}

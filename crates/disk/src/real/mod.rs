@@ -35,6 +35,7 @@ pub struct RealDisk {
     anchored: Mutex<BTreeSet<String>>,
     descriptors: Arc<Descriptors>,
     claim: Arc<Claim>,
+    also_locked: Option<&'static str>,
 }
 
 /// The lock's file, while the lock is held. If its path leads elsewhere, the directory is gone or is another's.
@@ -75,7 +76,27 @@ impl RealDisk {
             durable::make_folder(given).and_then(|()| fs::canonicalize(given)).map_err(|error| naming(given, error))?;
         let (held, folder, note) = Default::default();
         let claim = Arc::new(Claim { path: root.join(lock::FILE), held, folder, note });
-        Ok(RealDisk { root, anchored: Mutex::default(), descriptors: Descriptors::new(true, USUAL_OPEN_FILES), claim })
+        Ok(RealDisk {
+            root,
+            anchored: Mutex::default(),
+            descriptors: Descriptors::new(true, USUAL_OPEN_FILES),
+            claim,
+            also_locked: None,
+        })
+    }
+
+    /// Has [`Disk::lock`] hold this file too. People remove a lock file that they take for stale, but not a key.
+    pub fn also_locking(self, path: &'static str) -> RealDisk {
+        RealDisk { also_locked: Some(path), ..self }
+    }
+
+    /// Fails only if another process holds that file. The directory must open although it is missing or damaged.
+    fn take_second_lock(&self) -> io::Result<Option<Lock>> {
+        let Some(Ok(file)) = self.also_locked.map(|path| fs::File::open(self.root.join(path))) else { return Ok(None) };
+        match lock::take(file, &self.root, Access::Exclusive) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
+            taken => Ok(taken.ok()),
+        }
     }
 
     /// Keeps up to this many files open, in place of 128. Others are opened again when they are used.
@@ -262,6 +283,8 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self) -> io::Result<Lock> {
+        // It comes first, so that a holder whose lock file was removed does not find a new one.
+        let second_lock = self.take_second_lock()?;
         // A quota can refuse to truncate even an empty file.
         let file = options(true)
             .truncate(false)
@@ -274,7 +297,7 @@ impl Disk for RealDisk {
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
         let note = Arc::default();
         *locked(&self.claim.note) = Arc::downgrade(&note);
-        Ok(Lock { _guard: Box::new((note, identity, folder, lock)) })
+        Ok(Lock { _guard: Box::new((note, identity, folder, lock, second_lock)) })
     }
 }
 

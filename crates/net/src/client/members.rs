@@ -52,7 +52,7 @@ impl Client {
     }
 
     /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved, with those devices as
-    /// they were before.
+    /// they were before. A revocation lasts: a grant that names a revoked device fails, and changes nothing.
     pub async fn set_role(
         &self,
         space: SpaceId,
@@ -60,6 +60,28 @@ impl Client {
         role: Option<Role>,
     ) -> Result<Members, ClientError> {
         let (members, heads) = self.membership(space, Some(devices)).await?;
+        let is_revoked = |device: &&DeviceId| members.has_named(device) && members.role(device).is_none();
+        let revoked = Vec::from_iter(devices.iter().filter(is_revoked).copied());
+        if role.is_some() && !revoked.is_empty() {
+            return Err(ClientError::Revoked(revoked));
+        }
+        self.edit(space, members, heads, devices, role).await
+    }
+
+    /// A grant by [`Client::set_role`] that also lets revoked devices in again.
+    pub async fn reinstate(&self, space: SpaceId, devices: &[DeviceId], role: Role) -> Result<Members, ClientError> {
+        let (members, heads) = self.membership(space, Some(devices)).await?;
+        self.edit(space, members, heads, devices, Some(role)).await
+    }
+
+    async fn edit(
+        &self,
+        space: SpaceId,
+        members: Members,
+        heads: Heads,
+        devices: &[DeviceId],
+        role: Option<Role>,
+    ) -> Result<Members, ClientError> {
         let root = Root::members(space, self.map().admin);
         let time_ms = clock_ms();
         let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();

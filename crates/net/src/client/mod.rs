@@ -10,9 +10,8 @@ use std::time::Duration;
 use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
 pub use session::Session;
-use tokio::time::Instant;
 
-use crate::{Dialer, Endpoint, LinkError, TcpDialer, Traffic};
+use crate::{Dialer, Endpoint, LinkError, Stopwatch, TcpDialer, Traffic};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -44,6 +43,9 @@ pub enum ClientError {
     /// There is no such space, or this key is not a member of it.
     #[error("the space does not exist, or this key is not a member of it")]
     NoSuchSpace,
+    /// A grant names devices that have been revoked, so it has changed nothing.
+    #[error("{} of the devices have been revoked, which only a reinstatement undoes", .0.len())]
+    Revoked(Vec<DeviceId>),
     /// The request does not fit in a change.
     #[error(transparent)]
     Invalid(#[from] InvalidChange),
@@ -128,14 +130,14 @@ struct Attempts<'a> {
     client: &'a Client,
     space: SpaceId,
     turn: usize,
-    deadline: Instant,
+    without_progress: Stopwatch,
     failures: Vec<(NodeInfo, ClientError)>,
 }
 
 impl<'a> Attempts<'a> {
     fn new(client: &'a Client, space: SpaceId) -> Self {
-        let (turn, deadline) = (rand::random_range(0..OWNERS), Instant::now() + client.patience);
-        Self { client, space, turn, deadline, failures: Vec::new() }
+        let turn = rand::random_range(0..OWNERS);
+        Self { client, space, turn, without_progress: Stopwatch::start(), failures: Vec::new() }
     }
 
     /// The owners in turn. After each round of them comes one other node, which may know a newer map.
@@ -152,7 +154,7 @@ impl<'a> Attempts<'a> {
     }
 
     fn progressed(&mut self) {
-        self.deadline = Instant::now() + self.client.patience;
+        self.without_progress = Stopwatch::start();
     }
 
     /// Returns an error if no other attempt should follow.
@@ -162,7 +164,7 @@ impl<'a> Attempts<'a> {
         }
         self.failures.retain(|(earlier, _)| earlier.index != node.index);
         self.failures.push((node, error));
-        if Instant::now() >= self.deadline {
+        if self.without_progress.elapsed() >= self.client.patience {
             self.failures.sort_by_key(|(node, _)| node.index);
             let line = |(node, error): &(NodeInfo, _)| format!("\n  node {} at {}: {error}", node.index, node.address);
             return Err(ClientError::NoNode(self.failures.iter().map(line).collect()));

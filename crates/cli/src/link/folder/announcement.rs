@@ -20,9 +20,6 @@ use crate::output::note;
 
 /// From the device's folder, since `api/` can be removed and made again.
 const NAME: &str = "api/address";
-/// The first byte of the text.
-pub const TAKES_WRITES: &str = "+";
-const TAKES_READS: &str = "-";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// The host's entry in the folder, which counts until it is dropped.
@@ -80,7 +77,7 @@ impl Entry {
 
 impl Announcement {
     pub fn new(folder: &Path, socket: SocketAddr, salt: &str, own: &Own) -> io::Result<Self> {
-        let text = format!("{:127}\n", format!("{TAKES_WRITES} {socket} {salt}"));
+        let text = format!("{:127}\n", format!("{socket} {salt}"));
         let opened = File::open(folder)?;
         let mut entry = Entry { device_lock: lock_inode(&opened), folder: opened, text: Some(text), file: None };
         if let Err(error) = entry.write() {
@@ -99,15 +96,6 @@ impl Announcement {
         };
         thread::Builder::new().name("instep-address".into()).spawn(watch).ok();
         Ok(Self(entry))
-    }
-
-    /// Has clients keep their new writes for the next host.
-    pub fn end_writes(self) -> Option<Self> {
-        let mut entry = locked(&self.0);
-        entry.text.iter_mut().for_each(|text| text.replace_range(..1, TAKES_READS));
-        let is_told = entry.file.as_ref().is_some_and(|file| file.write_all_at(TAKES_READS.as_bytes(), 0).is_ok());
-        drop(entry);
-        is_told.then_some(self)
     }
 }
 

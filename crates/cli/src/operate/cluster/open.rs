@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS};
-use instep_net::{Client, ClusterFolder, read_cluster, read_key, write_cluster};
+use instep_net::{Client, ClusterFolder, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::admin_client;
@@ -87,7 +87,7 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
 
 /// A survey that shows every closed space, with all that the backups have of it.
 async fn settled(folder: &ClusterFolder, client: &Client, accept_loss: bool) -> Result<Survey> {
-    let deadline = Instant::now() + SETTLING;
+    let waiting = Stopwatch::start();
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;
         let calling = BTreeSet::from_iter(survey.former_nodes().filter(|it| it.is_calling).map(|it| it.index));
@@ -122,7 +122,7 @@ async fn settled(folder: &ClusterFolder, client: &Client, accept_loss: bool) -> 
                 }
                 return Ok(survey);
             }
-            Some(why) if Instant::now() >= deadline => bail!("nothing was opened: {why}"),
+            Some(why) if waiting.elapsed() >= SETTLING => bail!("nothing was opened: {why}"),
             Some(_) => tokio::time::sleep(LOOK_EVERY).await,
         }
     }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use instep_disk::durable;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
-use instep_net::{Client, ClusterFolder, write_key};
+use instep_net::{Client, ClusterFolder, Stopwatch, write_key};
 use instep_node::{AdminReply, AdminRequest, Status, Wait, WaitCause};
 
 use crate::operate::survey::{Depth, Survey, ask, ask_each};
@@ -132,7 +132,7 @@ impl Retirement {
 pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], accept_loss: bool) -> Result<()> {
     let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    let mut went_well_at = Instant::now();
+    let mut went_well_at = Stopwatch::start();
     let mut last_linked = BTreeMap::new();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
@@ -140,15 +140,15 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
         match absent.try_for_each(|node| ensure_spare(&survey, node.index)) {
             Err(error) if went_well_at.elapsed() >= STARTING => return Err(error.context("the change cannot end")),
             Err(_) => {}
-            Ok(()) => went_well_at = Instant::now(),
+            Ok(()) => went_well_at = Stopwatch::start(),
         }
         let statuses = || survey.answers().map(|answer| &answer.status);
         // One that is cut off reports an earlier stage for good, and the others go on without it.
         let mut cut_off = Vec::new();
         for status in statuses().filter(|status| target.node(status.index).is_some()) {
-            let linked_at = last_linked.entry(status.index).or_insert_with(Instant::now);
+            let linked_at = last_linked.entry(status.index).or_insert_with(Stopwatch::start);
             if status.peers.iter().any(|peer| peer.connected) {
-                *linked_at = Instant::now();
+                *linked_at = Stopwatch::start();
             } else if linked_at.elapsed() >= STARTING {
                 cut_off.push(status.index);
             }
@@ -195,7 +195,7 @@ pub async fn watch(client: &Client, target: &ClusterMap, leavers: &[&NodeInfo], 
 
 /// Gives the node time to hear that it has left. It goes by two nodes at the last stage, and the caller has seen those.
 async fn see_off(client: &Client, leaver: &NodeInfo) {
-    let deadline = Instant::now() + PARTING;
+    let waiting = Stopwatch::start();
     while let Some(status) = status_of(client, leaver).await {
         if status.removed {
             if status.damaged_trees > 0 {
@@ -207,7 +207,7 @@ async fn see_off(client: &Client, leaver: &NodeInfo) {
             }
             return;
         }
-        if Instant::now() >= deadline {
+        if waiting.elapsed() >= PARTING {
             return note(format_args!(
                 "warning: node {} has not heard that it has left, and the others have finished without it; keep its folder",
                 leaver.index

@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use instep_api::Code;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey};
-use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster};
+use instep_net::{Client, ClusterFolder, Stopwatch, generate_key, read_cluster, read_key, write_cluster};
 use instep_node::AdminRequest;
 
 use super::proposing::{LOOK_EVERY, Retirement, STARTING, ensure_spare, propose, take_turn, watch};
@@ -94,7 +94,7 @@ struct Command<'a> {
     reshape: Reshape,
     accept_loss: bool,
     /// The map that has been put in the cluster file, and when.
-    announced: Option<(ClusterMap, Instant)>,
+    announced: Option<(ClusterMap, Stopwatch)>,
 }
 
 impl Command<'_> {
@@ -281,7 +281,7 @@ impl Command<'_> {
 
     /// Puts a map in the cluster file, which its new nodes need to start, and says how to start them.
     fn announce(&mut self, survey: &Survey, target: &ClusterMap) -> Result<()> {
-        if self.announced.replace((target.clone(), Instant::now())).is_some_and(|(earlier, _)| earlier == *target) {
+        if self.announced.replace((target.clone(), Stopwatch::start())).is_some_and(|(earlier, _)| earlier == *target) {
             return Ok(());
         }
         // A node that is leaving may still be needed, and on an empty folder it can start only with a map that has it.
@@ -312,11 +312,11 @@ impl Command<'_> {
 
 /// Fails if by this survey, and by those of the next moments, some node cannot do without `leaver`.
 async fn survey_if_spare(client: &Client, leaver: NodeIndex, mut survey: Survey) -> Result<Survey> {
-    let deadline = Instant::now() + STARTING;
+    let waiting = Stopwatch::start();
     loop {
         match ensure_others_answer(&survey, leaver).and_then(|()| ensure_spare(&survey, leaver)) {
             Ok(()) => return Ok(survey),
-            Err(error) if Instant::now() >= deadline => return Err(error),
+            Err(error) if waiting.elapsed() >= STARTING => return Err(error),
             Err(_) => tokio::time::sleep(LOOK_EVERY).await,
         }
         survey = Survey::take(client, Depth::Nodes).await;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
 use instep_model::{NodeIndex, OWNERS};
+use instep_net::Stopwatch;
 use instep_node::{Lack, Status, Transition};
 use serde::Serialize;
 
@@ -86,7 +87,8 @@ struct NodeRow {
 }
 
 pub async fn run(show: Show) -> Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(show.wait.unwrap_or(0).into());
+    let patience = Duration::from_secs(show.wait.unwrap_or(0).into());
+    let waiting = Stopwatch::start();
     let look = async || {
         let files = show.folder.files();
         let (survey, mut accepted) =
@@ -99,7 +101,7 @@ pub async fn run(show: Show) -> Result<()> {
     let (report, listing) = loop {
         // The folder is read afresh, because `cluster up` may still be writing it.
         let report = look().await;
-        if report.as_ref().is_ok_and(|(report, _)| report.is_sound) || Instant::now() >= deadline {
+        if report.as_ref().is_ok_and(|(report, _)| report.is_sound) || waiting.elapsed() >= patience {
             break report?;
         }
         tokio::time::sleep(LOOK_EVERY).await;
