@@ -10,9 +10,14 @@ a write came back if the withdrawal never reached the disk, and a selection, pin
 | Give no answer until the disk works | True, but a call would hang for as long as the folder is gone. |
 | Undo selections and the like too | Narrowing and leaving drop content in their commit, and the undoing could fail to reach the disk as well. |
 | Withdraw nothing, and call every failed fsync "unknown" | Simplest, but apps retry on `storage_full`, and one failed fsync would then always double a write. |
-| **Let the next fsync decide** | Chosen. |
+| Withdraw the writes, and let the next fsync decide whether that is durable | Chosen for 0.8.0. But the write's commit stays in the log until a flush, so [damage to the withdrawal](bugs/failed-write-is-saved.md) brought it back, and a full disk has no room for the flush. |
+| **Withdraw nothing, and let the next fsync decide** | Chosen. |
 
-The next fsync writes everything again, withdrawal included. If it succeeds, writes have failed for good and other calls are done. If it fails too, or the device stops after
-an internal error, the answer is the new error `unconfirmed`. A keyed write can then be repeated safely.
+The next fsync writes everything again. If it succeeds, the calls are done. That was already trusted for settings, and for the withdrawal itself, so there was no reason to fail a write by it.
+It is the answer to the objection against "unknown": one failed fsync doubles nothing, since the app is not asked to repeat anything.
+If it fails too, or the device stops after an internal error, the answer is `unconfirmed`. A keyed write can then be repeated safely.
 
 **Cost.** A failed fsync is answered up to half a second later. Apps have one more error, where they had `io` or `storage_full`. `abort` makes an fsync if a call is waiting.
+A read that must outlast a power cut, beside a log of changed objects, fails for an object with an unconfirmed write until the disk works.
+
+**Gain.** The withdrawal is gone: a commit that could not fail, its exemption from the store's limit, a flush for each failed fsync, and a list of withdrawn changes.

@@ -6,7 +6,7 @@
 
 **Cause.** Four causes. Any failed job failed the waiting writes, a merge too. The withdrawal read the durable mark again, and kept what had become durable meanwhile. It ran as ordinary sync work, so it was skipped or rolled back if a read failed. And closing, or a callback's panic, dropped the waiters without it.
 
-**Fix.** Only an fsync of the commits fails a write, and one reading of the mark decides both ways. The withdrawal is a commit that reads nothing and is exempt from the store's limit. It also takes the write's key, and any place on the refused list. Closing and aborting use it too, and a callback's panic stops the device cleanly.
+**First fix.** Only an fsync of the commits fails a write, and one reading of the mark decides both ways. The withdrawal is a commit that reads nothing and is exempt from the store's limit. It also takes the write's key, and any place on the refused list. Closing and aborting use it too, and a callback's panic stops the device cleanly.
 
 **What that left.** The write came back if the disk took no write after its fsync, or if both copies of the withdrawal were damaged.
 For the first, "failed" was the wrong answer, and is now given only once the withdrawal is durable: see [the decision](../unconfirmed-calls.md).
@@ -14,7 +14,7 @@ For the second, the withdrawal is fsynced in both copies and asks for a flush, w
 
 **Cost.** One flush for each failed fsync that had writes waiting. On a full disk it waits for room. It used to be left out there for good.
 
-**Open.** Until that flush, damage to both copies of the withdrawal can still bring the write back. A restart on a full disk forgets that the flush is owed.
+**What was still left.** Until that flush, damage to both copies of the withdrawal could still bring the write back. A restart on a full disk forgot that the flush is owed.
 
 | attempt | outcome |
 |---|---|
@@ -23,4 +23,6 @@ For the second, the withdrawal is fsynced in both copies and asks for a flush, w
 | Blank the write in the log before the next fsync | Not built. A flush or an fsync that is under way has the old bytes, and two versions of a record that are written at once make a torn one that counts as durable. |
 | Keep more copies of the withdrawal | It would only take more damage. |
 
-**Test.** `outcomes::a_flush_that_fails…`, `a_failed_write_is_gone…` and `a_write_that_failed…` in `crates/replica`, of which `…while_the_disk_stays_full` is expected to fail; `driver::commits::tests` and `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.
+**Fix.** Nothing is withdrawn. A write whose fsync has failed is never called failed: the next fsync makes it durable, or it is `unconfirmed`. [The decision](../unconfirmed-calls.md) has the reasons.
+
+**Test.** `outcomes::a_write_whose_fsync_fails_stays…` and `a_flush_that_fails…` in `crates/replica`; `driver::commits::tests` and `lifecycle::exactly_the_writes_that_succeed…` in `crates/device`.

@@ -63,7 +63,7 @@ impl Space {
     /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
     /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
     pub fn leave(&self) -> Result<()> {
-        let freed = self.driver.commit(Effect::Setting, |core, now| {
+        let freed = self.driver.commit(Effect::Change, |core, now| {
             let commit = core.replica.leave(self.id, now)?;
             core.waiters.forget_space(self.id);
             Ok((commit, core.waiters.begin(Topic::Left(self.id))))
@@ -173,7 +173,7 @@ impl Space {
         self.driver.update(|core, now| {
             let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
-            core.when_durable(commit, Effect::Write, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
+            core.when_durable(commit, Effect::Change, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
             Ok(written.remove(0))
         })
     }

@@ -218,14 +218,12 @@ impl Core {
     }
 
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
-    /// If an fsync has failed, it gives the last durable commit. The writes after that have to be withdrawn at once.
-    pub fn collect_store_jobs(&mut self) -> Option<Commit> {
+    pub fn collect_store_jobs(&mut self) {
         self.store.put_off_merges(!self.clock.due(self.catching_up_until));
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
         }
         let (sync_error, any_error) = (self.store.take_sync_error(), self.store.take_job_error());
-        // Other threads move this on. One reading decides both which writes have succeeded and which have failed.
         let synced = self.store.synced();
         if synced > self.durability.told {
             self.durability.told = synced;
@@ -238,16 +236,16 @@ impl Core {
         }
         any_error.iter().for_each(|error| tracing::warn!(%error, "the store's background work failed"));
         if synced == self.store.committed() {
-            return None;
+            return;
         }
         let is_full = |error: &instep_store::Error| matches!(error, instep_store::Error::Full);
         if sync_error.iter().chain(&any_error).any(is_full) {
             self.room.note_refusal(self.clock.now);
         }
-        let (full, reason) = sync_error.map(|error| (is_full(&error), error.to_string()))?;
+        let Some(error) = sync_error else { return };
+        let (full, reason) = (is_full(&error), error.to_string());
         self.tell(Event::StorageFailed { full, reason: reason.clone() });
         self.durability.failure = Some(Failure { full, reason, retry_at: self.clock.now + STORAGE_PAUSE });
-        Some(Commit(synced))
     }
 
     fn unsynced_bytes(&self) -> u64 {

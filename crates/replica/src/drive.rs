@@ -151,7 +151,7 @@ impl Replica {
     pub fn tick(&mut self, now: Now) {
         let was_stirred = self.stirred;
         self.stir(now);
-        self.collect_store_jobs();
+        self.core.collect_store_jobs();
         let wake_at = self.core.clock.wake_at.take();
         self.heal();
         if self.core.clock.wake_at.is_some() {
@@ -183,12 +183,6 @@ impl Replica {
             self.take_turns();
         }
         self.core.outputs.pop_front()
-    }
-
-    fn collect_store_jobs(&mut self) {
-        if let Some(durable) = self.core.collect_store_jobs() {
-            self.withdraw_after(durable);
-        }
     }
 
     /// How much waits to be applied, in all spaces.
@@ -299,7 +293,7 @@ impl Replica {
         self.upload();
         self.renew_credit();
         self.core.tend_links();
-        self.collect_store_jobs();
+        self.core.collect_store_jobs();
         self.core.start_sync();
         let clock = &mut self.core.clock;
         self.core.room.next_look().into_iter().for_each(|at| clock.wake(at));

@@ -49,9 +49,8 @@ pub struct SyncToken(pub u64);
 pub enum Event {
     /// Every commit up to this one is fsynced.
     Durable(Commit),
-    /// An fsync failed. Every write that was not yet durable is withdrawn, and none is taken until the disk works again.
-    /// Other commits stay, and the replica keeps trying. A crash can undo the withdrawal until
-    /// [`Replica::last_commit`](crate::Replica::last_commit) is durable.
+    /// An fsync failed. The commits that were not yet durable stay, and the replica keeps trying. Until that succeeds, no
+    /// write is taken, and a crash may take any of those commits.
     StorageFailed {
         /// Whether the cause is a full disk.
         full: bool,

@@ -48,7 +48,7 @@ pub(crate) enum Table {
     DiscardedApart = b'e',
     /// The ids of a change that the cluster has lost and of a refused one that follows it, and no value.
     LostParents = b'z',
-    /// A tree id and a hash; the key of that large payload, whose change was discarded or withdrawn, until it is removed.
+    /// A tree id and a hash; the key of that large payload, whose change was discarded, until it is removed.
     Dropped = b'g',
     /// A type's name, a zero byte and an application's key; what was created with that key.
     /// Or a zero byte, a nonce's tag and a type's name; the own object that has come back with that tag.

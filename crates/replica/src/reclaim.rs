@@ -32,7 +32,7 @@ struct Running {
 #[derive(Debug, Default)]
 pub(crate) struct Reclaim {
     due: BTreeSet<TypeName>,
-    /// The payloads of changes that were withdrawn or discarded.
+    /// The payloads of changes that were discarded.
     payloads: Vec<PayloadKey>,
     /// The commit that must be durable first, or a crash could bring back content without its payloads.
     after: Option<u64>,

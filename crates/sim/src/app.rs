@@ -370,15 +370,8 @@ impl World {
                 }
             }
             Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
-            Event::StorageFailed { .. } => {
-                // Writes that were not yet durable have failed. A crash may still bring them back.
-                self.apps
-                    .iter_mut()
-                    .filter(|(tablet, _)| tablet.host == host)
-                    .for_each(|(_, app)| app.unsynced.clear());
-            }
             Event::Refused { change, .. } => self.note_refused(change),
-            Event::Changed { .. } | Event::Progress { .. } | Event::Left { .. } => {}
+            Event::StorageFailed { .. } | Event::Changed { .. } | Event::Progress { .. } | Event::Left { .. } => {}
         }
     }
 

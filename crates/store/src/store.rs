@@ -157,11 +157,6 @@ impl<S: Side> StoreOf<S> {
         self.index.take_sync_error()
     }
 
-    /// Has the next commit taken however far the jobs are behind. [`Self::commit`] of metadata then needs no disk.
-    pub fn allow_overflow(&mut self) {
-        self.index.allow_overflow();
-    }
-
     /// Promises that writers pause while [`Self::is_overflowing`]. Otherwise their commits fail then, as on a full disk.
     pub fn trust_writers_to_wait(&mut self) {
         self.index.trust_writers_to_wait();

@@ -1,8 +1,8 @@
 //! The calls that wait for an fsync, and what each is told if that fails.
 //!
-//! A failed fsync may have stored all, some or nothing, so it decides no call. The next one writes everything again, with
-//! the withdrawal of the writes. If that succeeds, the writes have failed for good, and all else is done. If it fails too,
-//! nobody can know what the next opening finds, and the calls are told so.
+//! A failed fsync may have stored all, some or nothing, so no call can be said to have failed by it. The next one writes
+//! everything again. If that succeeds, the calls are done. If it fails too, nobody can know what the next opening finds,
+//! and the calls are told so.
 
 use std::{collections::VecDeque, io};
 
@@ -18,10 +18,8 @@ pub(super) type Ended = (OnDurable, Result<()>);
 /// What a call has done in its commit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Effect {
-    /// It has made changes, which a failed fsync has withdrawn.
-    Write,
-    /// It has changed what the device keeps. That stays after a failed fsync.
-    Setting,
+    /// It has written, or changed what the device keeps. That stays after a failed fsync.
+    Change,
     /// It only waits for the commits of others.
     Nothing,
 }
@@ -47,7 +45,7 @@ impl Setback {
 struct Call {
     commit: Commit,
     effect: Effect,
-    setback: Option<Setback>,
+    has_met_setback: bool,
     then: OnDurable,
 }
 
@@ -55,7 +53,7 @@ impl Call {
     fn give_up(self, setback: &Setback) -> Ended {
         let error = match self.effect {
             Effect::Nothing => setback.error(),
-            Effect::Write | Effect::Setting => Error::Unconfirmed(format!(
+            Effect::Change => Error::Unconfirmed(format!(
                 "the disk has not confirmed this, so it may or may not have been done: {}",
                 setback.error()
             )),
@@ -74,26 +72,22 @@ impl Commits {
     }
 
     pub fn add(&mut self, commit: Commit, effect: Effect, then: OnDurable) {
-        self.0.push_back(Call { commit, effect, setback: None, then });
+        self.0.push_back(Call { commit, effect, has_met_setback: false, then });
     }
 
     pub fn note_durable(&mut self, durable: Commit) -> Vec<Ended> {
-        let end = |Call { effect, setback, then, .. }| {
-            (then, setback.filter(|_| effect == Effect::Write).map_or(Ok(()), |setback| Err(setback.error())))
-        };
-        std::iter::from_fn(|| self.0.pop_front_if(|call| call.commit <= durable)).map(end).collect()
+        let ended = std::iter::from_fn(|| self.0.pop_front_if(|call| call.commit <= durable));
+        ended.map(|call| (call.then, Ok(()))).collect()
     }
 
-    /// Takes in that all writes which are not durable have been withdrawn, in commits up to `withdrawal`.
-    pub fn note_setback(&mut self, setback: &Setback, withdrawal: Commit) -> Vec<Ended> {
+    /// Takes in that an fsync has failed.
+    pub fn note_setback(&mut self, setback: &Setback) -> Vec<Ended> {
         let mut ended = Vec::new();
-        for mut call in std::mem::take(&mut self.0) {
-            // Closing has an fsync of its own to come.
-            if call.effect == Effect::Nothing || call.setback.is_some() && !matches!(setback, Setback::Closed) {
+        for call in std::mem::take(&mut self.0) {
+            if call.effect == Effect::Nothing || call.has_met_setback {
                 ended.push(call.give_up(setback));
             } else {
-                call.setback.get_or_insert_with(|| setback.clone());
-                self.0.push_back(Call { commit: withdrawal, ..call });
+                self.0.push_back(Call { has_met_setback: true, ..call });
             }
         }
         ended

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 
 use super::{
     Waiters,
-    commits::{Effect, OnDurable, Setback},
+    commits::{Effect, OnDurable},
     is_fsync,
     jobs::Jobs,
     links::{Input, Links},
@@ -122,12 +122,9 @@ impl Core {
         }
     }
 
-    /// Tells the calls that are durable so, and withdraws the other writes, which then fail as closed.
+    /// Gives the calls that wait for an fsync a last one. If that fails, they end as unconfirmed.
     pub(super) fn decide_writes(&mut self) {
-        let durable = self.replica.withdraw_unconfirmed();
-        self.tell_durable(durable);
-        self.waiters.note_setback(Setback::Closed, &self.replica);
-        // Without this fsync, a power cut could bring back what has just been withdrawn.
+        self.tell_durable(self.replica.durable());
         if self.waiters.awaits_commits() && self.replica.flush().is_ok() {
             self.tell_durable(self.replica.durable());
         }

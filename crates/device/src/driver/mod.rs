@@ -229,8 +229,7 @@ impl Driver {
         if self.read(|replica| replica.unconfirmed_write(space, &objects))?.is_none() {
             return Ok(found);
         }
-        // If the fsync fails, the write has been withdrawn.
-        self.make_durable().map(|()| found).or_else(|_| read())
+        self.make_durable().map(|()| found)
     }
 
     /// [`Driver::read`], unless that would have to wait.
@@ -262,12 +261,12 @@ impl Driver {
 
     /// Changes what the device keeps, and waits until that is durable.
     pub(crate) fn set(&self, change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>) -> Result<()> {
-        self.commit(Effect::Setting, |core, now| Ok((change(&mut core.replica, now)?, ())))
+        self.commit(Effect::Change, |core, now| Ok((change(&mut core.replica, now)?, ())))
     }
 
     /// Makes a write, and waits until it is durable.
     pub(crate) fn write<T>(&self, write: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
-        self.commit(Effect::Write, |core, now| write(&mut core.replica, now))
+        self.commit(Effect::Change, |core, now| write(&mut core.replica, now))
     }
 
     /// Waits until all commits so far are durable.

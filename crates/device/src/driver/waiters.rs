@@ -93,11 +93,6 @@ impl Waiters {
         self.signal.call_back(|| then(outcome));
     }
 
-    /// Takes in that the `replica` has withdrawn the writes that are not durable.
-    pub(super) fn note_setback(&mut self, setback: Setback, replica: &Replica) {
-        self.commits.note_setback(&setback, replica.last_commit()).into_iter().for_each(|ended| self.end_commit(ended));
-    }
-
     pub(crate) fn begin(&mut self, topic: Topic) -> Wait {
         let (tell, outcome) = mpsc::sync_channel(1);
         self.waits_begun += 1;
@@ -117,7 +112,10 @@ impl Waiters {
             }
             Told::StorageFailed { full, reason } => {
                 tracing::warn!(reason, "the device cannot write to its disk");
-                self.note_setback(if full { Setback::Full } else { Setback::Disk(reason) }, replica);
+                let setback = if full { Setback::Full } else { Setback::Disk(reason) };
+                for ended in self.commits.note_setback(&setback) {
+                    self.end_commit(ended);
+                }
             }
             Told::Changed { space, ty, objects } => {
                 let topics: Vec<_> = self.awaited_objects().filter(|object| objects.contains(object)).collect();

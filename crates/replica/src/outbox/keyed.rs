@@ -143,9 +143,6 @@ impl Space {
                     Some(long) => self.finish_write_with(core, long, edits, time_ms, keep_key)?,
                     None => self.write_with(core, edits, time_ms, Binder::default(), keep_key)?,
                 };
-                if let Some(write) = self.unconfirmed.last_mut() {
-                    write.key = Some(name);
-                }
                 if !existing.is_empty() {
                     for tree in existing {
                         self.outbox.upset(tree);

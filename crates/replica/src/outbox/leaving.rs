@@ -1,4 +1,4 @@
-//! The one way out of the outbox, for a change that is saved, refused or withdrawn, and what that does to its batch.
+//! The one way out of the outbox, for a change that is saved or refused, and what that does to its batch.
 
 use super::Seq;
 use crate::{Result, core::Core, space::Space};

@@ -17,7 +17,7 @@ mod retry;
 mod settle;
 mod sign;
 mod turning_up;
-mod withdraw;
+mod unconfirmed;
 mod write;
 
 use std::{
@@ -44,7 +44,7 @@ pub(crate) use orphans::Descent;
 pub(crate) use refused::{Reason, RefusedList};
 pub use retry::Retry;
 pub(crate) use sign::{Guess, Signed};
-pub(crate) use withdraw::Unconfirmed;
+pub(crate) use unconfirmed::Unconfirmed;
 pub use write::{Edit, Target, Written};
 
 use crate::{

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
-    ops::{Bound, Range},
+    ops::Bound,
 };
 
 use instep_model::{ChangeId, DeviceId, Heads, SpaceId, TreeId, parents_first};
@@ -148,8 +148,6 @@ pub(crate) struct RefusedList {
     unchecked: BTreeSet<(TreeId, ChangeId)>,
     /// How many of the changes have each large payload.
     pub payloads: BTreeMap<PayloadKey, usize>,
-    /// Writes taken back after a failed fsync. The application never had them confirmed, so a restart may forget them.
-    pub withdrawn: BTreeSet<ChangeId>,
     /// The changes that wait for a lost parent, and their parents.
     orphans: BTreeMap<(TreeId, ChangeId), Heads>,
     lost_parents: BTreeSet<ChangeId>,
@@ -422,19 +420,6 @@ impl Space {
             let record = RefusedList::read(&core.store, self.id, id)?;
             RefusedList::store(&mut core.store, self.id, &record, ruling, Place::alone(place.seq))?;
             self.refused.add(self.id, &record, ruling, Place::alone(place.seq));
-        }
-        Ok(())
-    }
-
-    /// Takes the changes with these numbers off the list, as if they had never been written.
-    pub(super) fn withdraw_refused(&mut self, core: &mut Core, seqs: &Range<Seq>) -> Result<()> {
-        let places = self.refused.order.range((seqs.start, ChangeId([0; 32]))..(seqs.end, ChangeId([0; 32])));
-        for id in Vec::from_iter(places.map(|(_, id)| *id)) {
-            Table::Refused.remove(&mut core.store, self.id, &id.0)?;
-            let large = self.refused.forget(&id).and_then(|it| it.large);
-            self.reclaim.note_payload(large.as_deref());
-            store_dropped_payload(&mut core.store, large.as_deref())?;
-            self.refused.withdrawn.insert(id);
         }
         Ok(())
     }

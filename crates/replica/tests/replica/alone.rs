@@ -341,18 +341,19 @@ fn a_long_write_that_is_dropped_leaves_no_record_or_payload() {
 }
 
 #[test]
-fn a_long_write_whose_fsync_fails_is_withdrawn_without_the_writes_made_meanwhile() {
+fn a_long_write_whose_fsync_fails_is_made_durable_whole_by_the_next() {
     let mut alone = Alone::new(10);
     let write = alone.begin(200).unwrap();
     let kept = alone.write_patch(note(), json!({})).unwrap();
     alone.run();
     alone.finish(write).unwrap();
+    let objects = alone.objects();
+    assert!(objects > 200);
     alone.disk.fail_syncs(1);
     assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
     alone.run();
-    let mut alone = alone.lose_power();
-    assert!(alone.objects() == 1 && alone.replica.entry(SPACE, kept.object).is_ok());
-    assert_eq!(alone.stored(b"w"), 0, "a receipt goes with the last of its records");
+    let alone = alone.lose_power();
+    assert!(alone.objects() == objects && alone.replica.entry(SPACE, kept.object).is_ok());
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn a_keyed_write_that_is_repeated_after_a_power_cut_makes_one_object() {
 }
 
 #[test]
-fn the_key_of_a_write_whose_fsync_failed_is_free_again() {
+fn the_repeat_of_a_write_whose_fsync_failed_is_that_write() {
     for restarts in [false, true] {
         let mut alone = Alone::new(5);
         alone.disk.fail_syncs(1);
@@ -44,7 +44,7 @@ fn the_key_of_a_write_whose_fsync_failed_is_free_again() {
         let mut alone = if restarts { alone.lose_power() } else { alone };
         assert!(alone.replica.entry(SPACE, failed.object).is_err());
         let made = create(&mut alone).unwrap();
-        assert!(made.object == failed.object && alone.replica.entry(SPACE, made.object).is_ok());
+        assert!(made == failed && alone.replica.entry(SPACE, made.object).is_ok());
     }
 }
 

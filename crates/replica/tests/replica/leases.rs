@@ -172,22 +172,22 @@ fn the_payloads_of_a_write_that_a_power_cut_cuts_off_go_at_the_next_opening() {
 
 #[test]
 fn a_crash_at_any_point_after_a_commit_leaves_no_payload_without_its_change() {
-    for (seed, is_withdrawn) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for (seed, fails_fsync) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut alone = Alone::new(seed);
         alone.write(alone.file(Target::Create(ty("photo")))).unwrap();
-        alone.disk.fail_syncs(is_withdrawn.into());
-        alone.disk.crash_after(if is_withdrawn { seed } else { 0 });
+        alone.disk.fail_syncs(fails_fsync.into());
+        alone.disk.crash_after(if fails_fsync { seed } else { 0 });
         (0..3).for_each(|_| drop(alone.run()));
         // Dropping it would tidy up, as no crash does.
         std::mem::forget(alone.replica);
-        if is_withdrawn {
+        if fails_fsync {
             alone.disk.kill()
         } else {
             alone.disk.power_loss()
         }
         let mut alone = Alone::on(alone.disk);
         alone.run();
-        assert_eq!(alone.payload_files(), alone.objects(), "seed {seed}, withdrawn: {is_withdrawn}");
+        assert_eq!(alone.payload_files(), alone.objects(), "seed {seed}, a failed fsync: {fails_fsync}");
     }
 }
 

@@ -1,15 +1,10 @@
-//! A write has one outcome. One that is told to have failed is gone, and only its own fsync can fail it.
+//! A write has one outcome. A failed fsync takes none back, and only its own fsync can leave it unconfirmed.
 
-use std::mem::take;
-
-use instep_disk::{Job, SimDisk};
-use instep_replica::{Commit, Event, FSYNC_JOB, Now, Output, Replica};
+use instep_disk::Job;
+use instep_replica::{Commit, Event, Now, Output, Replica};
 use serde_json::json;
 
-use crate::{
-    alone::{Alone, SPACE, after, config, note},
-    damaged_batches::{commit_bodies, flip_both},
-};
+use crate::alone::{Alone, SPACE, after, config, note};
 
 impl Alone {
     /// A device that flushes after nearly every write.
@@ -80,87 +75,31 @@ fn a_flush_that_fails_fails_no_write() {
     assert!(!has_failed(&alone.run()) && alone.replica.durable() >= commit);
 }
 
-#[test]
-fn a_failed_write_is_gone_even_if_nothing_can_be_read_as_it_fails_and_the_process_is_then_killed() {
-    for is_killed in [false, true] {
-        let mut alone = Alone::flushing(1);
-        let kept = alone.write_patch(note(), json!({"a": 1})).unwrap();
-        alone.replica.first_changed_cursor(SPACE, alone.now).unwrap();
-        alone.until_flush().run();
-        alone.run();
-        let before = alone.objects();
-        alone
-            .write(vec![alone.patch(note(), json!({})), alone.patch(after(kept.object, &[]), json!({"a": 2}))])
-            .unwrap();
-        alone.disk.fail_syncs(1);
-        let mut jobs = alone.turn().0;
-        jobs.extract_if(.., |job| job.label() == FSYNC_JOB).for_each(Job::run);
-        alone.disk.files().iter().for_each(|(path, len)| alone.disk.fail_reads(path, 0..*len));
-        let (more, events) = alone.turn();
-        assert!(has_failed(&events));
-        alone.disk.end_read_faults();
-        let mut alone = if is_killed {
-            drop((take(&mut jobs), more));
-            alone.be_killed()
-        } else {
-            jobs.into_iter().chain(more).for_each(Job::run);
-            alone
-        };
-        (0..20).for_each(|_| drop(alone.run()));
-        assert_eq!(alone.objects(), before);
-        assert_eq!(alone.replica.object(SPACE, kept.object).unwrap().value, json!({"a": 1}));
-    }
-}
-
-/// Has a write fail, does what comes `meanwhile`, and then damages each commit in turn in both copies.
-fn fail_and_damage(mut alone: Alone, meanwhile: impl FnOnce(&SimDisk)) {
-    let failed = alone.write_patch(note(), json!({})).unwrap();
-    alone.disk.fail_syncs(1);
-    assert!(has_failed(&alone.run()));
-    alone.run();
-    meanwhile(&alone.disk);
-    (0..20).for_each(|_| drop(alone.run()));
-    // Damage before a durable write cannot pass for a torn one.
-    alone.write_text(10).unwrap();
-    assert!(!has_failed(&alone.run()));
-    let is_back = |disk| {
-        let unsaved = Alone::on(disk).replica.unsaved(SPACE, None, 999).unwrap().items;
-        unsaved.iter().any(|it| it.id == failed.change)
-    };
-    assert!(!is_back(alone.disk.snapshot()));
-    let (path, bodies) = commit_bodies(&alone.disk);
-    for body in bodies {
-        let disk = alone.disk.snapshot();
-        flip_both(&disk, &path, body);
-        assert!(!is_back(disk), "the withdrawn write is back");
-    }
-}
-
-#[test]
-fn a_failed_write_is_gone_even_if_its_withdrawal_is_damaged_in_both_copies() {
-    fail_and_damage(Alone::new(1), |_| ());
-}
-
 /// Its disk has room for small writes, and none for a flush.
 fn on_a_full_disk() -> Alone {
     let mut alone = Alone::new(1);
-    (0..40).for_each(|_| _ = alone.write_text(16_000).unwrap());
+    for _ in 0..40 {
+        alone.write_text(16_000).unwrap();
+    }
     alone.run();
     alone.disk.set_capacity(Some(alone.disk.used_bytes()));
     alone.run();
     alone
 }
 
+/// A write that was taken back could return, if the commit that removes it were damaged.
 #[test]
-fn a_write_that_failed_on_a_full_disk_is_safe_from_such_damage_once_there_is_room() {
-    fail_and_damage(on_a_full_disk(), |disk| disk.set_capacity(None));
-}
-
-/// An open bug: see journal/bugs/failed-write-is-saved.md.
-#[test]
-#[should_panic(expected = "the withdrawn write is back")]
-fn a_write_that_failed_is_safe_from_such_damage_while_the_disk_stays_full() {
-    fail_and_damage(on_a_full_disk(), |_| ());
+fn a_write_whose_fsync_fails_stays_and_is_durable_once_the_next_succeeds() {
+    for mut alone in [Alone::new(1), on_a_full_disk()] {
+        let before = alone.objects();
+        let commit = alone.write_text(10).unwrap();
+        alone.disk.fail_syncs(1);
+        assert!(has_failed(&alone.run()));
+        assert_eq!(alone.objects(), before + 1);
+        alone.run();
+        assert!(alone.replica.durable() >= commit);
+        assert_eq!(alone.lose_power().objects(), before + 1);
+    }
 }
 
 #[test]

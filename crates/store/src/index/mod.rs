@@ -129,7 +129,6 @@ pub enum Reach {
 struct Uncommitted {
     must_settle: bool,
     must_flush: bool,
-    may_overflow: bool,
     cleanup: Vec<Cleanup>,
 }
 
@@ -351,10 +350,6 @@ impl Index {
         self.flush_next();
     }
 
-    pub fn allow_overflow(&mut self) {
-        self.uncommitted.may_overflow = true;
-    }
-
     /// Makes the next commit start a flush, or the first one that can.
     pub fn flush_next(&mut self) {
         self.settle_next();
@@ -392,10 +387,8 @@ impl Index {
 
     fn try_commit(&mut self, reach: Reach) -> Result<()> {
         self.uncommitted.must_settle |= self.is_flush_owed();
-        if self.has_writes() && !self.uncommitted.may_overflow {
-            self.check_overflow()?;
-        }
         if self.has_writes() {
+            self.check_overflow()?;
             self.folder.reach(Upgrade::Begun)?;
         }
         self.write_content()?;

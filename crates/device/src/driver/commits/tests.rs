@@ -53,10 +53,10 @@ fn answer((call, is_made): Call, harm: impl Fn(&SimDisk), crash: fn(&SimDisk)) -
 }
 
 #[test]
-fn after_one_failed_fsync_a_write_has_failed_for_good_and_a_setting_is_made() {
+fn after_one_failed_fsync_the_next_makes_the_call_durable() {
     for crash in [SimDisk::kill, SimDisk::power_loss, SimDisk::lose_unsynced] {
         let answers = [WRITE, SELECT, LEAVE].map(|call| answer(call, |disk| disk.fail_syncs(1), crash));
-        assert_eq!(answers, ["io", "done", "done"]);
+        assert_eq!(answers, ["done"; 3]);
     }
 }
 

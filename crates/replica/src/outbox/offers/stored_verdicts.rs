@@ -11,7 +11,7 @@ use instep_wire::Now;
 
 use super::Seq;
 use crate::{
-    Error, Event, Refusal, Replica, Result, SaveState, State,
+    Error, Event, Replica, Result, SaveState, State,
     core::Core,
     meta::{self, Table},
     outbox::{Discard, Outbox},
@@ -136,9 +136,6 @@ impl Replica {
             Some(rejection) => SaveState::Refused(rejection.refusal(&core.store)),
             None if space.outbox.find(&change).is_some() || core.lately_saved.object_of(space.id, change).is_some() => {
                 SaveState::Saved
-            }
-            None if space.refused.withdrawn.contains(&change) => {
-                SaveState::Refused(Refusal { reason: "the disk failed to store it".into(), in_doubt: false })
             }
             None => match Discard::read(&core.store, space.id, change)? {
                 Some(discard) => SaveState::Refused(discard.refusal()),
