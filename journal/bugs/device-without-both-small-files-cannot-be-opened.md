@@ -18,6 +18,11 @@ The usual opening does the rest, so failed and discarded writes stay so.
 
 **Cost.** About 85 bytes in the first commit after each opening, and in each flush. If a crash had cut a flush short too, the repair may have the heads fetched again.
 
-**Left.** A folder of 0.7.0 has no note until its first commit under 0.8.0, which any write, or anything received, makes. `format::so_does_a_device_of_an_earlier_release…` in `crates/store` is expected to fail.
+**Folders without a note.** One of 0.7.0 has none until its first commit under a later release. For those, the first row above was built after all, once a write could be listed as [in doubt](../refusals-in-doubt.md).
+That answers the unsigned marks: nothing is offered until the app retries it. The second reader took 100 lines, since blocks and commits tell their own lengths and the usual parsers do the rest.
+Searching the files for signatures would have been shorter, but an edit's record does not name its space, and keys are stored without the start that they share.
+
+The new store takes the place of the old one, so the records wait in a file of their own meanwhile, and the device does not open while that exists.
 
 **Tests.** In `crates/store`: `spares::a_repair_gets_over…`, `a_repair_of_the_small_files…` and `small_files_that_are_harmed…`; `crash::a_repair_finds_the_small_files_again…`; `format::one_commit_lets…`.
+`format::without_one_its_metadata_is_still_read…` there, and `damaged_batches::a_repair_lists_the_writes_of_an_earlier_release…` in `crates/replica`.

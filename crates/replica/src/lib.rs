@@ -22,6 +22,7 @@ mod meta;
 mod outbox;
 mod problem;
 mod read;
+mod rebuild;
 mod reclaim;
 mod replay;
 mod replica;

@@ -44,7 +44,7 @@ pub(crate) enum Table {
     Refused = b'r',
     /// The id of a refused change that the application has discarded; its number.
     Discarded = b'd',
-    /// The id of such a change, and no value. It is known not to have begun the batch of 0.7.0 that follows it.
+    /// Only 0.8.0 wrote these, and nothing reads them: the id of such a change, and no value.
     DiscardedApart = b'e',
     /// The ids of a change that the cluster has lost and of a refused one that follows it, and no value.
     LostParents = b'z',

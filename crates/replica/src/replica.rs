@@ -46,6 +46,7 @@ impl Replica {
     pub fn open(disk: Arc<dyn Disk>, mut config: Config, seed: u64, now: Now) -> Result<Self> {
         // No node can be told of a longer one, and sums with it must not overflow.
         config.beat = config.beat.min(Duration::from_millis(u32::MAX.into()));
+        crate::rebuild::check_finished(&*disk)?;
         let mut rng = StdRng::seed_from_u64(seed);
         let mut store_config = instep_store::Config::device(rng.random());
         let usual = store_config.overlay_bytes.min(DiskRoom::most_overlay_bytes(disk.room()));

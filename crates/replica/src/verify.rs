@@ -27,13 +27,19 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report> {
     // A device waits for an unreadable sector of an unsaved payload. This is what gives it up.
     let disk = ForgivingDisk::shared(disk);
     let files = Files::open(disk.clone())?;
-    drop(lock);
+    let rebuilt = crate::rebuild::rebuild_if_needed(&disk, lock)?;
     let mut check_payload = |space: SpaceId, ty: &TypeName, change: &Change| {
         let Payload::Large { len, hash } = change.payload else { return None };
         let error = files.verify(&PayloadKey { space, ty: ty.clone(), tree: change.tree(), hash, len }).err()?;
         Some(format!("the payload of change {} cannot be read: {error}", change.id()))
     };
     let mut report = instep_store::verify(disk.clone(), &mut check_payload)?;
+    if let Some(listed) = rebuilt {
+        report.add(format!(
+            "the store's format or checkpoint is lost; a repair makes a new store, whose refused lists have the {listed} \
+             local changes that can be read"
+        ));
+    }
 
     let store = Store::open(disk, instep_store::Config::device(0))?;
     for table in [Table::Outbox, Table::Refused] {

@@ -12,6 +12,8 @@ use crate::{
 
 /// The file without which the folder holds no store.
 pub const FORMAT_PATH: &str = "store/format";
+/// The folder that has all of a store.
+pub const STORE_DIR: &str = "store";
 pub const MAGIC: u64 = u64::from_le_bytes(*b"instep\0\0");
 const VERSION: u64 = 6;
 /// A history of this many changes is long, and a tree with more than this many heads is crowded.

@@ -42,12 +42,12 @@ pub use copy::{Baseline, Build, Built, Export, Import, Installed, Mark, Pace, Re
 pub use deletions::Listed;
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
-pub use folder::{Config, FORMAT_PATH, Layout};
+pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{
     Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange,
-    Summary, TreesAhead,
+    Summary, TreesAhead, read_unchecked_meta,
 };
 pub use lacking::{Lacking, Stretch};
 pub use node_log::{DurableLog, NodeLog, Store, WARMED_TREES};

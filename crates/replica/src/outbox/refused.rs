@@ -12,9 +12,9 @@ use std::{
 use instep_model::{ChangeId, DeviceId, Heads, SpaceId, TreeId, parents_first};
 use instep_rules::OpenOffers;
 use instep_store::device::Store;
-use instep_wire::{PayloadKey, Record, limits::BATCH_CHANGES};
+use instep_wire::{PayloadKey, Record};
 
-use super::{Discard, Lane, Outbox, Seq, decode_record, refusing::Doomed};
+use super::{Discard, Lane, Marks, Outbox, Seq, decode_record, read_record, refusing::Doomed};
 use crate::{
     Commit, Error, Event, Refusal, Refused, Result,
     core::Core,
@@ -128,12 +128,12 @@ pub(crate) struct Place {
     /// The last number of its batch.
     pub(super) last: Seq,
     /// How many changes that had when it was written. With 0, nobody knows.
-    pub(super) changes: Option<u32>,
+    pub(super) changes: u32,
 }
 
 impl Place {
     pub(super) fn alone(seq: Seq) -> Self {
-        Self { seq, last: seq, changes: Some(1) }
+        Self { seq, last: seq, changes: 1 }
     }
 }
 
@@ -183,28 +183,22 @@ impl RefusedList {
             let (seq, (ruling, record)) = (outbox.take_seq(Lane::Lost), &unnumbered[at]);
             list.add(space, record, *ruling, Place::alone(seq));
         }
-        list.doubt_earlier_discards(store, space)?;
         Ok(list)
     }
 
-    /// 0.7.0 stored neither a batch's length nor where it began. So a change that it discarded just before a batch may have
-    /// been that batch's first, unless it ended another.
-    fn doubt_earlier_discards(&mut self, store: &Store, space: SpaceId) -> Result<()> {
-        for entry in Table::Discarded.scan(store, space) {
-            let (name, value) = entry?;
-            let Some(Discard { seq, .. }) = Discard::decode(&value) else { continue };
-            let Some(next) = self.unsized_after(seq).filter(|_| self.members(seq).next().is_none()) else { continue };
-            if undamaged(store.meta(&Table::DiscardedApart.key(space, &name)))?.flatten().is_none() {
-                self.changes.entry(next).and_modify(|it| it.place.changes = Some(0));
-            }
+    /// Lists all of a stored outbox as in doubt, batch by batch. What is left of unfinished writes stays.
+    pub fn take_over_outbox(store: &mut Store, space: SpaceId) -> Result<()> {
+        let mut marks = Marks::load(store, space, &Marks::default())?;
+        let outbox = Outbox::load(store, (space, DeviceId::default()), &Outbox::default(), &mut marks)?;
+        let ruling = Ruling::new(Reason::InDoubt, OpenOffers::UNKNOWN, 0);
+        for &seq in outbox.changes.keys() {
+            let last = outbox.batches.last_of(seq);
+            let place = Place { seq, last, changes: outbox.size(last).changes as u32 };
+            Self::store(store, space, &read_record(store, space, seq)?, ruling, place)?;
+            Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
         }
-        Ok(())
-    }
-
-    /// The change that has the number after `seq`, if the length of its batch is not stored.
-    fn unsized_after(&self, seq: Seq) -> Option<ChangeId> {
-        let (next, id) = self.order.range((seq.checked_add(1)?, ChangeId([0; 32]))..).next()?;
-        (*next == seq + 1 && self.changes[id].place.changes.is_none()).then_some(*id)
+        Table::Batches.clear(store, space)?;
+        Table::BatchCopies.clear(store, space)
     }
 
     fn add(&mut self, space: SpaceId, record: &Record, ruling: Ruling, place: Place) {
@@ -254,15 +248,8 @@ impl RefusedList {
 
     /// Whether all of a batch is listed. Damage or a discard may have taken some, and the cluster must not save a part.
     pub(super) fn is_whole(&self, last: Seq) -> bool {
-        let members = Vec::from_iter(self.members(last).map(|(_, it)| it));
-        // Without a length, gaps in the numbers have to tell. A long write has one that is longer than any batch.
-        let has_gap =
-            |pair: &[&Rejection]| (2..BATCH_CHANGES as u64).contains(&(pair[1].place.seq - pair[0].place.seq));
-        let is_gapless = members.last().is_some_and(|it| it.place.seq == last) && !members.windows(2).any(has_gap);
-        members.iter().all(|it| match it.place.changes {
-            Some(changes) => changes as usize == members.len(),
-            None => is_gapless && !matches!(it.ruling.reason, Reason::BatchDamaged | Reason::BatchInDoubt),
-        })
+        let listed = self.members(last).count();
+        self.members(last).all(|(_, it)| it.place.changes as usize == listed)
     }
 
     pub fn has_tree(&self, tree: TreeId) -> bool {
@@ -315,7 +302,7 @@ impl RefusedList {
         if number & NUMBERED != 0 {
             let (seq, last) = (Seq::from_be_bytes(take(&mut record)?), Seq::from_be_bytes(take(&mut record)?));
             let changes = (number & SIZED != 0).then(|| take(&mut record).map(u32::from_be_bytes)).transpose()?;
-            place = Some(Place { seq, last, changes });
+            place = Some(Place { seq, last, changes: changes.unwrap_or(0) });
         }
         let (reason, _) = REASONS.get(usize::from(number & !(NUMBERED | SIZED | FINAL))).ok_or(Error::Damaged)?;
         let ruling =
@@ -324,7 +311,7 @@ impl RefusedList {
     }
 
     fn store(store: &mut Store, space: SpaceId, record: &Record, ruling: Ruling, place: Place) -> Result<()> {
-        let (seq, last, changes) = (place.seq.to_be_bytes(), place.last.to_be_bytes(), place.changes.unwrap_or(0));
+        let (seq, last, changes) = (place.seq.to_be_bytes(), place.last.to_be_bytes(), place.changes);
         let flags = NUMBERED | SIZED | if ruling.is_final { FINAL } else { 0 };
         let mut value = [&[ruling.reason as u8 | flags][..], &seq, &last, &changes.to_be_bytes()].concat();
         record.encode(&mut value);
@@ -364,7 +351,7 @@ impl Space {
     /// Lists a change that is not queued because its batch is in doubt, and the queued changes that follow it.
     pub(super) fn set_aside(&mut self, core: &mut Core, seq: Seq, record: &Record) -> Result<()> {
         let reason = if record.change.author == core.config.key.id() { Reason::BatchInDoubt } else { Reason::Foreign };
-        self.list_refused(core, record, reason, Place { changes: Some(0), ..Place::alone(seq) })?;
+        self.list_refused(core, record, reason, Place { changes: 0, ..Place::alone(seq) })?;
         let children = Vec::from_iter(self.outbox.children_of(&record.change.id()).map(|(seq, _)| seq));
         self.refuse(core, children, Reason::Ancestor)
     }
@@ -416,7 +403,7 @@ impl Space {
     /// Lets each listed change of a batch stand alone.
     pub(super) fn split_refused(&mut self, core: &mut Core, last: Seq) -> Result<()> {
         let members = Vec::from_iter(self.refused.members(last).map(|(id, it)| (id, it.ruling, it.place)));
-        for (id, ruling, place) in members.into_iter().filter(|(.., place)| place.changes != Some(1)) {
+        for (id, ruling, place) in members.into_iter().filter(|(.., place)| place.changes != 1) {
             let record = RefusedList::read(&core.store, self.id, id)?;
             RefusedList::store(&mut core.store, self.id, &record, ruling, Place::alone(place.seq))?;
             self.refused.add(self.id, &record, ruling, Place::alone(place.seq));
@@ -426,30 +413,14 @@ impl Space {
 
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
-        // Where no length is stored, one of the rest has to show that the batch is no longer whole.
-        let mate = self.refused.members(rejection.place.last).rfind(|(other, _)| *other != id);
-        let mate = mate.filter(|(_, it)| it.place.changes.is_none()).map(|(other, it)| {
-            let record = RefusedList::read(&core.store, self.id, other)?;
-            Ok::<_, Error>((record, it.ruling, Place { changes: Some(0), ..it.place }))
-        });
-        let mate = undamaged(mate.transpose())?.flatten();
         let commit = core.transact_freeing(|core| {
-            if let Some((record, ruling, place)) = &mate {
-                RefusedList::store(&mut core.store, self.id, record, *ruling, *place)?;
-            }
             store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
-            if self.refused.unsized_after(rejection.place.seq).is_some() {
-                Table::DiscardedApart.put(&mut core.store, self.id, &id.0, &())?;
-            }
             let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
             Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
         })?;
         self.reclaim.note_payload(rejection.large.as_deref());
         self.refused.forget(&id);
-        if let Some((record, ruling, place)) = mate {
-            self.refused.add(self.id, &record, ruling, place);
-        }
         self.meter.moved = true;
         Ok(commit)
     }

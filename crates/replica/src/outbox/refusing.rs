@@ -79,7 +79,7 @@ impl Space {
         for (&seq, &reason) in &slice {
             core.store.make_durable_twice();
             let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
-            let changes = Some(self.outbox.size(last).changes as u32);
+            let changes = self.outbox.size(last).changes as u32;
             self.list_refused(core, &record, reason, Place { seq, last, changes })?;
         }
         slice.into_keys().try_for_each(|seq| self.take_back(core, seq))

@@ -300,3 +300,43 @@ fn what_damage_leaves_of_a_batch_that_was_partly_marked_as_saved_gets_its_verdic
     let state = |change| world.replica(crew).save_state(space, change).unwrap();
     assert_eq!([batch[2].change, batch[3].change].map(state), [const { instep_replica::SaveState::Saved }; 2]);
 }
+
+/// The local changes of a folder, unsaved or refused.
+fn local_changes(disk: SimDisk) -> std::collections::BTreeSet<(instep_model::SpaceId, instep_model::ChangeId)> {
+    let replica = Alone::on(disk).replica;
+    let of_space = |space| {
+        let unsaved = replica.unsaved(space, None, 999).unwrap().items.into_iter().map(|it| it.id);
+        let refused = replica.refused(space, None, 999).unwrap().items.into_iter().map(|it| it.id);
+        unsaved.chain(refused).map(move |id| (space, id))
+    };
+    replica.spaces().flat_map(of_space).collect()
+}
+
+#[test]
+fn a_repair_lists_the_writes_of_an_earlier_release_whose_small_files_are_lost_wherever_it_is_cut_short() {
+    for release in ["0.4.0", "0.5.0", "0.6.0", "0.7.0"] {
+        let written = local_changes(fixture(release, 0));
+        assert!(!written.is_empty());
+        for (lost, writes) in ["store/format", "store/index-1/checkpoint"].into_iter().flat_map(|it| (0..40).map(move |n| (it, n))) {
+            let disk = fixture(release, writes);
+            disk.shared().remove(lost).and_then(|()| disk.shared().sync_dir(lost.rsplit_once('/').unwrap().0)).unwrap();
+            disk.crash_after(writes);
+            drop(verify(disk.shared()));
+            disk.power_loss();
+            let opened = instep_replica::Replica::open(disk.snapshot().shared(), config(), 0, Default::default());
+            if opened.is_ok() {
+                assert_eq!(local_changes(disk.snapshot()), written, "it opens without its writes");
+            }
+            verify(disk.shared()).unwrap();
+            assert_eq!(verify(disk.shared()).unwrap().problems, [""; 0]);
+            assert_eq!(local_changes(disk.snapshot()), written);
+            let replica = Alone::on(disk).replica;
+            for space in replica.spaces() {
+                assert_eq!(replica.unsaved(space, None, 9).unwrap().items, []);
+                for change in replica.refused(space, None, 999).unwrap().items {
+                    assert!(change.in_doubt && replica.payload(space, change.object, change.id).is_ok());
+                }
+            }
+        }
+    }
+}

@@ -128,9 +128,7 @@ fn a_batch_that_lost_a_change_to_a_discard_under_0_7_0_stays_refused() {
     (0..3).for_each(|gone| retry_after_losing(gone, Loss::EarlierDiscard, true));
 }
 
-/// An open bug: see journal/bugs/retry-saves-part-of-a-batch-from-0-7-0.md.
 #[test]
-#[should_panic(expected = "a part of a batch is saved")]
 fn a_batch_of_0_7_0_whose_first_change_is_lost_to_damage_stays_refused() {
     retry_after_losing(0, Loss::Damage, true);
 }
@@ -175,8 +173,10 @@ fn retry_after_losing(gone: usize, loss: Loss, is_of_0_7_0: bool) {
     depot.set_role(Some(Role::Writer));
     depot.retry();
     let rest = batch.iter().map(|it| it.change).filter(|id| *id != batch[gone].change);
-    assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain([follower])), "a part of a batch is saved");
-    assert!(whole.iter().all(|it| depot.world.is_saved(it.change)));
+    // Without a stored length, nothing shows that the other batch is whole.
+    let unproven = whole.iter().map(|it| it.change).filter(|_| is_of_0_7_0);
+    assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain(unproven).chain([follower])), "a part of a batch is saved");
+    assert!(whole.iter().all(|it| depot.world.is_saved(it.change) != is_of_0_7_0));
 }
 
 #[test]

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A device never starts its index afresh.
-const EDITION: u64 = 1;
+pub(super) const EDITION: u64 = 1;
 /// Eight numbers, and their checksum.
 const NOTE_BYTES: usize = 72;
 /// How much is searched at a time.
@@ -77,14 +77,25 @@ impl Index {
 /// Writes a device's `format` or `checkpoint` again if both copies are lost, and says which. Opening adds the spares.
 pub fn restore_small_files(disk: &Arc<dyn Disk>) -> Result<Vec<String>> {
     let _lock = lock(&**disk)?;
-    let mut lost = vec![FORMAT_PATH.to_owned(), checkpoint_path(EDITION)];
-    lost.retain(|path| is_lost(&Twins::read(&**disk, path)));
+    let lost = lost_small_files(&**disk);
     let found = if lost.is_empty() { None } else { find(disk, lost != [FORMAT_PATH])? };
     let Some(Bearings { format, checkpoint }) = found else { return Ok(Vec::new()) };
     for path in &lost {
         write_numbers(&**disk, path, if path == FORMAT_PATH { &format } else { &checkpoint })?;
     }
     Ok(lost)
+}
+
+/// Whether a small file is lost that [`restore_small_files`] cannot write again.
+pub(super) fn are_lost_for_good(disk: &Arc<dyn Disk>) -> Result<bool> {
+    let lost = lost_small_files(&**disk);
+    Ok(!lost.is_empty() && find(disk, lost != [FORMAT_PATH])?.is_none())
+}
+
+fn lost_small_files(disk: &dyn Disk) -> Vec<String> {
+    let mut lost = vec![FORMAT_PATH.to_owned(), checkpoint_path(EDITION)];
+    lost.retain(|path| is_lost(&Twins::read(disk, path)));
+    lost
 }
 
 /// The bearings that go with the newest run of the metadata.

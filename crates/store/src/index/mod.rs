@@ -19,6 +19,7 @@ mod prior;
 mod recent;
 mod root_range;
 mod roots;
+mod unchecked;
 
 use std::{
     collections::VecDeque,
@@ -47,6 +48,7 @@ use prior::AtHand;
 pub use prior::Prior;
 use recent::Recent;
 pub use root_range::{RootRange, RootSeeker};
+pub use unchecked::read_unchecked_meta;
 
 use crate::{
     Error, Result, Stub,

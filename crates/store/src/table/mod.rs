@@ -25,7 +25,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-pub use block::{seal, unseal};
+pub use block::{Block, seal, stored_len, unseal};
 pub use compaction::{LiveTypes, Remains, Rewrite};
 pub use cursor::Cursor;
 pub use gather::Gathered;

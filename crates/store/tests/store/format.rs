@@ -70,13 +70,17 @@ fn one_commit_lets_a_device_of_any_format_get_over_the_loss_of_its_small_files()
     }
 }
 
-/// A known issue: see journal/bugs/device-without-both-small-files-cannot-be-opened.md.
 #[test]
-#[should_panic(expected = "its sound records are stranded")]
-fn so_does_a_device_of_an_earlier_release_without_one() {
-    let disk = SimDisk::new(0);
-    load(&fixture_dir(4, "device"), "store", &disk);
-    repair_without_small_files(&disk).expect("its sound records are stranded");
+fn without_one_its_metadata_is_still_read_from_its_runs_and_commits() {
+    for (format, lost) in (1..=4).flat_map(|format| [(format, "store/format"), (format, "store/index-1/checkpoint")]) {
+        let disk = SimDisk::new(0);
+        load(&fixture_dir(format, "device"), "store", &disk);
+        let store = device(&disk.snapshot(), 1 << 20);
+        let meta = store.scan_meta(&[], &[]).map(Result::unwrap).collect();
+        assert_eq!(instep_store::read_unchecked_meta(&disk.shared()).unwrap(), None);
+        disk.shared().remove(lost).unwrap();
+        assert_eq!(instep_store::read_unchecked_meta(&disk.shared()).unwrap(), Some(meta));
+    }
 }
 
 /// These fixtures have one tree of 600 changes in a row, and one of 40 heads.
