@@ -31,6 +31,8 @@ The first design put every retried write in doubt. But a final refusal has no op
 - **A list that is not durable.** A power cut puts the change back in the outbox, and a new grant then saves it. So the list shows a refusal as final only once its commit is durable.
 - **Verdicts of one message.** A refusal takes the batches that follow it along. If verdicts were counted as they are acted on, those followers would all be in doubt, although their own verdicts are in the same message.
 - **A photo that turns up.** Being shown does not prove two copies of its bytes, so it goes back to the outbox. The trial did that through the code for retries, which refuses again what is not whole or follows a discarded change. The next answer of the node would then have sent it round again, without end. Now each change gets one such offer.
+- **Asking once.** The device asked a node about a listed change once after each opening. A change in doubt can be saved after that, and be covered by another edit before a device that skips its type hears of it. It is now asked about whenever its tree's heads move.
+- **Twins.** A known root showed that its first change was saved. That no longer holds for a keyed one, whose twin may have begun the tree.
 
 ## One list, not two
 

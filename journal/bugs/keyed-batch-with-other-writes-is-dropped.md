@@ -11,6 +11,6 @@ The last write alone still counts as a repeat, since that drops nothing, and is 
 
 **Cost.** 32 bytes for each key.
 
-**Left.** A record of 0.7.0 has no such hash, so for its key only the last write is compared.
+**Keys of 0.7.0.** Their records have no such hash. 0.8.0 compared the last write alone, which left the bug for them. Now any batch under such a key fails with `key_reused`, a true repeat too: that names the object, and drops nothing unnoticed.
 
-**Test.** `keys::a_key_stands_for_its_whole_batch` in `crates/device`.
+**Test.** `keys::a_key_stands_for_its_whole_batch` in `crates/device`; `cut_off::a_batch_under_a_key_of_0_7_0…` in `crates/replica`.

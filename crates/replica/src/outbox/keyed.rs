@@ -52,7 +52,8 @@ impl Created {
         // A tombstone and empty bytes have the same payload, so the kind counts too.
         let is_same_kind = self.kind == new.kind || self.kind == StoredKind::NoPatch && new.kind != StoredKind::Patch;
         // The last write alone may stand for its batch: nothing is left out then, and it gives that object's id.
-        let is_same_batch = |new: Earlier| new == NONE_EARLIER || earlier.is_none_or(|old| old == new);
+        // A record of 0.7.0 does not tell the earlier writes, so no others may pass for them.
+        let is_same_batch = |new: Earlier| new == NONE_EARLIER || earlier == Some(new);
         let is_same = |new: &Fingerprint| self.payload == new.last && is_same_batch(new.earlier);
         is_same_kind && (is_same(&key.by_value) || is_same(&key.by_bytes))
     }

@@ -111,6 +111,7 @@ pub(crate) struct Rejection {
     pub tree: TreeId,
     pub ruling: Ruling,
     pub(super) place: Place,
+    /// Whether it is the only change that can begin its tree. One that is keyed may have a twin.
     is_first: bool,
     pub(super) large: Option<Box<PayloadKey>>,
 }
@@ -144,7 +145,7 @@ pub(crate) struct RefusedList {
     order: BTreeSet<(Seq, ChangeId)>,
     by_batch: BTreeSet<(Seq, Seq, ChangeId)>,
     by_tree: BTreeSet<(TreeId, ChangeId)>,
-    /// Those that no node has been seen to lack since they were listed or read.
+    /// Those to ask a node about when their tree's heads move. A final refusal is asked about once, since the folder may be a copy.
     unchecked: BTreeSet<(TreeId, ChangeId)>,
     /// How many of the changes have each large payload.
     pub payloads: BTreeMap<PayloadKey, usize>,
@@ -285,7 +286,7 @@ impl RefusedList {
         self.found_parents.remove(&(era, parent));
     }
 
-    /// A tree's first change, if that is listed.
+    /// A tree's only first change, if that is listed.
     pub fn creation_of(&self, tree: TreeId) -> Option<ChangeId> {
         let listed = self.by_tree.range((tree, ChangeId([0; 32]))..=(tree, ChangeId([u8::MAX; 32])));
         listed.map(|(_, id)| *id).find(|id| self.changes[id].is_first)
@@ -381,7 +382,11 @@ impl Space {
     /// Takes in whether a node has a change, which may be on the list or be a lost parent.
     pub fn check_refusal(&mut self, core: &mut Core, id: ChangeId, is_saved: bool) -> Result<()> {
         let RefusedList { changes, unchecked, lost_parents, found_parents, .. } = &mut self.refused;
-        let is_listed = changes.get(&id).inspect(|it| _ = unchecked.remove(&(it.tree, id))).is_some();
+        // One that is in doubt may yet be saved, and be no head any more by the time that its tree's heads come.
+        if let Some(rejection) = changes.get(&id).filter(|it| is_saved || it.ruling.is_final) {
+            unchecked.remove(&(rejection.tree, id));
+        }
+        let is_listed = changes.contains_key(&id);
         let is_found = is_saved && lost_parents.contains(&id) && found_parents.insert((core.config.map.era(), id));
         if is_found || is_saved && is_listed { self.pardon(core, id) } else { Ok(()) }
     }

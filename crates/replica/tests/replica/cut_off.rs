@@ -2,7 +2,7 @@
 
 use instep_model::TreeId;
 use instep_payload::Files;
-use instep_replica::{Error, Event, Result, Written, verify};
+use instep_replica::{Edit, Error, Event, Keyed, Result, Staged, Written, verify};
 use serde_json::json;
 
 use crate::{
@@ -42,7 +42,7 @@ fn the_repeat_of_a_write_whose_fsync_failed_is_that_write() {
         assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
         (0..3).for_each(|_| drop(alone.run()));
         let mut alone = if restarts { alone.lose_power() } else { alone };
-        assert!(alone.replica.entry(SPACE, failed.object).is_err());
+        assert!(alone.replica.entry(SPACE, failed.object).is_ok());
         let made = create(&mut alone).unwrap();
         assert!(made == failed && alone.replica.entry(SPACE, made.object).is_ok());
     }
@@ -71,4 +71,22 @@ fn a_power_cut_during_a_leave_keeps_all_of_the_space_or_nothing() {
         assert_eq!(verify(alone.disk.shared()).unwrap().problems, [""; 0]);
     }
     assert!(outcomes[0] > 0 && outcomes[1] > 0 && confirmations > 0, "{outcomes:?}, {confirmations} confirmed");
+}
+
+#[test]
+fn a_batch_under_a_key_of_0_7_0_is_not_taken_for_a_repeat_by_its_last_write() {
+    let mut alone = Alone::new(6);
+    let write = |alone: &mut Alone, values: &[u8]| {
+        let edits = values.iter().map(|value| alone.patch(note(), json!(value)));
+        let mut writes = Vec::from_iter(edits.map(|it| Staged { target: it.target, contents: vec![it.content] }));
+        let key = alone.replica.stager().key_writes("sheet", &mut writes)?;
+        let edits = writes.into_iter().map(|mut it| Edit { target: it.target, content: it.contents.remove(0) });
+        alone.replica.write_keyed(SPACE, &key, (None, edits.collect()), 1, alone.now).map(|(_, keyed)| keyed)
+    };
+    write(&mut alone, &[1, 9]).unwrap();
+    let store = alone.replica.store_mut();
+    let (name, record) = store.scan_meta(b"i", b"i").next().unwrap().unwrap();
+    store.put_meta(&name, &record[..record.len() - 32]).and_then(|()| store.commit_durably()).unwrap();
+    assert!(matches!(write(&mut alone, &[2, 9]), Err(Error::KeyReused(_))));
+    assert!(matches!(write(&mut alone, &[9]), Ok(Keyed::Repeated(_))));
 }

@@ -309,7 +309,7 @@ fn local_changes(disk: SimDisk) -> std::collections::BTreeSet<(instep_model::Spa
         let refused = replica.refused(space, None, 999).unwrap().items.into_iter().map(|it| it.id);
         unsaved.chain(refused).map(move |id| (space, id))
     };
-    replica.spaces().flat_map(of_space).collect()
+    replica.spaces().into_iter().flat_map(of_space).collect()
 }
 
 #[test]
@@ -317,13 +317,16 @@ fn a_repair_lists_the_writes_of_an_earlier_release_whose_small_files_are_lost_wh
     for release in ["0.4.0", "0.5.0", "0.6.0", "0.7.0"] {
         let written = local_changes(fixture(release, 0));
         assert!(!written.is_empty());
-        for (lost, writes) in ["store/format", "store/index-1/checkpoint"].into_iter().flat_map(|it| (0..40).map(move |n| (it, n))) {
+        for (lost, writes) in
+            ["store/format", "store/index-1/checkpoint"].into_iter().flat_map(|it| (0..40).map(move |n| (it, n)))
+        {
             let disk = fixture(release, writes);
             disk.shared().remove(lost).and_then(|()| disk.shared().sync_dir(lost.rsplit_once('/').unwrap().0)).unwrap();
             disk.crash_after(writes);
             drop(verify(disk.shared()));
             disk.power_loss();
-            let opened = instep_replica::Replica::open(disk.snapshot().shared(), config(), 0, Default::default());
+            let opened =
+                instep_replica::Replica::open(disk.snapshot().shared(), crate::alone::config(), 0, Default::default());
             if opened.is_ok() {
                 assert_eq!(local_changes(disk.snapshot()), written, "it opens without its writes");
             }

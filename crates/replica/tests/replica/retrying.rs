@@ -175,7 +175,11 @@ fn retry_after_losing(gone: usize, loss: Loss, is_of_0_7_0: bool) {
     let rest = batch.iter().map(|it| it.change).filter(|id| *id != batch[gone].change);
     // Without a stored length, nothing shows that the other batch is whole.
     let unproven = whole.iter().map(|it| it.change).filter(|_| is_of_0_7_0);
-    assert_eq!(depot.refused_ids(), Vec::from_iter(rest.chain(unproven).chain([follower])), "a part of a batch is saved");
+    assert_eq!(
+        depot.refused_ids(),
+        Vec::from_iter(rest.chain(unproven).chain([follower])),
+        "a part of a batch is saved"
+    );
     assert!(whole.iter().all(|it| depot.world.is_saved(it.change) != is_of_0_7_0));
 }
 

@@ -362,7 +362,8 @@ fn its_author_learns_its_fate_if_that_owner_loses_the_space_and_then_both_its_le
         instep_disk::Disk::remove(world.disk(absent), path).unwrap();
     }
     world.start(absent);
-    world.open_once_closed(&[absent]);
+    world.keep_opening();
+    world.run_for(secs(60));
     story.see_the_truth_told();
 }
 
@@ -553,4 +554,41 @@ fn a_batch_that_an_absent_owner_has_logged_from_parts_is_in_doubt_and_turns_up_w
     });
     world.settle();
     assert!(batch.iter().all(|it| world.is_saved(it.change)));
+}
+
+/// Without the content, only a question to the node shows a change that is no head any more.
+#[test]
+fn an_edit_of_a_skipped_object_turns_up_although_the_node_once_lacked_it_and_it_is_never_seen_as_a_head() {
+    let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
+    let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.reach_only(office, others[0]);
+    let object = world.create(office, "order").object;
+    world.sync(office);
+    world.reach_only(tablet, absent);
+    world.sync(tablet);
+    world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
+    let edit = world.edit(tablet, object);
+    assert!(world.run_until_logged(absent));
+    world.isolate(absent);
+    for other in others {
+        world.drop_connections(absent, Some(other));
+    }
+    world.set_paused(absent, true);
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.select(tablet, &[]);
+    world.reach_only(tablet, others[0]);
+    world.wait_until("it is in doubt", secs(30), |world| world.is_in_doubt(edit));
+    world.edit(office, object);
+    world.sync(office);
+    world.sync(tablet);
+
+    world.heal();
+    world.isolate(tablet);
+    world.set_paused(absent, false);
+    world.wait_until("the office has it", secs(60), |world| world.heads(office, object).has(&edit));
+    world.edit(office, object);
+    world.sync(office);
+    world.settle();
+    assert_eq!(world.replica(tablet).save_state(space, edit).unwrap(), SaveState::Saved);
 }
