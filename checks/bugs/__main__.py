@@ -21,6 +21,8 @@ TOOLS += ["mkntfs", "lowntfs-3g"]
 # Some set-ups have to win a race. Only a set-up is tried again, never a case that has given its verdict.
 SET_UP_TRIES = 3
 GIB_PER_JOB = 3
+# A case that needs room takes the place of so many others.
+JOBS_PER_ROOMY_CASE = 4
 
 
 class Outcome(Enum):
@@ -118,10 +120,14 @@ def main() -> bool:
     options.instep, options.shows_logs = options.instep.resolve(), not options.logs
     if options.control:
         expected = set()
-    with tempfile.TemporaryDirectory() as logs, ThreadPoolExecutor(options.jobs) as pool:
+    outcomes: list[Outcome] = []
+    with tempfile.TemporaryDirectory() as logs:
         options.logs = options.logs or Path(logs)
         options.logs.mkdir(parents=True, exist_ok=True)
-        outcomes = list(pool.map(lambda it: play(it, options, it.name in expected), choose(cases, options.parts)))
+        for needs_room, jobs in ((False, options.jobs), (True, max(1, options.jobs // JOBS_PER_ROOMY_CASE))):
+            chosen = [case for case in choose(cases, options.parts) if case.needs_room == needs_room]
+            with ThreadPoolExecutor(jobs) as pool:
+                outcomes += pool.map(lambda it: play(it, options, it.name in expected), chosen)
     print(", ".join(f"{outcome.value}: {outcomes.count(outcome)}" for outcome in Outcome))
     return set(outcomes) <= {Outcome.PASSED, Outcome.KNOWN, *[Outcome.NOT_SHOWN] * (not options.strict)}
 

@@ -12,3 +12,6 @@ Refusing all guessed bytes there would also have refused a photo for a work orde
 **Cost.** Adding a text file to such an object needs `--as bytes`.
 
 **Test.** `a_patch_that_is_not_quite_json…` in `crates/cli/tests/device`.
+
+**Other forms.** A patch, records, a list of ids, a cluster file and a key were each rewritten as people save them, 130 forms in all. One more was misread in silence: a new object in a Markdown fence, which is now refused like a comment.
+A new object with broken JSON is still stored as bytes, with a warning, since it may be a template and nothing is overwritten.

@@ -1,6 +1,5 @@
 """A flipped bit in a device's commit log, or a power cut, costs more than what it hits."""
 
-import contextlib
 import itertools
 import json
 import os
@@ -14,7 +13,7 @@ from disks import Ext4
 from network import Link
 from processes import Device, Process, Trickle
 from rig import Rig
-from waits import SetUpFailed, aside, need, shell, until
+from waits import NO_ANSWER, SetUpFailed, aside, need, shell, until
 
 
 def _flip_last(device: Device, text: bytes) -> None:
@@ -140,9 +139,16 @@ def repair_harms_a_running_device(rig: Rig) -> Seen:
                 failures.append(f"a write gives {made}")
 
     def opens() -> bool:
-        with contextlib.suppress(SetUpFailed):
+        # It listens before it finds the folder in use.
+        try:
             tablet.start()
-        return tablet.is_running()
+            return bool(tablet.status())
+        except (SetUpFailed, *NO_ANSWER):
+            tablet.kill()
+            return False
+
+    def is_locked() -> bool:
+        return f":{(tablet.data / '.lock').stat().st_ino} " in Path("/proc/locks").read_text()
 
     for has_lock_file in (True, False):
         tablet.stop()
@@ -150,7 +156,7 @@ def repair_harms_a_running_device(rig: Rig) -> Seen:
         early.prefix = list(slowly)
         if not rig.is_control:
             early.spawn("verify", "--repair", tablet.data)
-            until(lambda: "in use" in rig.attempt("verify", tablet.data).error, "the repair has the folder")
+            until(is_locked, "the repair has the folder")
         until(opens, "the device opens after the repair")
         store_photos()
         storing = aside(store_photos)

@@ -376,7 +376,7 @@ def _commands_at_a_quota(rig: Rig, name: str) -> Seen:
     return bool(errors), f"status, select and status exit with {[ran.code for ran in runs]}: {errors[:1]}"
 
 
-@case(60, is_by_name=True)
+@case(60, needs_room=True)
 def commands_fail_on_a_device_at_its_quota(rig: Rig) -> Seen:
     return _first_to_show(rig, _commands_at_a_quota)
 
@@ -407,6 +407,6 @@ def _room_after_saving(rig: Rig, name: str) -> Seen:
     return took == NEVER, seen
 
 
-@case(90, is_by_name=True)
+@case(90, needs_room=True)
 def saved_outbox_keeps_its_room(rig: Rig) -> Seen:
     return _first_to_show(rig, _room_after_saving)

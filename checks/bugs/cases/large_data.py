@@ -351,7 +351,7 @@ def _write_over_a_gibibyte(rig: Rig, device: Device, place: Json) -> int:
     return batches * 1000
 
 
-@case(120, is_by_name=True)
+@case(120, needs_room=True)
 def over_a_gibibyte_of_refused_writes_cannot_be_retried(rig: Rig) -> Seen:
     """A device writes before it is granted."""
     rig.start()
@@ -368,7 +368,7 @@ def over_a_gibibyte_of_refused_writes_cannot_be_retried(rig: Rig) -> Seen:
     return True, f"the retry gives {status} {reply}, also after a restart"
 
 
-@case(120, is_by_name=True)
+@case(120, needs_room=True)
 def refusal_with_over_a_gibibyte_of_followers_loops(rig: Rig) -> Seen:
     """A device is revoked while it is off, and edits one object before it reaches a node."""
     rig.start()

@@ -84,7 +84,7 @@ def _remove_the_last_node_after_its_backup(rig: Rig, nodes: int, objects: int, s
     return space
 
 
-@case(130, is_by_name=True)
+@case(130, needs_room=True)
 def half_of_a_handover_is_opened_in_silence(rig: Rig) -> Seen:
     """A removed node with the only backup is down for 65 s in its handover. In the control it is back after 20 s."""
     space = _remove_the_last_node_after_its_backup(rig, 5, 3000, 8000)

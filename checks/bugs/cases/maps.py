@@ -336,7 +336,7 @@ def revoking_an_admin_again_after_a_restore_wedges_devices(rig: Rig) -> Seen:
     return took == NEVER, f"the tablets were in step {after(took)}"
 
 
-@case(60, is_by_name=True)
+@case(60, needs_room=True)
 def replace_node_takes_the_only_holder_beside_a_running_node(rig: Rig) -> Seen:
     """One owner has no room for photos, one is down, and the third loses its payload files. The control wipes that."""
     loser, full, dead = rig.init(3, ["--pledge-after", 2])

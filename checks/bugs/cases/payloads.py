@@ -115,7 +115,7 @@ def photo_stays_lost_though_its_device_holds_it(rig: Rig) -> Seen:
     return not is_back, f"the photo comes back: {is_back}"
 
 
-@case(30, is_by_name=True)
+@case(30, needs_room=True)
 def node_without_its_payload_files_is_ready(rig: Rig) -> Seen:
     """A stopped owner loses its folder of payloads. In the control it loses all its data."""
     owners = _LateThird(rig)
@@ -127,7 +127,7 @@ def node_without_its_payload_files_is_ready(rig: Rig) -> Seen:
     return owners.lose_the_second(made)
 
 
-@case(100, is_by_name=True)
+@case(100, needs_room=True)
 def flaky_third_owner_makes_a_refill_give_up_photos(rig: Rig) -> Seen:
     """The third is asked for the waiting photos again after each reset of its links. The control resets none."""
     owners = _LateThird(rig)
@@ -148,7 +148,7 @@ def flaky_third_owner_makes_a_refill_give_up_photos(rig: Rig) -> Seen:
     return owners.lose_the_second(made)
 
 
-@case(100, is_by_name=True)
+@case(100, needs_room=True)
 def refill_gives_up_a_video_that_is_still_arriving(rig: Rig) -> Seen:
     """The third denies having it after each reset of the link that brings it. The control resets nothing."""
     owners = _LateThird(rig)

@@ -187,7 +187,7 @@ def devices_that_were_never_granted_keep_a_member_out(rig: Rig) -> Seen:
     return _member_gets_in(rig, waiting)
 
 
-@case(100, is_by_name=True)
+@case(100, needs_room=True)
 def sync_command_leaves_a_part_of_a_batch(rig: Rig) -> Seen:
     """`instep sync` shares a core with three busy loops, while batches of 20 come. In the control they rest for it."""
     rig.start()
@@ -250,11 +250,11 @@ def _same_edit_twice(rig: Rig, is_offline: bool) -> Seen:
     return missing > 0, f"sync returned, and another device lacks {missing} of {len(edited)} edits"
 
 
-@case(80, is_by_name=True)
+@case(80, needs_room=True)
 def same_edit_twice_hangs_sync(rig: Rig) -> Seen:
     return _same_edit_twice(rig, is_offline=False)
 
 
-@case(80, is_by_name=True)
+@case(80, needs_room=True)
 def same_edit_twice_while_offline_hangs_sync(rig: Rig) -> Seen:
     return _same_edit_twice(rig, is_offline=True)

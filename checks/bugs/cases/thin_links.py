@@ -232,7 +232,7 @@ def slow_uploads_hold_up_all_other_uploads(rig: Rig) -> Seen:
     return max(times) >= 10, f"a photo of 100 KB, in another space and on a fast link, was saved {after(max(times))}"
 
 
-@case(50, is_by_name=True)
+@case(50, needs_room=True)
 def photo_goes_up_again_after_the_link_slows(rig: Rig) -> Seen:
     """The socket takes all of it at the old rate, and the device gives up. The control's link is always slow."""
     rig.start()

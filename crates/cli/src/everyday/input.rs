@@ -67,7 +67,10 @@ fn by_name_and_start(path: &Path, mut file: &File, is_change: bool) -> Result<Ki
     if rest.len() < text.trim_ascii_start().len() {
         // A script can begin so too, but then no name in quotes follows the brace.
         let is_json = matches!(after_comments(&rest[1..]).first(), Some(b'"' | b'}'));
-        ensure!(!is_json, refusal("the input has a comment before its JSON object, and JSON has no comments"));
+        ensure!(
+            !is_json,
+            refusal("the input has a comment or a fence before its JSON object, and JSON has no comments")
+        );
         return Ok(Kind::Bytes);
     }
     // What is over the limit has been cut off, so only the whole file tells whether it is JSON.
@@ -81,13 +84,13 @@ fn by_name_and_start(path: &Path, mut file: &File, is_change: bool) -> Result<Ki
     Ok(Kind::Bytes)
 }
 
-/// What follows the blanks and comments at the start.
+/// What follows the blanks and comments at the start. The fence of a block that was copied from a page counts as one.
 fn after_comments(mut text: &[u8]) -> &[u8] {
     loop {
         text = text.trim_ascii_start();
         let end = if text.starts_with(b"/*") {
             text.windows(2).skip(2).position(|pair| pair == b"*/").map(|at| at + 4)
-        } else if ["//", "#", "--", ";"].iter().any(|mark| text.starts_with(mark.as_bytes())) {
+        } else if ["//", "#", "--", ";", "```"].iter().any(|mark| text.starts_with(mark.as_bytes())) {
             text.iter().position(|byte| b"\r\n".contains(byte))
         } else {
             return text;

@@ -164,13 +164,13 @@ fn a_patch_that_is_not_quite_json_does_not_become_bytes() {
     let device = cluster.device("tablet", "--all");
     let order = device.pipe("put - --type order", r#"{"done": false}"#).text();
     let change = format!("put - --object {order}");
-    for comment in ["// night shift\n", "# a\r\n# b\r\n", "/* {a} */ ", "\u{feff}\n-- a\n"] {
+    for comment in ["// night shift\n", "# a\r\n# b\r\n", "/* {a} */ ", "\u{feff}\n-- a\n", "```json\n"] {
         for command in [&change, "put - --type order"] {
             device.pipe(command, format!("{comment}{{\"done\": true}}")).fails(2, "JSON has no comments");
         }
     }
     let texts: [&[u8]; 5] =
-        [b"done: true", b"[{\"done\": true}]", b"warning: \xe4lter\n{}", b"```json\n{}\n```", b"\x1b[1m{}\x1b[0m"];
+        [b"done: true", b"[{\"done\": true}]", b"warning: \xe4lter\n{}", b"done=true", b"\x1b[1m{}\x1b[0m"];
     for text in texts {
         device.pipe(&change, text).fails(2, "the object has only JSON");
     }
