@@ -208,6 +208,9 @@ def export_from_a_damaged_index_leaves_records_out(rig: Rig) -> Seen:
             text = export.stdout.readline()
             if is_meanwhile and not rig.is_control and (tablet.data / file).exists():
                 _flip_the_middle(tablet.data / file)
+                # Another reader meets the damage, so the device drops those entries, and the export meets no error.
+                rig.attempt("ls", *of_orders)
+                time.sleep(1)
             exported = (text + export.stdout.read()).splitlines()
         failed += export.returncode != 0
         if export.returncode == 0 and sorted(exported) != records:
