@@ -37,6 +37,11 @@ class Device(Process):
         with self.rig.during(self.name, "grant", space, id=self.id, role=role):
             self.cluster.space("grant", self.spaces[space], self.id, "--role", role, *options)
 
+    def reinstate(self, space: str) -> None:
+        # A run can begin on 0.8.0, where any grant does that.
+        has_option = b"--reinstate" in self.rig.command("space", "grant", "--help").stdout
+        self.grant(space, "writer", *["--reinstate"] * has_option)
+
     def revoke(self, space: str) -> None:
         with self.rig.during(self.name, "revoke", space):
             self.cluster.space("revoke", self.spaces[space], self.id)

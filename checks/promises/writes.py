@@ -147,7 +147,7 @@ class Writes(Moves):
         client.device.stop()
         client.device.start()
         client.refused()
-        client.device.grant(client.space, "writer", "--reinstate")
+        client.device.reinstate(client.space)
         client.call("retry", "POST", "/refused/retry")
         client.wait_until_nothing_is_unsaved()
         client.refused()
