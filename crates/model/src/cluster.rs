@@ -222,3 +222,21 @@ impl ClusterMap {
         std::array::from_fn(|rank| ranking[rank])
     }
 }
+
+#[test]
+fn the_nodes_that_may_own_together_are_just_those_that_do_for_some_space() {
+    let admin = SecretKey::from_seed([9; 32]);
+    for zones in ["     ", "aaaaa", "aabbb", "aaaa ", "aabbc", "aab  ", "abcde"] {
+        let node = |(index, zone): (NodeIndex, char)| NodeInfo {
+            index,
+            id: DeviceId([index as u8; 32]),
+            address: format!("n{index}:1"),
+            zone: zone.to_string().trim().into(),
+        };
+        let map = ClusterMap::new(&admin, (0..).zip(zones.chars()).map(node).collect()).unwrap();
+        let owners = BTreeSet::from_iter((0..=255).map(|byte| BTreeSet::from(map.owners(&SpaceId([byte; 32])))));
+        let triples = (0..5).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
+        let allowed = BTreeSet::from_iter(triples.filter(|it| map.may_own_together(*it)).map(BTreeSet::from));
+        assert_eq!(allowed, owners, "{zones:?}");
+    }
+}
