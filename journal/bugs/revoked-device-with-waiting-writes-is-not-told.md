@@ -6,7 +6,7 @@
 
 **Cause.** A denial is final only after an appeal, in which the device offers its membership. An appeal that is put off is made again. But any verdict that put anything off counted, and each subscription brought a round of `Undecided` for the outbox.
 
-**Fix.** The device keeps the ids of all that it has appealed with, and heeds only verdicts on those: `hear_appeal` in `replica/src/stream/mod.rs`.
+**Fix.** The device keeps the ids of all that it has appealed with, and heeds only verdicts on those: `hear_appeal` in `replica/src/stream/denial.rs`.
 
 **Test.** `refusals::a_device_whose_writes_wait_for_an_absent_owner_is_told…` in the simulator.
 

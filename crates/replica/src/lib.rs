@@ -4,53 +4,60 @@
 //! [`Replica::tick`] when [`Replica::next_wake`] says so or a job ends, and after any of those, and after any call that
 //! writes, drains [`Replica::poll`]. Nothing but `open` and `flush` fsyncs, and sync work comes in slices of under a millisecond.
 //!
-//! A local write goes through `outbox`: it is stored, offered, and dropped once the index covers it. All that comes from
-//! the cluster goes through `stream`. `read` lays the first over the second.
+//! The modules are layers, from the bottom up. Each imports only those before it, and a test holds them to that.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `error`, `problem`, `view`, `event`, `config` | the terms of the interface |
+//! | `meta`, `upgrade` | the layout of the stored records, and of earlier releases' |
+//! | `stage` | content and signatures, which are made without the replica |
+//! | `core` | what all spaces share: the store and its one open commit, the disk's room, the links |
+//! | `outage`, `route` | which node a space turns to, and when |
+//! | `trees` | what the cluster has shown: stubs, content, the selection and pins |
+//! | `outbox` | the device's own changes over those, until they are saved or refused |
+//! | `stream` | the session with a node, and all that is asked for in it |
+//! | `syncs` | whatever waits for a read barrier |
+//! | `value`, `read`, `status` | what the application is shown. They have shared references only |
+//! | `space` | the order in which those parts take their turn |
+//! | `rebuild`, `verify`, `replica` | checking a stopped device, and the calls of the application and of the driver |
 
-mod agenda;
-mod changed;
 mod config;
-mod content;
 mod core;
-mod drive;
 mod error;
 mod event;
-mod heal;
-mod leave;
-mod links;
 mod meta;
+mod outage;
 mod outbox;
 mod problem;
 mod read;
 mod rebuild;
-mod reclaim;
-mod replay;
 mod replica;
 mod route;
-mod selection;
-mod snapshot;
 mod space;
+mod stage;
 mod status;
 mod stream;
 mod syncs;
-mod trust;
+mod trees;
+mod upgrade;
 mod value;
 mod verify;
 mod view;
-mod write_key;
 
-pub use changed::{Changed, ChangedCursor};
 pub use config::Config;
-pub use content::{Content, PayloadReader, Stager};
 pub use error::{Error, Result};
 pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
-pub use outbox::{Edit, Keyed, LongWrite, Retry, Stored, Target, Written};
+pub use outbox::{Keyed, LongWrite, Retry, Stored};
 pub use problem::Problem;
+pub use read::{Changed, ChangedCursor, Snapshot};
 pub use replica::Replica;
-pub use snapshot::Snapshot;
+pub use stage::{
+    Content, Edit, PayloadReader, Stager, Target, Written,
+    write_key::{Staged, WriteKey},
+};
 pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use syncs::{Barrier, Passage};
 pub use verify::verify;
@@ -58,4 +65,3 @@ pub use view::{
     ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refusal, Refused, SaveState, Side,
     State, Status, Unsaved,
 };
-pub use write_key::{Staged, WriteKey};

@@ -167,24 +167,16 @@ pub(crate) fn put_format(store: &mut Store) -> Result<()> {
     Ok(store.put_meta(FORMAT_KEY, &instep_wire::encode(&FORMAT))?)
 }
 
-/// Fails if the store is another device's, and adopts one that is in use and names no owner.
-pub(crate) fn claim(store: &mut Store, device: DeviceId) -> Result<()> {
+/// Fails if the store is another device's. Says whether it is in use and names no owner, as up to 0.6.0.
+pub(crate) fn check_owner(store: &Store, device: DeviceId) -> Result<bool> {
     match undamaged(store.meta(OWNER_KEY))?.flatten().and_then(|id| id.try_into().ok()).map(DeviceId) {
-        Some(owner) if owner == device => {}
-        Some(owner) => {
-            return Err(Error::Invalid(format!(
-                "this folder belongs to the device {owner}, but has the key of {device}: put its own device.key back, \
-                 or make a new folder"
-            )));
-        }
-        None if undamaged(store.meta(FORMAT_KEY))?.is_none_or(|format| format.is_some()) => {
-            // A full disk must still open. The outbox keeps other authors' writes back even without the mark.
-            let marked = put_identity(store, device).and_then(|()| Ok(store.commit_durably()?));
-            marked.unwrap_or_else(|_| store.rollback());
-        }
-        None => {}
+        Some(owner) if owner == device => Ok(false),
+        Some(owner) => Err(Error::Invalid(format!(
+            "this folder belongs to the device {owner}, but has the key of {device}: put its own device.key back, \
+             or make a new folder"
+        ))),
+        None => Ok(undamaged(store.meta(FORMAT_KEY))?.is_none_or(|format| format.is_some())),
     }
-    Ok(())
 }
 
 pub(crate) fn is_known_format(stored: &[u8]) -> bool {

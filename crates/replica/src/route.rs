@@ -6,10 +6,11 @@ use instep_model::{NodeIndex, OWNERS, SpaceId};
 use instep_wire::{ConnId, Cut, Now, StallWatch, limits::FAILED_RELAYS};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
-use crate::{core::Core, links::Positions};
+use crate::{
+    core::{Core, links::Positions},
+    outage::{LONGEST_PAUSE, Outage},
+};
 
-const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// The most nodes kept from one redirect.
 const DETOURS: usize = 8;
 /// How many other nodes are tried after a round in which every owner failed.
@@ -18,27 +19,6 @@ const SCOUTS: usize = 3;
 const GRUDGE: Duration = Duration::from_secs(300);
 /// How long a device stays with another owner before it tries its own again, so that a restarted node gets its share.
 const HOMING_SECONDS: Range<u64> = 30..120;
-
-/// A jittered pause that grows with the time since things last worked, so that it adds at most a quarter to an outage.
-#[derive(Debug, Default)]
-pub(crate) struct Backoff {
-    failing_since: Option<Now>,
-    pub until: Now,
-}
-
-impl Backoff {
-    pub fn pause(&mut self, core: &mut Core) {
-        self.pause_up_to(core, LONGEST_PAUSE);
-    }
-
-    pub fn pause_up_to(&mut self, core: &mut Core, longest: Duration) {
-        let now = core.clock.now;
-        let outage = now.saturating_sub(*self.failing_since.get_or_insert(now));
-        let longest = (SHORTEST_PAUSE + outage / 4).min(longest);
-        self.until = now + longest.mul_f64(core.rng.random_range(0.5..=1.0));
-        core.clock.wake(self.until);
-    }
-}
 
 #[derive(Debug)]
 pub(crate) struct Route {
@@ -61,7 +41,7 @@ pub(crate) struct Route {
     pub has_asked_in_vain: bool,
     /// Whether a node has answered one of those that the space is closed.
     pub is_told_closed: bool,
-    pub backoff: Backoff,
+    pub outage: Outage,
     pub stall: StallWatch,
     positions: Positions,
     /// The dials to the next owners that run beside a first attempt.
@@ -93,7 +73,7 @@ impl Route {
             attempts: 0,
             has_asked_in_vain: false,
             is_told_closed: false,
-            backoff: Backoff::default(),
+            outage: Outage::default(),
             stall: StallWatch::default(),
             positions: Positions::default(),
             rivals: Vec::new(),
@@ -222,7 +202,7 @@ impl Route {
         let Some(turn) = link.and_then(|link| self.owners.iter().position(|owner| *owner == link.node)) else {
             return false;
         };
-        (self.turn, self.detour, self.backoff.until) = (turn, Vec::new(), Now::ZERO);
+        (self.turn, self.detour, self.outage.until) = (turn, Vec::new(), Now::ZERO);
         true
     }
 
@@ -260,7 +240,7 @@ impl Route {
 
     /// Forgets past failures.
     pub fn worked(&mut self) {
-        (self.attempts, self.backoff, self.rivals) = (0, Backoff::default(), Vec::new());
+        (self.attempts, self.outage, self.rivals) = (0, Outage::default(), Vec::new());
         (self.has_redialled, self.has_asked_in_vain, self.detour_rival) = (false, false, None);
         self.is_told_closed = false;
     }
@@ -324,14 +304,14 @@ impl Route {
     fn count_attempt(&mut self, core: &mut Core) {
         self.attempts += 1;
         if self.attempts.is_multiple_of(OWNERS) {
-            self.backoff.pause(core);
+            self.outage.pause(core);
             // Spaces try again together, so that many of them dial no more often than one.
             let (now, links) = (core.clock.now, &mut core.links);
-            let pause = self.backoff.until - now;
+            let pause = self.outage.until - now;
             if !(now + pause / 2..now + (2 * pause).min(LONGEST_PAUSE)).contains(&links.retry_at) {
-                links.retry_at = self.backoff.until;
+                links.retry_at = self.outage.until;
             }
-            self.backoff.until = links.retry_at;
+            self.outage.until = links.retry_at;
         }
     }
 }

@@ -4,18 +4,17 @@
 //! the object is known by its [tag](crate::write_key) once it has come back. Until then the write is made again, which
 //! gives the same objects and changes no value.
 
-use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, TreeId, TypeName};
 use instep_wire::Record;
 use serde::{Deserialize, Serialize};
 
-use super::{Edit, Written, batches::Binder};
+use super::batches::Binder;
 use crate::{
-    Commit, Error, LongWrite, Now, Replica, Result, WriteKey,
+    Commit, Edit, Error, LongWrite, Result, WriteKey, Written,
     core::Core,
     meta::{self, Table, undamaged},
-    replay::Replay,
-    space::Space,
-    write_key::{Earlier, Fingerprint, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
+    outbox::Local,
+    stage::write_key::{Earlier, Fingerprint, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
 };
 
 /// What a key has created. The hash of its batch's earlier writes is stored after it, but was not up to 0.7.0.
@@ -73,23 +72,8 @@ pub enum Keyed {
     Repeated(Written),
 }
 
-impl Replica {
-    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, of the writes that `key` was made for.
+impl Local {
     pub fn write_keyed(
-        &mut self,
-        space: SpaceId,
-        key: &WriteKey,
-        (long, edits): (Option<LongWrite>, Vec<Edit>),
-        time_ms: u64,
-        now: Now,
-    ) -> Result<(Commit, Keyed)> {
-        let (space, core) = self.enter(space, now)?;
-        space.write_keyed(core, key, long, edits, time_ms)
-    }
-}
-
-impl Space {
-    fn write_keyed(
         &mut self,
         core: &mut Core,
         key: &WriteKey,
@@ -214,9 +198,8 @@ impl Space {
                 Err(Error::NotFound(_)) => continue,
                 located => located?.1,
             };
-            let held = self.entry(ty.clone(), object, stub.clone()).held_heads;
-            return match Replay::new(self, core, ty, object, stub.as_ref(), &held)?.order().first() {
-                Some(first) => Ok(Some((object, *first))),
+            return match self.first_change(core, ty, object, stub.as_ref())? {
+                Some(first) => Ok(Some((object, first))),
                 None if object == makes => Ok(None),
                 None => Err(Error::NotHeld("the key has created an object whose content is not here")),
             };

@@ -1,9 +1,9 @@
 //! The one way out of the outbox, for a change that is saved or refused, and what that does to its batch.
 
 use super::Seq;
-use crate::{Result, core::Core, space::Space};
+use crate::{Result, core::Core, outbox::Local};
 
-impl Space {
+impl Local {
     /// Takes a change and its record out of the outbox. Its tree's overlay is left to the caller.
     pub(super) fn unqueue(&mut self, core: &mut Core, seq: Seq) -> Result<()> {
         let (last, outbox) = (self.outbox.batches.last_of(seq), &mut self.outbox);
@@ -17,7 +17,7 @@ impl Space {
         self.outbox.remove(&mut core.store, self.id, seq)
     }
 
-    /// [`Space::unqueue`], for a change that the index does not cover.
+    /// [`Local::unqueue`], for a change that the index does not cover.
     pub(super) fn take_back(&mut self, core: &mut Core, seq: Seq) -> Result<()> {
         self.outbox.changes.get(&seq).map(|queued| queued.tree).into_iter().for_each(|tree| self.outbox.upset(tree));
         self.unqueue(core, seq)

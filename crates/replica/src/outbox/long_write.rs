@@ -13,12 +13,12 @@ use instep_payload::Lease;
 use instep_store::device::Store;
 
 use super::{
-    Lane, Outbox, Queued, Seq, Signed, Unconfirmed,
+    Lane, Outbox, Queued, Seq, Unconfirmed,
     batches::Binder,
     marks::{Deselected, Marks, SLICE_RECORDS, Tag, encode_tagged, split_tag},
     put_record,
 };
-use crate::{Commit, Edit, Error, Result, Stager, Written, core::Core, space::Space};
+use crate::{Commit, Edit, Error, Result, Stager, Written, core::Core, outbox::Local, stage::Signed};
 
 /// One slice stops storing at this size.
 const SLICE_BYTES: usize = 32 << 10;
@@ -102,7 +102,7 @@ impl LongWrite {
     }
 }
 
-impl Space {
+impl Local {
     pub fn begin_write(&mut self, core: &mut Core) -> Result<LongWrite> {
         self.check_outbox(core, 0)?;
         let (first, deselected) = (self.outbox.next_seq(Lane::Local), Arc::default());
@@ -143,7 +143,7 @@ impl Space {
                 }
             }
             // Otherwise each job that has to fsync it would take a copy.
-            core.store.commit_written()?;
+            core.txn.write_at_once();
             Ok((count, bytes))
         })?;
         write.stored_bytes += bytes;
@@ -176,7 +176,7 @@ impl Space {
         }
         let (space, LongWrite { first, tag, mut apart, binder, created, leases, .. }) = (self.id, write);
         let seqs = first..first + apart.changes.len() as u64;
-        let log = self.changed_log;
+        let log = self.trees.changed_log();
         let (commit, written) = self.write_with(core, edits, time_ms, binder, |store| {
             created.iter().try_for_each(|(ty, objects)| log.add_objects(store, ty, objects.iter().copied()))?;
             also(store)?;

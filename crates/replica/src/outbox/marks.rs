@@ -19,7 +19,7 @@ use crate::{
     Result,
     core::Core,
     meta::{self, Table},
-    space::Space,
+    outbox::Local,
 };
 
 /// One slice stores or clears away at most this many records.
@@ -204,7 +204,7 @@ impl Marks {
     }
 }
 
-impl Space {
+impl Local {
     /// Removes the oldest receipts, as far as their records have left the outbox.
     pub fn drop_receipts(&mut self, core: &mut Core) -> Result<()> {
         while let Some(receipt) = self.marks.receipts.first_entry()
@@ -264,7 +264,7 @@ impl Space {
 
     fn keep_doubted(&mut self, core: &mut Core, seq: Seq, record: &Record) -> Result<()> {
         // The write made the tree, so if the cluster has that, the write was finished.
-        match self.look_up(core, &record.ty, TreeRef::Id(record.change.tree()))? {
+        match self.trees.look_up(core, &record.ty, TreeRef::Id(record.change.tree()))? {
             Some(_) if self.outbox.find(&record.change.id()).is_some() => Ok(()),
             Some(_) => {
                 let seq = self.outbox.take_seq(Lane::Lost);

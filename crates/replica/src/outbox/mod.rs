@@ -1,21 +1,25 @@
 //! Changes that this device has and the cluster may not: local writes, and content that the cluster lost.
 //!
 //! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
+//!
+//! [`Local`] lays them over the space's trees, and is all that the parts above see of either.
 
 mod batches;
 mod buried;
 mod discards;
 mod keyed;
 mod leaving;
+mod local;
 mod long_write;
 mod marks;
 mod offers;
 mod orphans;
+mod overlaid;
+mod reclaim;
 mod refused;
 mod refusing;
 mod retry;
 mod settle;
-mod sign;
 mod turning_up;
 mod unconfirmed;
 mod write;
@@ -37,21 +41,20 @@ use instep_rules::OpenOffers;
 use instep_store::{Offset, Stub, device::Store};
 use instep_wire::{OwnChange, PayloadKey, Record};
 pub use keyed::Keyed;
+pub(crate) use local::{Footing, Local};
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
-pub(crate) use offers::{LatelySaved, Offers};
+pub(crate) use offers::Offers;
 pub(crate) use orphans::Descent;
+pub(crate) use reclaim::remove_payload;
 pub(crate) use refused::{Reason, RefusedList};
 pub use retry::Retry;
-pub(crate) use sign::{Guess, Signed};
 pub(crate) use unconfirmed::Unconfirmed;
-pub use write::{Edit, Target, Written};
 
 use crate::{
     Error, Result,
     core::{Claim, Core},
     meta::Table,
-    space::Space,
 };
 
 /// A change's place in the outbox. Parents come before their children, and changes are offered in this order.
@@ -443,7 +446,7 @@ impl Outbox {
         self.changes.insert(seq, queued);
     }
 
-    /// Takes out a change that stands alone, and its record. See [`Space::unqueue`].
+    /// Takes out a change that stands alone, and its record. See [`Local::unqueue`].
     fn remove(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
         let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
         self.claim.remove(queued.claim());
@@ -584,9 +587,9 @@ impl Outbox {
     }
 }
 
-impl Space {
+impl Local {
     /// Reads the outbox and the refused list, with nothing on its way.
-    pub fn load_outbox(&mut self, core: &Core) -> Result<()> {
+    fn load_outbox(&mut self, core: &Core) -> Result<()> {
         self.marks = Marks::load(&core.store, self.id, &self.marks)?;
         let place = (self.id, core.config.key.id());
         let outbox = Outbox::load(&core.store, place, &self.outbox, &mut self.marks)?;

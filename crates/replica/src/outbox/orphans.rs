@@ -10,7 +10,7 @@ use crate::{
     Result,
     core::Core,
     meta::{Table, undamaged},
-    space::Space,
+    outbox::Local,
 };
 
 /// A queued change, and a parent of it that is neither queued nor known to be held.
@@ -41,7 +41,7 @@ impl super::Outbox {
     }
 }
 
-impl Space {
+impl Local {
     /// Lists the changes whose parents a node has just been seen to lack, unless those have been rescued meanwhile.
     pub fn list_orphans(&mut self, core: &mut Core, lost: &[Descent]) -> Result<()> {
         let mut orphans = Vec::new();

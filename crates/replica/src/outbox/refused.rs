@@ -19,8 +19,8 @@ use crate::{
     Commit, Error, Event, Refusal, Refused, Result,
     core::Core,
     meta::{Table, undamaged},
-    reclaim::store_dropped_payload,
-    space::Space,
+    outbox::Local,
+    outbox::reclaim::store_dropped_payload,
 };
 
 /// Set in the stored reason if the change's number and its batch's follow. 0.5.0 stored neither.
@@ -324,7 +324,7 @@ impl RefusedList {
     }
 }
 
-impl Space {
+impl Local {
     /// The refused changes in the order of writing, from just after `after`, even if that has left the list since.
     pub fn refused_after(&self, core: &Core, after: Option<ChangeId>) -> Result<impl Iterator<Item = Result<Refused>>> {
         let mut from = Bound::Unbounded;
@@ -373,9 +373,9 @@ impl Space {
         let ruling = Ruling::new(reason, open_offers, core.store.committed() + 1);
         RefusedList::store(&mut core.store, self.id, record, ruling, place)?;
         self.refused.add(self.id, record, ruling, place);
-        self.uncommitted.events.push(Event::Refused { space: self.id, object, change, reason: ruling.refusal() });
-        self.uncommitted.changed(&record.ty, object);
-        self.meter.moved = true;
+        core.txn.tell_durably(Event::Refused { space: self.id, object, change, reason: ruling.refusal() });
+        self.trees.note_changed(&record.ty, object);
+        self.has_moved = true;
         Ok(())
     }
 
@@ -426,7 +426,7 @@ impl Space {
         })?;
         self.reclaim.note_payload(rejection.large.as_deref());
         self.refused.forget(&id);
-        self.meter.moved = true;
+        self.has_moved = true;
         Ok(commit)
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use super::{Outbox, Reason, Seq, read_record, refused::Place};
-use crate::{Result, core::Core, space::Space};
+use crate::{Result, core::Core, outbox::Local};
 
 /// No further batch is moved once a commit has moved this many bytes.
 pub(super) const SLICE_BYTES: usize = 4 << 20;
@@ -38,7 +38,7 @@ impl Outbox {
     }
 }
 
-impl Space {
+impl Local {
     /// Refuses these queued changes, and all that goes with them.
     pub fn refuse(&mut self, core: &mut Core, seqs: impl IntoIterator<Item = Seq>, reason: Reason) -> Result<()> {
         let (outbox, doomed) = (&self.outbox, &mut self.refused.doomed.changes);

@@ -4,69 +4,45 @@ use std::collections::BTreeSet;
 
 use instep_model::SpaceId;
 use instep_rules::OpenOffers;
-use instep_wire::{Now, Record};
+use instep_wire::Record;
 
 use super::{Lane, Reason, RefusedList, Seq, batches::Binder, refusing::SLICE_BYTES};
 use crate::{
-    Commit, Replica, Result,
+    Result,
     core::Core,
     meta::{Table, undamaged},
-    space::Space,
+    outbox::Local,
 };
 
 /// The batches that a retry has yet to offer again. One that is refused anew meanwhile is not among them.
 #[derive(Debug)]
 pub struct Retry {
-    space: SpaceId,
+    pub(crate) space: SpaceId,
     batches: BTreeSet<Seq>,
 }
 
 impl Retry {
-    /// Whether [`Replica::retry_slice`] has nothing left to do.
+    /// Whether [`Replica::retry_slice`](crate::Replica::retry_slice) has nothing left to do.
     pub fn is_done(&self) -> bool {
         self.batches.is_empty()
     }
 }
 
-impl Replica {
+impl Local {
     /// Begins to offer all refused changes again, as they were written.
-    pub fn begin_retry(&self, space: SpaceId) -> Result<Retry> {
-        let Space { outbox, refused, .. } = self.space(space)?;
-        self.space(space)?.check_loaded()?;
-        outbox.check_room(refused.changes.len())?;
-        Ok(Retry { space, batches: refused.batches() })
+    pub fn begin_retry(&self) -> Result<Retry> {
+        self.check_loaded()?;
+        self.outbox.check_room(self.refused.changes.len())?;
+        Ok(Retry { space: self.id, batches: self.refused.batches() })
     }
 
-    /// Puts some of them back in the outbox.
-    pub fn retry_slice(&mut self, retry: &mut Retry, now: Now) -> Result<Commit> {
-        let (space, core) = self.enter(retry.space, now)?;
-        space.check_outbox(core, 0)?;
-        // A slice that stayed in memory and never fitted would hold up all later commits, so it is written at once, as
-        // what is received is.
-        space.uncommitted.is_received = true;
-        let taken_up = space.take_up(core, &mut retry.batches, SLICE_BYTES).and_then(|()| space.commit(core));
-        if taken_up.is_err() {
-            core.store.rollback();
-            space.reload(core);
-        }
-        // The device may have been granted again since it last asked.
-        space.ask_again();
-        taken_up.map(|()| core.hurry())
+    /// Puts some of them back in the outbox, in the open commit.
+    pub fn retry_slice(&mut self, core: &mut Core, retry: &mut Retry) -> Result<()> {
+        // A slice that stayed in memory and never fitted would hold up all later commits.
+        core.txn.write_at_once();
+        self.take_up(core, &mut retry.batches, SLICE_BYTES)
     }
 
-    /// A whole retry, for a caller that has no others to let in between its slices.
-    pub fn retry_refused(&mut self, space: SpaceId, now: Now) -> Result<Commit> {
-        let mut retry = self.begin_retry(space)?;
-        loop {
-            let commit = self.retry_slice(&mut retry, now)?;
-            if retry.is_done() {
-                return Ok(commit);
-            }
-        }
-    }
-}
-
-impl Space {
     /// Moves the first of these `batches` back to their places in the outbox, until they have `most_bytes`. Those that
     /// cannot be saved, because a parent is discarded, lost or stays refused or a payload is lost, are refused again.
     pub(super) fn take_up(&mut self, core: &mut Core, batches: &mut BTreeSet<Seq>, most_bytes: usize) -> Result<()> {
@@ -111,12 +87,12 @@ impl Space {
             queued.commit = core.store.committed() + 1;
             queued.open_offers = open_offers;
             binder.add(seq, queued);
-            self.uncommitted.changed(&record.ty, record.change.tree());
+            self.trees.note_changed(&record.ty, record.change.tree());
             taken.push(seq);
         }
         binder.store(&mut core.store, self.id)?;
         self.outbox.batches.bind(&binder);
-        self.meter.moved = true;
+        self.has_moved = true;
         Ok(taken)
     }
 

@@ -16,7 +16,8 @@ use crate::{
     Result,
     core::{Core, Level},
     meta::undamaged,
-    space::Space,
+    outbox::Local,
+    trees::Move,
 };
 
 /// A commit takes three times the room of the content in it, so on a tight disk no more than this leaves in one.
@@ -175,7 +176,7 @@ impl Outbox {
     }
 }
 
-impl Space {
+impl Local {
     /// Brings every stale overlay up to date, and if `retiring` retires the changes that the index covers.
     ///
     /// While a tree's entry only moves forward, that costs nothing for the changes that stay queued.
@@ -236,7 +237,7 @@ impl Space {
             // Without the content, a change that the index covers stays a head until a barrier shows that it does.
             let old = self.outbox.trees.get(&tree).map(|edited| &edited.overlay);
             if is_settling && old.is_some_and(|old| (&old.heads, &old.held) != (&overlay.heads, &overlay.held)) {
-                self.uncommitted.changed(&ty, tree);
+                self.trees.note_changed(&ty, tree);
             }
             self.outbox.set_overlay(tree, overlay);
         }
@@ -340,7 +341,7 @@ impl Space {
             // An object with more than one change could be held in part, now or on its way back, and its next edit would
             // then not follow this one.
             let is_kept = has_room || stub.held.last.is_some() || self.outbox.of_tree(tree).nth(1).is_some();
-            if !self.wants(ty, tree) {
+            if !self.trees.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
             } else if stub.held.heads.has(&id) || stub.is_present() {
                 is_dropped = false;
@@ -349,18 +350,18 @@ impl Space {
                 let fit = undamaged(core.store.fit(self.id, ty, &stub.held, &change))?;
                 is_dropped = !matches!(fit, Some(Fit::New | Fit::Held));
                 if fit == Some(Fit::New) {
-                    self.store_change(core, ty, &mut stub, &change)?;
+                    self.change_trees(core, |trees, core| trees.store_change(core, ty, &mut stub, &change))?;
                 }
             }
             dropped.extend(is_dropped.then_some(id));
             self.unqueue(core, seq)?;
         }
         if stub.held.last != held_before {
-            self.drain_stash(core, ty, &mut stub)?;
-            self.update(core, ty, &stub)?;
+            self.change_trees(core, |trees, core| trees.drain_stash(core, ty, &mut stub))?;
+            self.move_heads(core, ty, Move::Update(&stub))?;
         }
         core.flush_if_drained(self.outbox.claim);
-        self.meter.moved = true;
+        self.has_moved = true;
         Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))
     }
 
@@ -373,25 +374,11 @@ impl Space {
         }
     }
 
-    /// A tree's held history as records, parents first. Empty if it cannot be read.
-    pub fn held_records(&self, core: &Core, ty: &TypeName, stub: &Stub) -> Result<Vec<Record>> {
-        if stub.held.heads.is_empty() {
-            return Ok(Vec::new());
-        }
-        let root = undamaged(core.store.root(self.id, ty, stub.id))?.flatten();
-        let history = undamaged(core.store.history(self.id, ty, stub.id, &stub.held).collect::<Result<Vec<_>, _>>())?;
-        let Some((root, history)) = root.zip(history) else { return Ok(Vec::new()) };
-        let changes = history.into_iter().rev().map(|stored| stored.change);
-        Ok(changes
-            .map(|change| Record { ty: ty.clone(), nonce: change.is_first().then_some(root.nonce), change })
-            .collect())
-    }
-
     /// Moves a tree's held content to the outbox, because the cluster lacks some of it. Store the stub afterwards.
     ///
     /// All of it goes, since only the node knows which part is lost, and a repeated offer does no harm.
     pub fn rescue(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
-        let mut records = self.held_records(core, ty, stub)?;
+        let mut records = self.trees.held_records(core, ty, stub)?;
         stub.held = Tip::default();
         self.outbox.upset(stub.id);
         if records.is_empty() {

@@ -9,12 +9,12 @@ use instep_model::ChangeId;
 use instep_wire::Record;
 
 use super::{RefusedList, Seq};
-use crate::{Event, Result, core::Core, meta::Table, space::Space};
+use crate::{Event, Result, core::Core, meta::Table, outbox::Local};
 
 /// The numbers and records of a batch, in order.
 type Records = Vec<(Seq, Record)>;
 
-impl Space {
+impl Local {
     /// Takes in that the cluster has a change, and so its ancestors, any of which may be listed.
     pub(super) fn take_turned_up(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
         if !self.refused.changes.contains_key(&id) {
@@ -34,7 +34,7 @@ impl Space {
                 self.refused.forget(&id);
                 Table::Refused.remove(&mut core.store, self.id, &id.0)?;
                 core.lately_saved.add(self.id, object, id);
-                self.uncommitted.events.push(Event::Saved { space: self.id, object, change: id });
+                core.txn.tell_durably(Event::Saved { space: self.id, object, change: id });
             } else if rejection.large.is_none() || !self.refused.turned_up.contains(&id) {
                 self.ask_for_verdict(core, batch)?;
             }

@@ -4,11 +4,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use instep_model::{SpaceId, TreeId};
+use instep_model::TreeId;
 use instep_payload::{Lease, Notes};
 
 use super::Seq;
-use crate::{Commit, Replica, Result, core::Core, space::Space};
+use crate::{Commit, Result, core::Core, outbox::Local};
 
 /// A write that may not be durable yet, or one run of numbers of a long one.
 #[derive(Debug)]
@@ -28,25 +28,19 @@ impl Unconfirmed {
     }
 }
 
-impl Replica {
-    /// The commit to wait for before handing out what has been read of these objects, if any.
-    ///
-    /// A power cut takes back a write together with its note in the log of changed objects, and nothing brings it again. An
-    /// application that keeps a table by that log would keep the value for good.
-    pub fn unconfirmed_write(&self, space: SpaceId, objects: &[TreeId]) -> Result<Option<Commit>> {
-        let (space, durable) = (self.space(space)?, self.durable());
-        let writes = || space.unconfirmed.iter().rev().take_while(|write| write.commit > durable);
-        if !space.changed_log.may_exist() || writes().next().is_none() {
+impl Local {
+    /// The latest write to these objects that is not durable, if the log of changed objects is in use.
+    pub fn unconfirmed_write(&self, core: &Core, objects: &[TreeId]) -> Result<Option<Commit>> {
+        let writes = || self.unconfirmed.iter().rev().take_while(|write| write.commit.0 > core.store.synced());
+        if !self.trees.changed_log().may_exist() || writes().next().is_none() {
             return Ok(None);
         }
-        let newest = objects.iter().filter_map(|object| space.outbox.of_tree(*object).next_back());
+        let newest = objects.iter().filter_map(|object| self.outbox.of_tree(*object).next_back());
         let shown = newest.filter_map(|(seq, _)| writes().find(|write| write.seqs.contains(&seq)));
         let commit = shown.map(|write| write.commit).max();
-        commit.map(|commit| self.core.check_disk().map(|()| commit)).transpose()
+        commit.map(|commit| core.check_disk().map(|()| commit)).transpose()
     }
-}
 
-impl Space {
     /// Forgets the writes that are durable.
     pub fn forget_confirmed(&mut self, core: &Core) {
         self.unconfirmed.retain(|write| write.commit.0 > core.store.synced());

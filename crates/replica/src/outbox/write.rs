@@ -7,55 +7,11 @@ use instep_payload::Lease;
 use instep_store::device::Store;
 use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, Signed, Unconfirmed, batches::Binder, encode_record, put_record};
-use crate::{Commit, Content, Error, Event, Result, core::Core, meta::undamaged, space::Space};
-
-/// The object that an [`Edit`] goes to.
-#[derive(Debug, Clone)]
-pub enum Target {
-    /// A new object of this type.
-    Create(TypeName),
-    /// An object that is held here.
-    Append {
-        /// The object.
-        object: TreeId,
-        /// The changes to follow. By default, the held heads.
-        parents: Option<Heads>,
-    },
-    /// The object of an earlier edit in the same write, given by its index, right after that edit's change.
-    After(usize),
-}
-
-/// One change to make.
-#[derive(Debug)]
-pub struct Edit {
-    /// Where it goes.
-    pub target: Target,
-    /// What it carries.
-    pub content: Content,
-}
-
-/// One change that was made.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Written {
-    /// Its object.
-    pub object: TreeId,
-    /// Its id.
-    pub change: ChangeId,
-    /// The changes that it follows.
-    pub parents: Heads,
-}
-
-impl Written {
-    pub(super) fn of(change: &Change) -> Self {
-        Self { object: change.tree(), change: change.id(), parents: change.parents.clone() }
-    }
-
-    /// The change of the edit `index`, among those made `so_far`.
-    pub(super) fn earlier(so_far: &[Self], index: usize) -> Result<&Self> {
-        so_far.get(index).ok_or_else(|| Error::Invalid(format!("edit {index} is not an earlier edit")))
-    }
-}
+use super::{Lane, Overlay, Queued, Seq, Unconfirmed, batches::Binder, encode_record, put_record};
+use crate::{
+    Commit, Content, Edit, Error, Event, Result, Target, Written, core::Core, meta::undamaged, outbox::Local,
+    stage::Signed,
+};
 
 /// A write in the making. The outbox learns nothing of it until it is committed.
 #[derive(Default)]
@@ -70,7 +26,7 @@ struct Batch {
     binder: Binder,
 }
 
-impl Space {
+impl Local {
     pub fn write(&mut self, core: &mut Core, edits: Vec<Edit>, time_ms: u64) -> Result<(Commit, Vec<Written>)> {
         self.write_with(core, edits, time_ms, Binder::default(), |_| Ok(()))
     }
@@ -93,10 +49,11 @@ impl Space {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.binder.store(&mut core.store, self.id)?;
             batch.trees.iter().for_each(|(tree, (ty, _))| changed.entry(ty.clone()).or_default().push(*tree));
-            changed.iter().try_for_each(|(ty, objects)| self.log_changed(core, ty, objects))?;
+            changed.iter().try_for_each(|(ty, objects)| self.trees.log_changed(core, ty, objects))?;
             also(&mut core.store)?;
             // It can be read before its fsync ends, and a kill must not take back what has been read.
-            Ok(core.store.commit_written()?)
+            core.txn.write_at_once();
+            Ok(())
         })?;
         core.expect_writes();
         self.forget_confirmed(core);
@@ -113,7 +70,7 @@ impl Space {
     }
 
     /// Fails unless so many `more` changes can be queued.
-    pub(super) fn check_outbox(&self, core: &Core, more: usize) -> Result<()> {
+    pub fn check_outbox(&self, core: &Core, more: usize) -> Result<()> {
         core.check_disk()?;
         if self.must_reload {
             return Err(Error::Storage(std::io::Error::other("the outbox cannot be read")));
@@ -128,7 +85,7 @@ impl Space {
         for (ty, objects) in changed {
             core.tell_durably(Event::Changed { space: self.id, ty, objects });
         }
-        self.meter.moved = true;
+        self.has_moved = true;
     }
 
     fn add_edit(&mut self, core: &mut Core, batch: &mut Batch, edit: Edit, time_ms: u64) -> Result<()> {
@@ -302,10 +259,11 @@ impl Space {
     pub(super) fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
         if ty.is_members() {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
-        } else if !self.joined.selection.contains(ty) {
+        } else if !self.trees.selects(ty) {
             Err(Error::TypeNotSelected(ty.clone()))
-        } else if self.members.name().is_some()
-            && (self.is_denied() || !self.members.may_write(&core.config.key.id(), ty) && self.has_members(core))
+        } else if self.trees.members().name().is_some()
+            && (self.footing.is_denied
+                || !self.trees.members().may_write(&core.config.key.id(), ty) && self.trees.has_members(core))
         {
             Err(Error::NotPermitted)
         } else {

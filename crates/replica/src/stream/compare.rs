@@ -1,12 +1,12 @@
 //! Checking a type's digest against the node's, and comparing ranges while they differ.
 
 use instep_compare::{AskId, Awaited, Comparison, Error as CompareError, Sequel, StoredType};
-use instep_model::TypeName;
+use instep_model::{Digest, SpaceId, TypeName};
 use instep_wire::{Fetch, TypeState};
 use rand::Rng;
 
-use super::{Asked, Request};
-use crate::{Result, core::Core, space::Space};
+use super::{Line, following::Fault, requests::Requests};
+use crate::{Result, core::Core};
 
 /// The most asks in flight, over all types.
 const ASKS: usize = 48;
@@ -15,6 +15,10 @@ const LAST_PASS: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Comparing {
+    /// The node's last state.
+    state: Option<TypeState>,
+    /// Whether the index had the node's digest at that state.
+    has_matched: bool,
     comparison: Option<Comparison>,
     /// The passes finished since the digest last matched.
     passes: u32,
@@ -37,95 +41,88 @@ impl Comparing {
             comparison.retry(ask);
         }
     }
-}
 
-impl Space {
-    /// Compares the index with the node's `state`, which describes this very point of the stream.
-    pub(super) fn check_state(&mut self, core: &Core, ty: &TypeName, state: TypeState) {
-        let Some(session) = &mut self.session else { return };
-        let followed = session.types.entry(ty.clone()).or_default();
-        followed.state = Some(state);
-        followed.matched = core.store.digest(self.id, ty) == state.digest;
-        if followed.matched {
-            followed.matched_at.clone_from(&followed.stated_at);
-            if followed.comparing.comparison.is_some() {
-                session.requests.retain(|_, request| request.ty != *ty || !matches!(request.asked, Asked::Compare(_)));
-                followed.filler.search();
-            }
-            followed.comparing = Comparing { settled: true, ..Comparing::default() };
-        }
+    pub fn has_state(&self) -> bool {
+        self.state.is_some()
     }
 
-    /// Starts over with a type whose entries have been damaged.
-    pub fn distrust(&mut self, ty: &TypeName) {
-        let Some(session) = self.session.as_mut().filter(|session| session.started) else { return };
-        session.requests.retain(|_, request| request.ty != *ty || !matches!(request.asked, Asked::Compare(_)));
-        if let Some(followed) = session.types.get_mut(ty) {
-            followed.matched = false;
-            followed.comparing = Comparing { settled: followed.comparing.settled, ..Comparing::default() };
-        }
+    pub fn has_matched(&self) -> bool {
+        self.has_matched
     }
 
-    /// Sends asks for the types whose digests differ, selected types first.
-    pub(super) fn compare(&mut self, core: &mut Core) -> Result<()> {
-        let Some(session) = &mut self.session else { return Ok(()) };
-        let differing = session.types.iter().filter(|(_, followed)| !followed.matched && followed.state.is_some());
-        let mut types: Vec<_> = differing.map(|(ty, _)| ty.clone()).collect();
-        if types.is_empty() {
-            return Ok(());
+    pub fn differs(&self) -> bool {
+        self.has_state() && !self.has_matched
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.comparison.is_some()
+    }
+
+    /// Takes in the node's `state`, and says whether the index's `digest` matches it. That ends a comparison.
+    pub fn check(&mut self, state: TypeState, digest: Digest) -> bool {
+        self.state = Some(state);
+        self.has_matched = digest == state.digest;
+        if self.has_matched {
+            self.comparison = None;
+            self.passes = 0;
+            self.settled = true;
         }
-        types.sort_by_key(|ty| !self.joined.selection.contains(ty));
-        let mut asks = session.requests.values().filter(|request| matches!(request.asked, Asked::Compare(_))).count();
-        for ty in types {
-            while asks < ASKS
-                && let Some(followed) = session.types.get_mut(&ty)
-            {
-                let (trees, comparing) = (followed.state.map_or(0, |state| state.trees), &mut followed.comparing);
-                let comparison = (comparing.comparison)
-                    .get_or_insert_with(|| Comparison::new(trees, comparing.passes, core.rng.random()));
-                comparison.most_answer_bytes = core.links.most_compared_bytes();
-                let index = StoredType { store: &core.store, space: self.id, ty: &ty };
-                let (ask, bytes) = match comparison.next_ask(&index) {
-                    Ok(Some(next)) => next,
-                    Err(CompareError::Store(error)) => return Err(error.into()),
-                    Ok(None) | Err(CompareError::Malformed(_)) => break,
-                };
-                let request = Request { ty: ty.clone(), asked: Asked::Compare(ask), flight: None };
-                self.meter.sent += session.ask(core, request, Fetch::Compare(bytes));
-                asks += 1;
+        self.has_matched
+    }
+
+    /// Starts over, since the type's entries have been damaged.
+    pub fn distrust(&mut self) {
+        *self = Self { state: self.state, settled: self.settled, ..Self::default() };
+    }
+
+    /// Sends asks while there is room for them.
+    pub fn ask(
+        &mut self,
+        core: &mut Core,
+        (space, ty): (SpaceId, &TypeName),
+        line: &mut Line,
+        requests: &mut Requests,
+    ) -> Result<()> {
+        let trees = self.state.expect("only a type with a state is compared").trees;
+        for _ in requests.comparisons()..ASKS {
+            let comparison =
+                self.comparison.get_or_insert_with(|| Comparison::new(trees, self.passes, core.rng.random()));
+            comparison.most_answer_bytes = core.links.most_compared_bytes();
+            match comparison.next_ask(&StoredType { store: &core.store, space, ty }) {
+                Ok(Some((ask, bytes))) => requests.compare(core, line, ty, ask, Fetch::Compare(bytes)),
+                Err(CompareError::Store(error)) => return Err(error.into()),
+                Ok(None) | Err(CompareError::Malformed(_)) => break,
             }
         }
         Ok(())
     }
 
     /// Passes on what follows from an answer whose repairs have been applied.
-    pub(super) fn go_on_comparing(&mut self, ty: &TypeName, sequel: Sequel) {
-        let followed = self.session.as_mut().and_then(|session| session.types.get_mut(ty));
-        if let Some(comparison) = followed.and_then(|followed| followed.comparing.comparison.as_mut()) {
+    pub fn go_on(&mut self, sequel: Sequel) {
+        if let Some(comparison) = &mut self.comparison {
             comparison.go_on(sequel);
         }
     }
 
-    /// After an answer: the feed is at its end, so the last state still holds, and the digest says whether to go on.
-    pub(super) fn end_pass_if_done(&mut self, core: &mut Core, ty: &TypeName) {
-        let Some(followed) = self.session.as_mut().and_then(|session| session.types.get_mut(ty)) else { return };
-        let comparing = &mut followed.comparing;
-        if comparing.comparison.take_if(|comparison| comparison.is_done()).is_none() {
-            return;
-        }
-        let (was_last, is_last_next) = (comparing.passes >= LAST_PASS, comparing.passes + 1 == LAST_PASS);
-        (comparing.passes, comparing.settled) = (comparing.passes + 1, true);
-        followed.filler.search();
-        if let Some(state) = followed.state {
-            self.check_state(core, ty, state);
-            let differs = core.store.digest(self.id, ty) != state.digest;
-            if is_last_next && differs {
-                // The entries agree by now. A stub that had gone wrong before it was replaced has left the digest wrong.
-                core.store.doubt_digest(self.id, ty);
-            } else if was_last && differs {
-                tracing::warn!(space = ?self.id, %ty, "the digest differs although every entry has been listed");
-                self.fail_session(core, "its digest does not fit its entries");
-            }
+    /// Ends a pass that is done, and gives the state to check the index against.
+    pub fn end_pass(&mut self) -> Option<TypeState> {
+        self.comparison.take_if(|comparison| comparison.is_done())?;
+        self.passes += 1;
+        self.settled = true;
+        self.state
+    }
+
+    /// Acts on a digest that still differs after a pass.
+    pub fn judge_pass(&self, core: &mut Core, (space, ty): (SpaceId, &TypeName)) -> Option<Fault> {
+        if self.has_matched || self.passes < LAST_PASS {
+            None
+        } else if self.passes == LAST_PASS {
+            // The entries agree by now. A stub that had gone wrong before it was replaced has left the digest wrong.
+            core.store.doubt_digest(space, ty);
+            None
+        } else {
+            tracing::warn!(?space, %ty, "the digest differs although every entry has been listed");
+            Some("its digest does not fit its entries")
         }
     }
 }

@@ -1,12 +1,11 @@
 //! Telling whether a pending tree's known heads cover a change that has not moved them. Only then may it be stored.
 
 use foldhash::HashSet;
-use instep_model::{Change, ChangeId, TreeId, TypeName};
+use instep_model::{Change, ChangeId, TreeId};
 use instep_store::Stub;
 use instep_wire::{Cursor, ToDevice};
 
-use super::{Followed, steps::Step};
-use crate::space::Space;
+use super::{following::Followed, steps::Step};
 
 /// What is known of one batch's changes.
 #[derive(Debug)]
@@ -29,6 +28,15 @@ pub(super) struct Answer {
 }
 
 impl Cover {
+    /// What is known of the changes in `message`, which is next to be applied to the type that is `followed`.
+    pub fn of(followed: Option<&Followed>, message: &ToDevice) -> Self {
+        let ToDevice::Feed { cursor: Cursor { heads, content, .. }, .. } = message else {
+            return Self::Answer(Answer { is_in_order: followed.is_some_and(Followed::has_heads), run: None });
+        };
+        let is_within = |followed: &Followed| followed.has_matched_up_to(content.as_ref().unwrap_or(heads));
+        if followed.is_some_and(is_within) { Self::All } else { Self::Heads }
+    }
+
     /// Whether the known heads of the pending `stub` cover `change`. The steps that follow it in its batch are `rest`.
     pub fn has(&mut self, stub: &Stub, change: &Change, rest: &[Step]) -> bool {
         match self {
@@ -73,17 +81,5 @@ impl Answer {
             }
         }
         Some(ancestors)
-    }
-}
-
-impl Space {
-    /// What is known of the changes in `message`, which is next to be applied.
-    pub(super) fn cover_of(&self, ty: &TypeName, message: &ToDevice) -> Cover {
-        let followed = self.session.as_ref().and_then(|session| session.types.get(ty));
-        let ToDevice::Feed { cursor: Cursor { heads, content, .. }, .. } = message else {
-            return Cover::Answer(Answer { is_in_order: followed.is_some_and(Followed::has_heads), run: None });
-        };
-        let is_within = |followed: &Followed| followed.matched_at.reaches(content.as_ref().unwrap_or(heads));
-        if followed.is_some_and(is_within) { Cover::All } else { Cover::Heads }
     }
 }

@@ -16,10 +16,14 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::{StoredChange, Stub};
-use instep_wire::{End, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
+use instep_wire::{ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
-use super::{Source, steps::Step};
-use crate::{Result, core::Core, meta::Table, outbox::Descent, space::Space};
+use super::{Line, steps::Step};
+use crate::{
+    Result,
+    core::Core,
+    outbox::{Descent, Local},
+};
 
 /// One wait asks for this many of a batch's trees at most.
 const TREES_AHEAD: usize = 1024;
@@ -32,12 +36,6 @@ const FEW_QUEUED: usize = 16;
 pub(super) struct Places {
     asked: VecDeque<ChangeId>,
     answered: HashMap<ChangeId, Option<u64>>,
-}
-
-impl Places {
-    pub fn are_awaited(&self) -> bool {
-        !self.asked.is_empty()
-    }
 }
 
 /// What new heads mean for the changes that the device has of their tree.
@@ -56,122 +54,69 @@ struct Finding {
     found: Vec<ChangeId>,
 }
 
-impl Space {
-    /// Whether new heads from `source` may fail to cover a type's held content.
-    ///
-    /// A restored node takes a later cursor for the end of its backup, and gives cursors of its own before the comparison
-    /// is over. So in a new era, as after a sample, only a digest shows that the feed goes on from a state that the device
-    /// has had. 0.7.0 began no era after a restore, so the same goes for a folder that has none stored.
-    pub(super) fn may_set_back(&self, core: &Core, ty: &TypeName, source: Source) -> bool {
-        let is_held = self.joined.selection.contains(ty) || !self.pins.of_type(ty).is_empty();
-        let Some(session) = self.session.as_ref().filter(|_| is_held && !ty.is_members()) else { return false };
-        let followed = session.types.get(ty).filter(|followed| !followed.matched);
-        let is_unproven = session.has_sent_samples || self.proven_era != Some(core.config.map.era());
-        source == Source::Comparison || followed.is_some_and(|it| it.state.is_some() || is_unproven)
-    }
-
-    /// Notes the session's era if every type's digest has matched.
-    pub(super) fn prove_era(&mut self, core: &mut Core) -> Result<()> {
-        let session = self.session.as_ref().filter(|session| session.started && Some(session.era) != self.proven_era);
-        if let Some(session) = session.filter(|session| session.types.values().all(|followed| followed.matched)) {
-            Table::ProvenEra.put(&mut core.store, self.id, &[], &session.era)?;
-            self.proven_era = Some(session.era);
-        }
-        Ok(())
+impl Places {
+    pub fn are_awaited(&self) -> bool {
+        !self.asked.is_empty()
     }
 
     /// Gets the outbox ready for the first of `steps`. If that has to wait for the node, says false.
-    pub(super) fn clear_doubts(
+    pub fn clear_doubts(
         &mut self,
         core: &mut Core,
+        (local, line): (&mut Local, &mut Line),
         ty: &TypeName,
         steps: &[Step],
         may_set_back: bool,
     ) -> Result<bool> {
-        let Some((mut stub, heads)) = self.doubtful_move(core, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let Finding { unplaced, covered, uncovered, is_held_lost, orphans, found } =
-            self.weigh(core, ty, &stub, &heads, may_set_back);
-        if !unplaced.is_empty() {
-            self.ask_for_places(core, ty, steps, may_set_back)?;
+        let Some((stub, heads)) = doubtful_move(core, local, ty, &steps[0], may_set_back)? else { return Ok(true) };
+        let finding = self.weigh(core, local, ty, &stub, &heads, may_set_back);
+        if !finding.unplaced.is_empty() {
+            self.ask(core, (local, line), ty, steps, may_set_back)?;
             return Ok(false);
         }
-        if is_held_lost {
-            self.rescue(core, ty, &mut stub)?;
-            self.update(core, ty, &stub)?;
+        if finding.is_held_lost {
+            local.bring_back(core, ty, stub)?;
         }
-        uncovered.iter().for_each(|id| self.outbox.note_uncovered(id));
-        self.note_shown(covered);
-        self.list_orphans(core, &orphans)?;
-        found.into_iter().try_for_each(|parent| self.check_refusal(core, parent, true))?;
+        local.note_uncovered(&finding.uncovered);
+        local.note_shown(finding.covered);
+        local.list_orphans(core, &finding.orphans)?;
+        finding.found.into_iter().try_for_each(|parent| local.check_refusal(core, parent, true))?;
         Ok(true)
     }
 
-    /// Notes that the known heads cover these changes, which may be queued.
-    pub(super) fn note_shown(&mut self, changes: impl IntoIterator<Item = ChangeId>) {
-        self.cover(Vec::from_iter(changes.into_iter().filter_map(|id| Some(self.outbox.find(&id)?.0))));
-    }
-
-    /// A tree and its new heads, if a step gives it any and it may have changes that are in doubt.
-    fn doubtful_move(
+    fn weigh(
         &self,
         core: &Core,
+        local: &Local,
         ty: &TypeName,
-        step: &Step,
+        stub: &Stub,
+        heads: &Heads,
         may_set_back: bool,
-    ) -> Result<Option<(Stub, Heads)>> {
-        let Step::Ready { tree, told: told @ (Told::Heads(_) | Told::Difference(_)), .. } = step else {
-            return Ok(None);
-        };
-        let has_changes = || {
-            let mut first = TreeId::default();
-            first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
-            let queued = self.outbox.types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
-            let refused = self.refused.next_in_doubt(first);
-            queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
-        };
-        let stub = if may_set_back || has_changes() { self.look_up(core, ty, *tree)? } else { None };
-        // The first heads of a tree that is only in the outbox or on the refused list can follow its changes too.
-        let stub = stub.or_else(|| match *tree {
-            TreeRef::Id(id) if self.outbox.trees.contains_key(&id) || self.refused.has_tree(id) => {
-                Some(Stub { id, ..Stub::default() })
-            }
-            _ => None,
-        });
-        Ok(stub.and_then(|stub| {
-            let heads = match told {
-                Told::Heads(heads) => heads.clone(),
-                Told::Difference(difference) => difference.apply(&stub.known)?,
-                _ => return None,
-            };
-            (heads != stub.known).then_some((stub, heads))
-        }))
-    }
-
-    fn weigh(&self, core: &Core, ty: &TypeName, stub: &Stub, heads: &Heads, may_set_back: bool) -> Finding {
-        let (mut finding, Some(session)) = (Finding::default(), &self.session) else { return Finding::default() };
-        let refused = self
-            .refused
-            .in_doubt(stub.id, core.config.map.era())
-            .filter(|id| !session.inbox.places.answered.contains_key(id));
+    ) -> Finding {
+        let (mut finding, outbox) = (Finding::default(), local.outbox());
+        let refused =
+            local.refused().in_doubt(stub.id, core.config.map.era()).filter(|id| !self.answered.contains_key(id));
         finding.unplaced.extend(refused.take(LOCATED_CHANGES));
         let place_of = |id: ChangeId, finding: &mut Finding| {
-            let place = session.inbox.places.answered.get(&id);
+            let place = self.answered.get(&id);
             finding.unplaced.extend(place.is_none().then_some(id));
             place.copied().flatten()
         };
         // What follows a lost parent comes back only with heads that cover that parent.
-        let lost =
-            self.refused.in_doubt(stub.id, core.config.map.era()).filter(|id| !self.refused.changes.contains_key(id));
-        let back = Vec::from_iter(lost.filter_map(|id| Some((id, (*session.inbox.places.answered.get(&id)?)?))));
+        let lost = local
+            .refused()
+            .in_doubt(stub.id, core.config.map.era())
+            .filter(|id| !local.refused().changes.contains_key(id));
+        let back = Vec::from_iter(lost.filter_map(|id| Some((id, (*self.answered.get(&id)?)?))));
         if !back.is_empty() {
             let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
             finding.found.extend(back.iter().filter(|(_, place)| Some(*place) <= latest).map(|(id, _)| id));
         }
         let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
         // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
-        let has_buried = self.outbox.buried(stub.id).next().is_some();
-        let is_in_doubt = has_buried || heads.difference(&stub.known).any(|head| self.outbox.find(&head).is_none());
-        let queued = self.outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
+        let has_buried = outbox.buried(stub.id).next().is_some();
+        let is_in_doubt = has_buried || heads.difference(&stub.known).any(|head| outbox.find(&head).is_none());
+        let queued = outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
         let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
         if held.is_empty() && queued.peek().is_none() {
             return finding;
@@ -185,11 +130,11 @@ impl Space {
             finding.covered.extend(is_covered.then_some(id));
             is_covered
         };
-        if self.outbox.has_detached(stub.id) {
+        if outbox.has_detached(stub.id) {
             // The old heads covered all that the queued changes follow, so none of that is lost unless one of them is.
             let lacked = stub.known.difference(heads).filter(|old| place_of(*old, &mut finding).is_none()).count();
             if (lacked > 0 || stub.known.is_empty()) && finding.unplaced.is_empty() {
-                for descent in self.outbox.loose_ends(stub.id).filter(|it| !heads.has(&it.parent)) {
+                for descent in outbox.loose_ends(stub.id).filter(|it| !heads.has(&it.parent)) {
                     if place_of(descent.parent, &mut finding).is_none() {
                         finding.orphans.push(descent);
                     }
@@ -206,7 +151,7 @@ impl Space {
             }
         }
         // A change that does not follow those can be saved before them.
-        for id in self.outbox.latest_of(stub.id).take_while(|_| looks == 0).filter(|id| !heads.has(id)) {
+        for id in outbox.latest_of(stub.id).take_while(|_| looks == 0).filter(|id| !heads.has(id)) {
             if !is_covered(id, &mut finding) {
                 finding.uncovered.push(id);
             }
@@ -217,7 +162,7 @@ impl Space {
             return finding;
         }
         // All of the history goes to the outbox, where only what the cluster has lost may count as unsaved.
-        let mut history = core.store.history(self.id, ty, stub.id, &stub.held).map_while(Result::ok);
+        let mut history = core.store.history(local.id(), ty, stub.id, &stub.held).map_while(Result::ok);
         let mut placed = 0;
         while !lost.is_empty()
             && finding.unplaced.len() < FEW_QUEUED + placed
@@ -232,44 +177,77 @@ impl Space {
     }
 
     /// Asks for all the places that the next of `steps` need.
-    fn ask_for_places(&mut self, core: &mut Core, ty: &TypeName, steps: &[Step], may_set_back: bool) -> Result<()> {
+    fn ask(
+        &mut self,
+        core: &mut Core,
+        (local, line): (&Local, &mut Line),
+        ty: &TypeName,
+        steps: &[Step],
+        may_set_back: bool,
+    ) -> Result<()> {
         let mut wanted = BTreeSet::new();
-        let moves = steps.iter().filter_map(|step| self.doubtful_move(core, ty, step, may_set_back).transpose());
+        let moves = steps.iter().filter_map(|step| doubtful_move(core, local, ty, step, may_set_back).transpose());
         for next in moves.take(TREES_AHEAD) {
             let (stub, heads) = next?;
-            wanted
-                .extend(self.weigh(core, ty, &stub, &heads, may_set_back).unplaced.into_iter().map(|id| (stub.id, id)));
+            let unplaced = self.weigh(core, local, ty, &stub, &heads, may_set_back).unplaced;
+            wanted.extend(unplaced.into_iter().map(|id| (stub.id, id)));
         }
-        let Some(session) = &mut self.session else { return Ok(()) };
         for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {
-            session.inbox.places.asked.extend(part.iter().map(|(_, id)| id));
+            self.asked.extend(part.iter().map(|(_, id)| id));
             let trees = part.chunk_by(|one, next| one.0 == next.0);
             let trees = trees.map(|of_tree| (of_tree[0].0, of_tree.iter().map(|(_, id)| *id).collect())).collect();
-            let locate = ToNode::Locate { channel: session.channel, ty: ty.clone(), trees };
-            self.meter.sent += core.send(session.conn, &locate);
+            line.send(core, &ToNode::Locate { channel: line.channel, ty: ty.clone(), trees });
         }
         Ok(())
     }
 
-    /// Takes in the node's answer to the oldest question.
-    pub fn take_places(&mut self, core: &mut Core, answer: Result<Vec<Option<u64>>, End>) -> Result<()> {
-        let Some(Places { asked, answered }) = self.session.as_mut().map(|it| &mut it.inbox.places) else {
-            return Ok(());
-        };
-        match answer {
-            Ok(places) if (1..=asked.len()).contains(&places.len()) => {
-                let places = Vec::from_iter(asked.drain(..places.len()).zip(places));
-                answered.extend(places.iter().copied());
-                for (id, place) in places {
-                    if self.refused.changes.contains_key(&id) {
-                        self.check_refusal(core, id, place.is_some())?;
-                    }
-                }
-            }
-            Ok(_) => self.fail_session(core, "an answer to no question"),
-            Err(why) => self.ended(core, why)?,
+    /// Takes in the node's answer to the oldest question. Says false if it fits none.
+    pub fn take_answer(&mut self, core: &mut Core, local: &mut Local, places: Vec<Option<u64>>) -> Result<bool> {
+        if !(1..=self.asked.len()).contains(&places.len()) {
+            return Ok(false);
         }
-        core.clock.again();
-        Ok(())
+        for (id, place) in self.asked.drain(..places.len()).zip(places) {
+            self.answered.insert(id, place);
+            if local.refused().changes.contains_key(&id) {
+                local.check_refusal(core, id, place.is_some())?;
+            }
+        }
+        Ok(true)
     }
+}
+
+/// A tree and its new heads, if a step gives it any and it may have changes that are in doubt.
+fn doubtful_move(
+    core: &Core,
+    local: &Local,
+    ty: &TypeName,
+    step: &Step,
+    may_set_back: bool,
+) -> Result<Option<(Stub, Heads)>> {
+    let Step::Ready { tree, told: told @ (Told::Heads(_) | Told::Difference(_)), .. } = step else {
+        return Ok(None);
+    };
+    let has_changes = || {
+        let mut first = TreeId::default();
+        first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
+        let queued = local.outbox().types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
+        let refused = local.refused().next_in_doubt(first);
+        queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
+    };
+    let stub = if may_set_back || has_changes() { local.trees().look_up(core, ty, *tree)? } else { None };
+    // The first heads of a tree that is only in the outbox or on the refused list can follow its changes too.
+    let stub = stub.or_else(|| match *tree {
+        TreeRef::Id(id) if local.outbox().trees.contains_key(&id) || local.refused().has_tree(id) => {
+            Some(Stub { id, ..Stub::default() })
+        }
+        _ => None,
+    });
+    Ok(stub.and_then(|stub| {
+        let heads = match told {
+            Told::Heads(heads) => heads.clone(),
+            Told::Difference(difference) => difference.apply(&stub.known)?,
+            _ => return None,
+        };
+        (heads != stub.known).then_some((stub, heads))
+    }))
 }

@@ -14,7 +14,6 @@ use instep_store::Found;
 use instep_wire::{Codebook, Now, ToDevice, limits::FRAME_BYTES};
 
 use super::{
-    Asked, Request, Session,
     brief::{self, Search},
     doubts::Places,
     resolve::RecentIds,
@@ -29,6 +28,8 @@ pub const PREPARE_JOB: &str = "prepare a batch";
 /// The label of those that also write a run of heads, and wait for its fsync.
 pub const HEADS_JOB: &str = "write heads";
 
+/// Nodes get no more credit while this much waits to be applied in all spaces, beyond what the link holds.
+pub(crate) const INBOX_BYTES: usize = 2 << 20;
 /// How many frames are prepared ahead.
 const READ_AHEAD: usize = 4;
 /// In step, the frames of one flush come together and take less than this. So many of them are prepared together.
@@ -57,10 +58,8 @@ pub(super) struct Arrival {
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
-    pub(super) arrivals: VecDeque<Arrival>,
-    pub bytes: usize,
-    /// Nothing is applied while this is set.
-    pub is_held: bool,
+    arrivals: VecDeque<Arrival>,
+    bytes: usize,
     pub(super) places: Places,
     recent: RecentIds,
     /// The last that has come for each type.
@@ -68,6 +67,34 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Queues a message that came in a frame of `bytes`, unless it is the answer to a fetch.
+    pub(super) fn receive(&mut self, message: ToDevice, bytes: usize, now: Now) {
+        let steps = match &message {
+            ToDevice::Feed { ty, batch, .. } => {
+                self.codebooks.extend(Codebook::brought_by(batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
+                Steps::Unread(ty.clone(), batch.clone(), self.codebooks.get(ty).cloned())
+            }
+            ToDevice::Page { .. } | ToDevice::Pulled { .. } | ToDevice::Compared { .. } => return,
+            _ => Steps::default(),
+        };
+        self.push(message, steps, bytes, now);
+    }
+
+    pub(super) fn push(&mut self, message: ToDevice, steps: Steps, bytes: usize, now: Now) {
+        if self.is_empty() {
+            assert_eq!(self.bytes, 0, "an empty inbox counts no bytes");
+            self.recent = RecentIds::default();
+        }
+        // A longer message is one tree's heads, and must not pass for a node that sends on without credit.
+        let bytes = bytes.min(FRAME_BYTES) + size_of::<Arrival>();
+        self.bytes += bytes;
+        self.arrivals.push_back(Arrival { message, at: now, bytes, steps });
+    }
+
     pub fn is_empty(&self) -> bool {
         self.arrivals.is_empty()
     }
@@ -83,7 +110,7 @@ impl Inbox {
     }
 
     /// Takes in finished jobs, and says whether a slice would find something to do.
-    pub fn has_work(&mut self) -> bool {
+    pub(super) fn has_work(&mut self) -> bool {
         let ahead = self.ahead();
         for Arrival { steps, .. } in self.arrivals.iter_mut().take(ahead) {
             if let Steps::Reading(ticket) | Steps::Checking(ticket) = steps
@@ -92,7 +119,7 @@ impl Inbox {
                 *steps = done;
             }
         }
-        !self.is_held && !self.places.are_awaited() && (0..ahead).any(|place| self.may_move(place))
+        !self.places.are_awaited() && (0..ahead).any(|place| self.may_move(place))
     }
 
     /// Whether the arrival at this place can take its next step.
@@ -219,45 +246,4 @@ fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut A
         other => other,
     };
     cost
-}
-
-impl Session {
-    /// Queues a message of this stream that came in a frame of `bytes`. Returns whether it answers a fetch of content.
-    pub fn receive(&mut self, message: ToDevice, bytes: usize, now: Now) -> bool {
-        let mut steps = Steps::default();
-        let mut is_content = false;
-        match &message {
-            ToDevice::Feed { ty, batch, .. } => {
-                let codebooks = &mut self.inbox.codebooks;
-                codebooks.extend(Codebook::brought_by(batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
-                steps = Steps::Unread(ty.clone(), batch.clone(), codebooks.get(ty).cloned());
-            }
-            ToDevice::Page { request, batch, .. } | ToDevice::Pulled { request, batch, .. } => {
-                let Some(request) = self.requests.get_mut(request) else { return false };
-                if let Some(flight) = request.flight.take() {
-                    self.window.answered(flight, bytes as u64, now);
-                }
-                (steps, is_content) = (Steps::Unread(request.ty.clone(), batch.clone(), None), true);
-            }
-            ToDevice::Compared { request, answer } => {
-                let Some(Request { ty, asked, .. }) = self.requests.get(request) else { return false };
-                let awaited = match (asked, self.types.get(ty)) {
-                    (Asked::Compare(ask), Some(followed)) => followed.comparing.awaited(*ask),
-                    _ => None,
-                };
-                steps = awaited.map_or(Steps::Bad("an answer of the wrong kind"), |awaited| {
-                    Steps::Answer(ty.clone(), answer.clone(), Box::new(awaited))
-                });
-            }
-            _ => {}
-        }
-        if self.inbox.is_empty() {
-            self.inbox.recent = RecentIds::default();
-        }
-        // A longer message is one tree's heads, and must not pass for a node that sends on without credit.
-        let bytes = bytes.min(FRAME_BYTES) + size_of::<Arrival>();
-        self.inbox.bytes += bytes;
-        self.inbox.arrivals.push_back(Arrival { message, at: now, bytes, steps });
-        is_content
-    }
 }

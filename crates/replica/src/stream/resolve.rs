@@ -6,11 +6,10 @@
 use foldhash::HashMap;
 use instep_model::{Change, ChangeId, Heads, Prefix, SpaceId, TreeId, TypeName};
 use instep_store::{Stub, device::Store};
-use instep_wire::{Hint, Item, OwnChange, Record, TreeRef};
+use instep_wire::{Hint, Item, TreeRef};
 use smallvec::SmallVec;
 
 use super::steps::Step;
-use crate::{Result, core::Core, outbox::read_record, space::Space};
 
 /// How many of a tree's latest changes are tried as parents, among those on their way and among those stored.
 const LATEST: usize = 16;
@@ -76,19 +75,4 @@ pub(super) fn from_store(store: &Store, (space, ty): (SpaceId, &TypeName), stub:
         let is_new = latest.iter().all(|change| change.signature != signature);
         with_parents(item, stub.id, heads.chain(latest.iter().map(Change::id))).filter(|_| is_new)
     })
-}
-
-impl Space {
-    /// A change that the feed has only named, if it is in the outbox.
-    pub(super) fn own_record(
-        &self,
-        core: &Core,
-        ty: &TypeName,
-        prefix: Prefix,
-        name: OwnChange,
-    ) -> Result<Option<Record>> {
-        let seq = self.outbox.find_named(prefix, name);
-        let record = seq.map(|seq| read_record(&core.store, self.id, seq)).transpose()?;
-        Ok(record.filter(|record| record.ty == *ty))
-    }
 }

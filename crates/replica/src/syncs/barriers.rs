@@ -3,16 +3,15 @@
 //! Skipped heads come only on the beat, and a catch-up brings the oldest first. So an index that is complete can still
 //! lack an object, or have an old version of it. Nothing is kept for a caller, so one that gives up has nothing to cancel.
 
-use instep_model::{SpaceId, TreeId};
+use instep_model::TypeName;
 use instep_wire::Now;
 
 use crate::{
-    Event, Replica, Result,
-    core::{Core, Level},
-    space::Space,
+    core::Core,
+    stream::{Following, Stream},
 };
 
-/// The moment of one call of [`Replica::ask_barrier`].
+/// The moment of one call of [`Replica::ask_barrier`](crate::Replica::ask_barrier).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Barrier {
     token: u64,
@@ -50,69 +49,49 @@ pub(super) struct Barriers {
 }
 
 impl Barriers {
-    /// Whether a caller needs a later token than the last that was `sent`.
-    pub fn need_more_than(&self, sent: u64) -> bool {
-        self.wanted > sent
-    }
-}
-
-impl Space {
-    fn is_out_of_reach(&self, core: &Core) -> bool {
-        let is_connected = self.session.as_ref().is_some_and(|session| session.subscribed);
-        self.is_shut_out()
-            || self.route.has_tried_all() && !is_connected
-            || core.room.level() == Level::Nothing
-            || self.syncs.aftermath.is_held() && self.syncs.aftermath.is_final
+    pub fn ask(&mut self, token: u64, now: Now) -> Barrier {
+        self.wanted = token;
+        Barrier { token, asked_at: now }
     }
 
-    /// Tells those who wait for a barrier when it is worth looking again. Call it with nothing uncommitted.
-    pub fn report_barriers(&mut self, core: &mut Core) {
-        if self.syncs.barriers.passed >= self.syncs.barriers.wanted {
-            return;
+    /// Whether a caller waits for the barrier with this `token`.
+    pub fn need(&self, token: u64) -> bool {
+        self.wanted >= token
+    }
+
+    /// Whether anything has happened since the last call that a waiting caller should look at.
+    pub fn have_moved(&mut self, core: &Core, stream: &Stream, is_out_of_reach: bool) -> bool {
+        if self.passed >= self.wanted {
+            return false;
         }
-        let session = self.session.as_ref().filter(|_| !core.store.needs_scrub());
-        let tokens = session.iter().flat_map(|session| session.types.keys().map(|ty| session.passed_by(ty))).sum();
-        let outlook = Outlook { tokens, is_out_of_reach: self.is_out_of_reach(core) };
-        let passed = session.map_or(0, |session| session.passed_by_all());
-        let barriers = &mut self.syncs.barriers;
-        if passed > barriers.passed || outlook != barriers.told {
-            barriers.passed = barriers.passed.max(passed);
-            barriers.told = outlook;
-            core.tell(Event::Barrier { space: self.id });
-        }
+        let following = stream.following().filter(|_| !core.store.needs_scrub());
+        let tokens = following.iter().flat_map(|it| it.types().keys().map(|ty| it.passed_by(ty))).sum();
+        let outlook = Outlook { tokens, is_out_of_reach };
+        let passed = following.map_or(0, Following::passed_by_all);
+        let has_moved = passed > self.passed || outlook != self.told;
+        self.passed = self.passed.max(passed);
+        self.told = outlook;
+        has_moved
     }
 
-    fn passage(&self, core: &Core, barrier: Barrier, object: TreeId) -> Passage {
-        let session = self.session.as_ref();
-        let has_type_passed = || {
-            let ty = self.locate(core, object).ok().map(|(ty, _)| ty);
-            session.zip(ty).is_some_and(|(session, ty)| session.passed_by(&ty) >= barrier.token)
-        };
-        let link = session.and_then(|session| core.links.open.get(&session.conn));
-        if self.syncs.barriers.passed >= barrier.token || !core.store.needs_scrub() && has_type_passed() {
+    pub fn passage(
+        &self,
+        core: &Core,
+        stream: &Stream,
+        (barrier, ty): (Barrier, Option<&TypeName>),
+        is_out_of_reach: bool,
+    ) -> Passage {
+        let following = stream.following().filter(|_| !core.store.needs_scrub());
+        let passed = following.zip(ty).map_or(0, |(following, ty)| following.passed_by(ty));
+        let link = stream.conn().and_then(|conn| core.links.open.get(&conn));
+        if self.passed.max(passed) >= barrier.token {
             Passage::Passed
-        } else if self.is_out_of_reach(core) {
+        } else if is_out_of_reach {
             Passage::OutOfReach
         } else if link.is_some_and(|link| link.up && link.heard > barrier.asked_at) {
             Passage::Awaited
         } else {
             Passage::Unanswered
         }
-    }
-}
-
-impl Replica {
-    /// Asks a node for a read barrier. Calls that come together share one, and it outlasts reconnections.
-    pub fn ask_barrier(&mut self, space: SpaceId, now: Now) -> Result<Barrier> {
-        let (space, core) = self.enter(space, now)?;
-        let token = space.syncs.token + 1;
-        space.syncs.barriers.wanted = token;
-        core.clock.again();
-        Ok(Barrier { token, asked_at: core.clock.now })
-    }
-
-    /// Whether an object has passed a barrier. It does not wait for the other types. [`Event::Barrier`] tells when to look again.
-    pub fn passage(&self, space: SpaceId, barrier: Barrier, object: TreeId) -> Result<Passage> {
-        Ok(self.space(space)?.passage(&self.core, barrier, object))
     }
 }

@@ -8,10 +8,10 @@ use instep_store::{Offset, StoredChange, Tip};
 
 use super::{Checkpoints, Waists};
 use crate::{
-    Entry, Error, Replica, Result,
+    Entry, Error, Result,
     core::Core,
+    outbox::Local,
     outbox::{Queued, read_record},
-    space::Space,
 };
 
 /// How much of a stage's changes stays in memory from reading to merging. The others are read twice.
@@ -22,7 +22,27 @@ const READ_BYTES: usize = 256 << 10;
 const QUEUED_AT_HAND: usize = 8;
 
 /// Runs its argument on the replica, or else not at all.
-pub(crate) type Lend<'a> = &'a dyn Fn(&mut dyn FnMut(&Replica));
+pub(crate) type Lend<'a> = &'a dyn Fn(&mut dyn FnMut(&dyn Lender));
+
+/// What a read borrows of the replica.
+pub(crate) trait Lender {
+    fn core(&self) -> &Core;
+    fn local(&self, space: SpaceId) -> Result<&Local>;
+    fn memos(&self) -> &Memos;
+}
+
+/// What earlier reads have left for later ones.
+#[derive(Debug, Default)]
+pub(crate) struct Memos {
+    checkpoints: Checkpoints,
+    waists: Waists,
+}
+
+impl Memos {
+    pub fn forget_checkpoints(&mut self) {
+        self.checkpoints = Checkpoints::default();
+    }
+}
 
 /// A change that may have to be replayed.
 #[derive(Clone)]
@@ -82,16 +102,17 @@ pub(super) struct History<'a> {
     has_moved: Cell<bool>,
 }
 
-fn borrow<T>(lend: Lend<'_>, space: SpaceId, read: impl FnOnce(&Space, &Core) -> Result<T>) -> Result<T> {
+fn borrow<T>(lend: Lend<'_>, space: SpaceId, read: impl FnOnce(&Local, &dyn Lender) -> Result<T>) -> Result<T> {
     let (mut read, mut result) = (Some(read), None);
-    lend(&mut |replica| result = read.take().map(|read| read(replica.space(space)?, &replica.core)));
+    lend(&mut |replica| result = read.take().map(|read| read(replica.local(space)?, replica)));
     result.unwrap_or_else(|| Err(Error::Storage(io::Error::other("the replica is closed"))))
 }
 
 impl<'a> History<'a> {
     /// Also gives the changes that have no ordinals: those that are queued, and all of a history that is not indexed.
     pub fn open(lend: Lend<'a>, id: SpaceId, tree: TreeId) -> Result<(Self, Vec<Item>)> {
-        borrow(lend, id, |space, core| {
+        borrow(lend, id, |space, replica| {
+            let (core, memos) = (replica.core(), replica.memos());
             let (ty, stub) = space.locate(core, tree)?;
             let mut tip = stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
             let (mut loose, mut room_bytes) = (Vec::new(), AT_HAND_BYTES);
@@ -101,7 +122,7 @@ impl<'a> History<'a> {
                 }
                 tip.edition = None;
             }
-            for (age, (seq, queued)) in space.outbox.of_tree(tree).rev().filter(|(_, it)| it.overlaid).enumerate() {
+            for (age, (seq, queued)) in space.outbox().of_tree(tree).rev().filter(|(_, it)| it.overlaid).enumerate() {
                 let source = match age < QUEUED_AT_HAND {
                     true => Source::AtHand(read_record(&core.store, id, seq)?.change.into()),
                     false => Source::Queued,
@@ -111,7 +132,7 @@ impl<'a> History<'a> {
                 loose.push(Item { id, parents: queued.parents.clone(), operation, ordinal: None, bytes, source });
             }
             let (entry, checkpoints, waists) =
-                (space.entry(ty, tree, stub), core.checkpoints.clone(), core.waists.clone());
+                (space.entry(ty, tree, stub), memos.checkpoints.clone(), memos.waists.clone());
             Ok((Self { lend, space: id, entry, tip, checkpoints, waists, has_moved: Cell::new(false) }, loose))
         })
     }
@@ -132,7 +153,7 @@ impl<'a> History<'a> {
 
     /// The error for changes that are not the ancestry of the held heads. The store then looks into it.
     pub fn misfit(&self) -> Error {
-        (self.lend)(&mut |replica| replica.core.store.doubt_history(self.space, &self.entry.ty, self.entry.id));
+        (self.lend)(&mut |replica| replica.core().store.doubt_history(self.space, &self.entry.ty, self.entry.id));
         Error::Damaged
     }
 
@@ -142,8 +163,9 @@ impl<'a> History<'a> {
     }
 
     /// Reads with the tree's tip of now, if that still has all that was held at the start.
-    fn borrow<T>(&self, read: impl FnOnce(&Space, &Core, &Tip) -> Result<T>) -> Result<T> {
-        borrow(self.lend, self.space, |space, core| {
+    fn borrow<T>(&self, read: impl FnOnce(&Local, &Core, &Tip) -> Result<T>) -> Result<T> {
+        borrow(self.lend, self.space, |space, replica| {
+            let core = replica.core();
             let tip = core.store.stub(self.space, &self.entry.ty, self.entry.id)?.map(|it| it.held).unwrap_or_default();
             let is_same = self.tip.edition.is_none() || tip.edition == self.tip.edition && core.store.is_indexed(&tip);
             match is_same && tip.last >= self.tip.last && tip.length >= self.tip.length {
@@ -175,7 +197,7 @@ impl<'a> History<'a> {
         let change = match &item.source {
             Source::AtHand(change) => &**change,
             Source::Stored(at) => &self.borrow(|_, core, _| Ok(core.store.read_change(id, ty, tree, *at)?.change))?,
-            Source::Queued => &self.borrow(|space, core, tip| match space.outbox.find(&item.id) {
+            Source::Queued => &self.borrow(|space, core, tip| match space.outbox().find(&item.id) {
                 Some((seq, _)) => Ok(read_record(&core.store, id, seq)?.change),
                 None => core.store.find_change((id, ty, tree), tip, item.id)?.ok_or_else(|| self.moved()),
             })?,

@@ -13,12 +13,12 @@ mod history;
 
 use std::collections::VecDeque;
 
-pub(crate) use checkpoints::Checkpoints;
+use checkpoints::Checkpoints;
 use checkpoints::{Amount, Kept, Prefix};
-pub(crate) use conflicts::Waists;
+use conflicts::Waists;
 use foldhash::HashSet;
-pub(crate) use history::Lend;
 use history::{AT_HAND_BYTES, History, Item, Step};
+pub(crate) use history::{Lend, Lender, Memos};
 use instep_model::{ChangeId, Json, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
 
 use crate::{Conflict, Entry, Result};

@@ -193,7 +193,7 @@ impl Core {
         let backlog = &self.room.backlog;
         if (backlog.has_met_quota || backlog.is_on_loan(self.clock.now)) && self.store.committed() >= backlog.flush_at {
             self.store.flush_next();
-            if self.store.commit().is_ok() {
+            if self.seal().is_ok() {
                 self.room.backlog.flush_at = self.store.committed() + FLUSH_BYTES;
             }
         }

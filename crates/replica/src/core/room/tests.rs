@@ -4,7 +4,7 @@ use instep_disk::SimDisk;
 use instep_model::{ClusterMap, NodeInfo, SecretKey, SpaceId};
 
 use super::*;
-use crate::{Config, Replica, core::Core};
+use crate::{Config, core::Core};
 
 const MIB: u64 = 1 << 20;
 
@@ -16,7 +16,9 @@ fn device(free_bytes: u64) -> (SimDisk, Core) {
     let node =
         |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
     let config = Config::new(key(8), ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap());
-    let mut core = Replica::open(disk.shared(), config, 0, Now::ZERO).unwrap().core;
+    let store = instep_store::device::Store::open(disk.shared(), instep_store::Config::device(0)).unwrap();
+    let mut core =
+        Core::open(disk.shared(), store, config, (0, rand::SeedableRng::seed_from_u64(0)), Now::ZERO).unwrap();
     core.room.look(Now::ZERO);
     assert_eq!(core.room.reserve.bytes(), MIB);
     leave_free(&disk, free_bytes);

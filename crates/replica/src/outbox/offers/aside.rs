@@ -11,7 +11,7 @@ use std::{
 use instep_model::OWNERS;
 
 use super::Seq;
-use crate::{core::Core, route::Backoff};
+use crate::{core::Core, outage::Outage};
 
 #[derive(Debug, Default)]
 pub(super) struct Aside {
@@ -25,7 +25,7 @@ pub(super) struct Aside {
     /// Whether the next try is for one of the rest, and the last of those that has had one.
     is_turn_of_rest: bool,
     last_of_rest: Option<(u64, Seq)>,
-    pause: Backoff,
+    pause: Outage,
 }
 
 impl Aside {

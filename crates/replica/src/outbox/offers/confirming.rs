@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, ops::Range};
 
 use super::Seq;
-use crate::{Event, core::Core, outbox::Queued, space::Space};
+use crate::{Event, core::Core, outbox::Local, outbox::Queued};
 
 /// How many changes one slice looks at.
 const LOOKS: usize = 256;
@@ -24,7 +24,7 @@ impl Confirmed {
     }
 }
 
-impl Space {
+impl Local {
     /// Takes in that a batch is saved.
     pub(in crate::outbox) fn confirm(&mut self, core: &mut Core, last: Seq) {
         self.offers.forget(last);
@@ -89,8 +89,8 @@ impl Space {
             self.offers.hedging.note_saved();
             self.offers.hedging.note_answer(core.clock.now);
             self.outbox.note_proof(seq);
-            self.await_cover(seq, core.clock.now);
-            self.meter.moved = true;
+            self.newly_saved.push(seq);
+            self.has_moved = true;
         }
     }
 }

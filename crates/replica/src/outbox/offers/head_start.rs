@@ -10,7 +10,7 @@ use instep_model::NodeIndex;
 use instep_wire::{ConnId, Now};
 
 use super::{Offers, Sent, Seq, Stage};
-use crate::{core::Core, space::Space};
+use crate::{core::Core, outbox::Local};
 
 /// The pause before each question, besides a lag.
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -60,7 +60,7 @@ impl Offers {
     }
 }
 
-impl Space {
+impl Local {
     /// Asks the owner with the head start how far it is, if that is due. It answers only once it is in touch again.
     pub(super) fn ask_after_head_start(&mut self, core: &mut Core) {
         let Some(start) = self.offers.head_start.as_mut().filter(|it| core.clock.due(it.ask_at)) else { return };
@@ -71,7 +71,7 @@ impl Space {
         if let Some(conn) = conn.filter(|_| self.outbox.changes.contains_key(&last)) {
             start.is_asked = true;
             let question = self.question_about(core, last);
-            self.meter.sent += core.send(conn, &question);
+            self.sent_bytes += core.send(conn, &question);
         }
     }
 }

@@ -8,11 +8,7 @@ use instep_model::{NodeIndex, OWNERS};
 use instep_wire::{ConnId, Now};
 
 use super::{Offers, Sent, Stage};
-use crate::{
-    core::Core,
-    route::{Backoff, Route},
-    space::Space,
-};
+use crate::{core::Core, outage::Outage, outbox::Local, route::Route};
 
 /// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
@@ -67,7 +63,7 @@ pub(super) struct Hedging {
     has_moved_uploads: bool,
     keeper: Option<Keeper>,
     audited_at: Now,
-    redial: Backoff,
+    redial: Outage,
 }
 
 impl Sent {
@@ -133,7 +129,7 @@ impl Hedging {
             return;
         }
         self.note_answer(core.clock.now);
-        self.redial = Backoff::default();
+        self.redial = Outage::default();
         let frame_bytes = core.links.frame_bytes();
         let is_slow = frame_bytes < THIN_FRAME_BYTES || core.links.round_trip() > HEDGE_AFTER;
         let is_worth_it = bytes > KEPT_FRAMES * frame_bytes || is_slow || self.has_keeper();
@@ -153,7 +149,7 @@ impl Hedging {
     }
 
     pub fn note_saved(&mut self) {
-        self.redial = Backoff::default();
+        self.redial = Outage::default();
     }
 
     /// Moves on from a node that cannot take changes now, unless that has happened already.
@@ -317,16 +313,16 @@ impl Offers {
     }
 }
 
-impl Space {
+impl Local {
     /// The connection to offer on, if its node is heard.
-    pub(super) fn saver(&mut self, core: &mut Core) -> Option<ConnId> {
-        let (is_seeking, now, hedging) = (self.is_seeking_node(), core.clock.now, &mut self.offers.hedging);
+    pub(super) fn saver(&mut self, core: &mut Core, route: &mut Route) -> Option<ConnId> {
+        let (is_seeking, now, hedging) = (self.footing.is_seeking, core.clock.now, &mut self.offers.hedging);
         let keeper = hedging.keeper.as_ref().map(|keeper| keeper.node);
-        hedging.seek_keeper(core, self.route.owner(usize::from(keeper == Some(self.route.owner(0)))));
+        hedging.seek_keeper(core, route.owner(usize::from(keeper == Some(route.owner(0)))));
         if let Some(keeper) = &hedging.keeper {
             return core.links.heard_from(keeper.node, now);
         }
-        let home_is_heard = core.links.heard_from(self.route.owner(0), now).is_some();
+        let home_is_heard = core.links.heard_from(route.owner(0), now).is_some();
         // Probes are further apart than that, and would all go to the same node.
         let may_return = home_is_heard && !self.offers.probing.is_on();
         if hedging.hedges > 0 && may_return && hedging.stalls == 0 && now > hedging.hedged_at + HEDGE_LINGER {
@@ -335,10 +331,10 @@ impl Space {
         // While no node can be reached, the subscription's attempts are the only ones. But writes do not wait for it: it may
         // be going to a relay, or to the one owner that has failed.
         if is_seeking {
-            let mut owners = [0, 1].into_iter().map(|ahead| self.route.owner((hedging.hedges + ahead) % 2));
+            let mut owners = [0, 1].into_iter().map(|ahead| route.owner((hedging.hedges + ahead) % 2));
             hedging.saver = owners.find_map(|node| core.links.heard_from(node, now));
             if hedging.saver.is_none() && !self.outbox.unsaved.is_empty() {
-                self.route.dial_two_owners(core);
+                route.dial_two_owners(core);
             }
             return hedging.saver.filter(|_| core.clock.due(hedging.redial.until));
         }
@@ -346,7 +342,7 @@ impl Space {
             hedging.hedge(core);
         }
         if hedging.saver.is_none() && core.clock.due(hedging.redial.until) {
-            hedging.saver = core.dial(self.route.owner(hedging.hedges));
+            hedging.saver = core.dial(route.owner(hedging.hedges));
         }
         let conn = hedging.saver?;
         let is_up = core.using(conn)?;

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_wire::{ConnId, Now, PayloadKey};
 
 use super::{Offers, Sent, Seq};
-use crate::{core::Core, space::Space};
+use crate::{core::Core, outbox::Local};
 
 /// What a node gets for its own fsyncs and the second copy, beside twice the usual wait. It fsyncs a long payload as that
 /// comes, so length adds nothing.
@@ -77,7 +77,7 @@ impl Offers {
     }
 }
 
-impl Space {
+impl Local {
     /// Notes that the last byte of a payload has just been sent on `conn`.
     pub fn note_whole(&mut self, core: &Core, key: &PayloadKey, conn: ConnId) {
         let (main, place) = (core.links.main_of(conn), core.links.open.get(&conn).map(|link| link.place()));

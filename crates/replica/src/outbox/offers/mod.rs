@@ -30,14 +30,13 @@ use instep_wire::{ConnId, Now, RequestId, Standing, limits::BATCH_PAYLOADS};
 use lingering::{Lingering, Progress};
 use parts::Parts;
 use probing::Probing;
-pub(crate) use stored_verdicts::LatelySaved;
 use stored_verdicts::Unstored;
 use turns::Turns;
 use uploads::Uploads;
 use window::Window;
 
 use super::{Outbox, Seq, Size, read_encoded};
-use crate::{core::Core, route::Backoff};
+use crate::{core::Core, outage::Outage};
 
 /// How many changes one turn looks at for a frame.
 const LOOKS: usize = 4096;
@@ -95,7 +94,7 @@ pub(crate) struct Offers {
     unsynced: BTreeSet<(u64, Seq)>,
     /// Batches that wait for `rest`.
     resting: Vec<Seq>,
-    rest: Backoff,
+    rest: Outage,
     /// When the node first and last lacked a parent of each batch that this device cannot give it. This outlasts
     /// connections, which may all be shorter than the wait.
     orphaned: BTreeMap<Seq, (Now, Now)>,

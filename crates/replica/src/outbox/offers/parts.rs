@@ -8,7 +8,7 @@ use instep_rules::OpenOffers;
 use instep_wire::{BatchName, ConnId, ToNode, encode};
 
 use super::{Offers, Seq, Size, Stage, choosing::Round, read_encoded};
-use crate::{Result, core::Core, space::Space};
+use crate::{Result, core::Core, outbox::Local};
 
 /// A batch goes in parts if it is longer than this many frames,
 const BATCH_FRAMES: usize = 2;
@@ -83,7 +83,7 @@ impl Offers {
     }
 }
 
-impl Space {
+impl Local {
     /// Begins with the first part, or by asking how far the node is if it has been sent some before.
     pub(super) fn begin_parts(&mut self, core: &mut Core, round: &Round, last: Seq) {
         // A node keeps the parts, and decides again at each question about them.

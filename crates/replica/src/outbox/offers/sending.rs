@@ -8,7 +8,7 @@ use instep_rules::OpenOffers;
 use instep_wire::{ConnId, Now, Offered, PayloadKey, ShortName, Standing, ToNode, encode, limits::OFFER_CHANGES};
 
 use super::{LOOKS, Offers, Seq, Stage, choosing::Round, parts::goes_in_parts, read_encoded};
-use crate::{Result, core::Core, outbox::Lane, route::Backoff, space::Space};
+use crate::{Result, core::Core, outage::Outage, outbox::Lane, outbox::Local, route::Route};
 
 /// A batch that is set aside is tried every few seconds, maybe for days. With more bytes of records than this it goes in
 /// parts, which a node keeps, so that a later try takes only its name.
@@ -29,9 +29,9 @@ impl Offers {
     }
 }
 
-impl Space {
+impl Local {
     /// Offers a frame of what is durable and not yet on its way.
-    pub fn offer(&mut self, core: &mut Core) -> Result<()> {
+    pub fn offer(&mut self, core: &mut Core, route: &mut Route) -> Result<()> {
         self.mark_confirmed(core);
         if !self.offers.confirmed.is_empty() {
             return Ok(());
@@ -40,7 +40,7 @@ impl Space {
         if self.is_refusing() {
             return Ok(());
         }
-        self.offers.take_back_overdue(core, &self.route);
+        self.offers.take_back_overdue(core, route);
         self.ask_after_head_start(core);
         if !self.offers.resting.is_empty() && core.clock.due(self.offers.rest.until) {
             self.offers.again.extend(self.offers.resting.drain(..));
@@ -50,7 +50,7 @@ impl Space {
         if !is_disk_stuck {
             self.offers.again.extend(std::mem::take(&mut self.offers.stranded));
         }
-        let may_doubt = self.is_denied() || self.session.as_ref().is_some_and(|session| session.covers(0));
+        let may_doubt = self.footing.is_denied || self.footing.is_caught_up;
         if !self.offers.has_any_to_send(&self.outbox, may_doubt) {
             // A connection that ends under an offer must count against its node, or that is dialled again without a pause.
             if self.offers.sent.is_empty() {
@@ -58,7 +58,7 @@ impl Space {
             }
             return Ok(());
         }
-        let Some(conn) = self.saver(core) else { return Ok(()) };
+        let Some(conn) = self.saver(core, route) else { return Ok(()) };
         if self.offers.line_up(&self.outbox, if is_disk_stuck { u64::MAX } else { core.store.synced() }, LOOKS) {
             core.clock.again();
         }
@@ -67,7 +67,7 @@ impl Space {
         }
         let (now, node) = (core.clock.now, core.links.open[&conn].node);
         // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
-        let takes_uploads = !self.is_seeking_node() || node == self.route.owner(0) || self.offers.hedging.has_keeper();
+        let takes_uploads = !self.footing.is_seeking || node == route.owner(0) || self.offers.hedging.has_keeper();
         let (durable, membership_agreed) = (core.store.synced(), self.membership_agreed(core));
         let frame_bytes = core.links.frame_bytes();
         let mut round = Round {
@@ -99,15 +99,16 @@ impl Space {
 
     /// This device's standing for an offer of these batches, by the later of what it has been told and what it holds.
     pub(super) fn standing(&self, core: &Core, lasts: &[Seq]) -> Standing {
-        let held = Standing::of(&self.members, &core.config.key.id());
+        let held = Standing::of(self.trees.members(), &core.config.key.id());
         let standing = self.offers.told_standing.filter(|(then, _)| *then == held).map_or(held, |(_, told)| told);
         let was_saved = |last: &Seq| Lane::of(*last) != Lane::Local || !self.outbox.unsaved.contains(last);
         standing.bringing_back(lasts.iter().any(was_saved))
     }
 
-    /// Whether the subscription has yet to reach a node.
-    pub fn is_seeking_node(&self) -> bool {
-        self.denied.is_none() && !self.session.as_ref().is_some_and(|session| session.subscribed)
+    /// Whether the cluster is known to have all the membership that is held here.
+    fn membership_agreed(&self, core: &Core) -> bool {
+        let rescued = self.outbox.unsaved.first().is_some_and(|seq| *seq < self.outbox.next_seq(Lane::LostMembers));
+        !rescued && (self.footing.is_denied || self.footing.have_members_matched && self.trees.has_members(core))
     }
 
     /// Whether a change with this payload waits for its verdict on `conn`.
@@ -125,7 +126,7 @@ impl Space {
         frame: Bytes,
         lasts: impl IntoIterator<Item = Seq>,
     ) {
-        self.meter.sent += frame.len() as u64;
+        self.sent_bytes += frame.len() as u64;
         self.offers.offered_at = core.clock.now;
         core.send_frame(conn, frame);
         let place = core.links.open.get(&conn).map_or(0, |link| link.place());
@@ -208,11 +209,12 @@ impl Space {
     /// for a reason that the feed has yet to bring.
     pub fn is_draining(&self, core: &Core) -> bool {
         let has_answers = self.outbox.changes.len() > self.outbox.unsaved.len() || !self.offers.resting.is_empty();
-        self.is_refusing() || core.links.is_up() && (has_answers || self.is_denied() && !self.outbox.changes.is_empty())
+        self.is_refusing()
+            || core.links.is_up() && (has_answers || self.footing.is_denied && !self.outbox.changes.is_empty())
     }
 
     /// Offers the resting changes at once, because what they waited for may have come.
     pub fn end_rest(&mut self) {
-        self.offers.rest = Backoff::default();
+        self.offers.rest = Outage::default();
     }
 }

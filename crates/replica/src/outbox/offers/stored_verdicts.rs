@@ -3,19 +3,19 @@
 //! Not knowing a change proves nothing: damage or leaving may have taken it. So it is called saved only on a verdict, or
 //! because the cluster has shown it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, TreeId, TypeName};
 use instep_store::Stub;
 use instep_wire::Now;
 
 use super::Seq;
 use crate::{
-    Error, Event, Replica, Result, SaveState, State,
+    Error, Event, Result, SaveState, State,
     core::Core,
     meta::{self, Table},
+    outbox::Local,
     outbox::{Discard, Outbox},
-    space::Space,
 };
 
 /// How many verdicts one commit stores.
@@ -30,7 +30,7 @@ pub(super) struct Unstored {
     paused_until: Now,
 }
 
-impl Space {
+impl Local {
     /// Stores a slice of the new verdicts, in a commit of its own: a disk that is full must not hold up saving.
     pub fn store_verdicts(&mut self, core: &mut Core) {
         let Unstored { seqs, paused_until } = &self.offers.unstored;
@@ -63,8 +63,8 @@ impl Space {
         let saved = Vec::from_iter(saved.filter_map(|seq| Some((seq.to_be_bytes(), outbox.changes.get(seq)?.id))));
         if !saved.is_empty() {
             core.commit(|core| {
-                saved.iter().try_for_each(|(seq, id)| Table::Verdicts.put(&mut core.store, self.id, seq, id))?;
-                Ok(core.store.commit_written()?)
+                core.txn.write_at_once();
+                saved.iter().try_for_each(|(seq, id)| Table::Verdicts.put(&mut core.store, self.id, seq, id))
             })?;
         }
         seqs.truncate(rest);
@@ -122,22 +122,21 @@ impl Space {
     }
 }
 
-impl Replica {
+impl Local {
     /// What became of a change that this device wrote, as far as its records tell.
-    pub fn save_state(&self, space: SpaceId, change: ChangeId) -> Result<SaveState> {
-        let (core, space) = (&self.core, self.space(space)?);
-        space.check_loaded()?;
-        Ok(match space.refused.changes.get(&change) {
-            _ if space.outbox.is_unsaved(&change) => SaveState::Unsaved,
+    pub fn save_state(&self, core: &Core, change: ChangeId) -> Result<SaveState> {
+        self.check_loaded()?;
+        Ok(match self.refused.changes.get(&change) {
+            _ if self.outbox.is_unsaved(&change) => SaveState::Unsaved,
             // Until that is durable, a crash would put it back in the outbox.
             Some(_) if core.is_telling(|event| matches!(event, Event::Refused { change: it, .. } if *it == change)) => {
                 SaveState::Unsaved
             }
             Some(rejection) => SaveState::Refused(rejection.refusal(&core.store)),
-            None if space.outbox.find(&change).is_some() || core.lately_saved.object_of(space.id, change).is_some() => {
+            None if self.outbox.find(&change).is_some() || core.lately_saved.object_of(self.id, change).is_some() => {
                 SaveState::Saved
             }
-            None => match Discard::read(&core.store, space.id, change)? {
+            None => match Discard::read(&core.store, self.id, change)? {
                 Some(discard) => SaveState::Refused(discard.refusal()),
                 None => SaveState::Unknown,
             },
@@ -145,44 +144,24 @@ impl Replica {
     }
 
     /// The object of a change that is queued, refused or lately saved.
-    pub fn object_of(&self, space: SpaceId, change: ChangeId) -> Result<Option<TreeId>> {
-        let Space { outbox, refused, .. } = self.space(space)?;
+    pub fn object_of(&self, core: &Core, change: ChangeId) -> Option<TreeId> {
+        let Self { outbox, refused, .. } = self;
         let queued = outbox.find(&change).map(|(_, it)| it.tree);
         let listed = queued.or_else(|| refused.changes.get(&change).map(|it| it.tree));
-        Ok(listed.or_else(|| self.core.lately_saved.object_of(space, change)))
+        listed.or_else(|| core.lately_saved.object_of(self.id, change))
     }
 
     /// Succeeds if the cluster has shown this change of an object, which is then saved.
-    pub fn check_shown(&self, space: SpaceId, object: TreeId, change: ChangeId) -> Result<()> {
-        let (core, space) = (&self.core, self.space(space)?);
-        let (ty, stub) = space.locate(core, object)?;
-        if space.is_shown(core, &ty, stub.as_ref(), change)? {
+    pub fn check_shown(&self, core: &Core, object: TreeId, change: ChangeId) -> Result<()> {
+        let (ty, stub) = self.locate(core, object)?;
+        if self.is_shown(core, &ty, stub.as_ref(), change)? {
             return Ok(());
         }
-        Err(match space.holds_all(&ty, object, stub) {
+        Err(match self.holds_all(&ty, object, stub) {
             true => Error::NotFound("change"),
             false => {
                 Error::NotHeld("the change is not waiting here, and only its object's history tells if it was saved")
             }
         })
-    }
-}
-
-/// The last changes to be saved. A skipped object's heads may no longer show them by the time that the application asks.
-#[derive(Debug, Default)]
-pub(crate) struct LatelySaved(VecDeque<(SpaceId, TreeId, ChangeId)>);
-
-impl LatelySaved {
-    const MOST: usize = 4096;
-
-    pub fn add(&mut self, space: SpaceId, object: TreeId, change: ChangeId) {
-        if self.0.len() == Self::MOST {
-            self.0.pop_front();
-        }
-        self.0.push_back((space, object, change));
-    }
-
-    fn object_of(&self, space: SpaceId, change: ChangeId) -> Option<TreeId> {
-        self.0.iter().rev().find(|(of, _, saved)| *saved == change && *of == space).map(|(_, object, _)| *object)
     }
 }

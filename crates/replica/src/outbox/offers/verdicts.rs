@@ -7,7 +7,7 @@ use instep_rules::OpenOffers;
 use instep_wire::{ConnId, Now, Refusal, RequestId, Standing, Verdict};
 
 use super::{Offers, Seq, Stage};
-use crate::{Result, core::Core, outbox::Reason, route::Backoff, space::Space};
+use crate::{Result, core::Core, outage::Outage, outbox::Local, outbox::Reason};
 
 /// How long other devices get to bring back a parent that the cluster lost, before its child is set aside.
 pub(super) const ORPHANED_AFTER: Duration = Duration::from_secs(20);
@@ -31,7 +31,7 @@ impl Offers {
     }
 }
 
-impl Space {
+impl Local {
     pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) -> Result<()> {
         let now = core.clock.now;
         let (mut unavailable, mut is_for_another_owner, mut is_answer) = (false, false, false);
@@ -95,7 +95,7 @@ impl Space {
                     *(if is_upload { &mut is_for_another_owner } else { &mut unavailable }) = true;
                 }
                 (Verdict::Outdated(standing), _) => {
-                    offers.told_standing = Some((Standing::of(&self.members, &core.config.key.id()), standing));
+                    offers.told_standing = Some((Standing::of(self.trees.members(), &core.config.key.id()), standing));
                     offers.forget(last);
                     offers.again.insert(last);
                 }
@@ -131,7 +131,7 @@ impl Space {
             core.links.note_upload_decided();
         }
         if self.offers.resting.is_empty() {
-            self.offers.rest = Backoff::default();
+            self.offers.rest = Outage::default();
         }
         if self.outbox.unsaved.contains(&last) {
             return self.confirm(core, last);
@@ -139,7 +139,7 @@ impl Space {
         self.offers.forget(last);
         for seq in Vec::from_iter(self.outbox.members(last)) {
             self.offers.note_saved(seq);
-            self.await_cover(seq, core.clock.now);
+            self.newly_saved.push(seq);
         }
     }
 
@@ -150,7 +150,7 @@ impl Space {
         offers.has_seen_loss |= follows_doubted;
         if follows_doubted
             || outbox.batches_before(last).any(|parent| outbox.unsaved.contains(&parent))
-            || !self.session.as_ref().is_some_and(|session| session.covers(0))
+            || !self.footing.is_caught_up
         {
             return false;
         }

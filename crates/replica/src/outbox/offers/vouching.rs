@@ -6,9 +6,9 @@
 use instep_wire::{ConnId, ToNode};
 
 use super::{Seq, read_encoded};
-use crate::{Result, core::Core, outbox::Lane, space::Space};
+use crate::{Result, core::Core, outbox::Lane, outbox::Local};
 
-impl Space {
+impl Local {
     /// Takes a refusal on `conn`. Returns whether it is of a lost edit that nothing held here can bring back.
     pub(super) fn is_lost_edit_disowned(&mut self, core: &mut Core, conn: ConnId, seq: Seq) -> Result<bool> {
         let lost = Vec::from_iter(self.outbox.unsaved.range(..self.outbox.next_seq(Lane::LostMembers)).copied());
@@ -20,7 +20,7 @@ impl Space {
         }
         for later in lost.into_iter().skip(1).rev() {
             let records = read_encoded(&core.store, self.id, later)?.to_vec().into();
-            self.meter.sent += core.send(conn, &ToNode::Offer { space: self.id, standing: None, records });
+            self.sent_bytes += core.send(conn, &ToNode::Offer { space: self.id, standing: None, records });
         }
         self.offers.vouched = Some((conn, core.clock.now));
         Ok(false)

@@ -10,6 +10,8 @@ use instep_model::{Guess, Heads, Since, TreeId};
 use instep_store::Stub;
 use rand::{Rng, seq::IteratorRandom};
 
+use crate::trees::Demand;
+
 /// The most heads that are named. A history with more is long, so a node can find its changes by number.
 pub(super) const NAMED_HEADS: usize = 128;
 /// A guess names this many heads of each kind. It reaches the last of those, which leaves about a seventeenth of the others.
@@ -41,8 +43,14 @@ impl Guesses {
         self.0.entry(tree).or_default().is_forced = true;
     }
 
-    pub fn forget(&mut self, tree: TreeId) {
-        self.0.remove(&tree);
+    pub fn heed(&mut self, demand: &Demand) {
+        match demand {
+            Demand::Settled { tree, .. } => _ = self.0.remove(tree),
+            Demand::Unstored { tree, lacks_parent: true, .. } => {
+                self.0.entry(*tree).and_modify(|attempt| attempt.has_failed = true);
+            }
+            _ => {}
+        }
     }
 
     /// Notes that an answer has all been stored, and that the change with the ordinal `next` follows it.
@@ -53,10 +61,6 @@ impl Guesses {
         if reached > attempt.failed_at {
             attempt.setback = 0;
         }
-    }
-
-    pub fn note_missing_parent(&mut self, tree: TreeId) {
-        self.0.entry(tree).and_modify(|attempt| attempt.has_failed = true);
     }
 
     /// What to ask with for a pending tree.

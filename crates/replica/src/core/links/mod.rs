@@ -1,0 +1,525 @@
+//! Connections to nodes: one to each, [lanes] aside, shared by all spaces, dialled on demand and closed when silent or unused.
+//!
+//! Every time-out here follows the measured round trip, and counts from the last byte that came, not the last frame.
+
+mod appeals;
+mod doubts;
+mod hush;
+mod lanes;
+mod openings;
+mod pace;
+mod positions;
+mod stall;
+mod uplink;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::{
+    Approach, Beginnings, Channel, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId,
+    ToNode,
+    limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
+};
+
+use self::{
+    doubts::Doubts,
+    lanes::Lane,
+    openings::Openings,
+    uplink::{Path, Uplink},
+};
+pub(crate) use self::{
+    pace::Pace,
+    positions::Positions,
+    stall::{Debtor, Stall},
+};
+use crate::{Output, core::Core};
+
+/// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
+const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// A connection that no space has used for this long is closed.
+const UNUSED: Duration = Duration::from_secs(30);
+/// A dial is raced by one to the next owner once it has taken this long, and three round trips.
+const SLOW_DIAL: Duration = Duration::from_millis(300);
+/// A connection that lasts this long has had time to go on with the frames that earlier ones have begun.
+const LASTING: Duration = Duration::from_secs(300);
+/// How late a heartbeat may be on a good link.
+const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
+/// A link is thin below 2 Mbit/s, or above this round trip.
+pub(crate) const THIN_BYTES_PER_S: f64 = 250e3;
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// A node's request for part of a payload, not yet answered in full.
+#[derive(Debug)]
+pub(crate) struct Upload {
+    pub request: RequestId,
+    pub key: PayloadKey,
+    pub part: PayloadPart,
+    /// What is left to send, once the part has been read.
+    pub rest: Option<Bytes>,
+}
+
+impl Upload {
+    fn bytes_left(&self) -> u64 {
+        self.rest.as_ref().map_or(self.part.bytes(&self.key), |rest| rest.len() as u64)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub node: NodeIndex,
+    pub up: bool,
+    /// When the last bytes came, or else when the dial began. No bytes can come until a round trip after the dial's end.
+    pub heard: Now,
+    /// For how long after that it is above doubt.
+    trust: Duration,
+    dialled_at: Now,
+    spoke: Now,
+    used: Now,
+    /// When the app said that the network has changed, unless the node has answered since.
+    woken_at: Option<Now>,
+    path: Path,
+    credit: Credit,
+    pub fragments: Fragments,
+    /// The device's rate of sending, as last measured.
+    bytes_per_s: f64,
+    /// Bytes given to the driver that the socket has not yet taken.
+    pub unsent: usize,
+    /// What the node has said that it can do.
+    pub capabilities: instep_wire::Capabilities,
+    pub uploads: VecDeque<Upload>,
+    /// Whether the node has been told that this device has a payload which the cluster has lost.
+    pub brings_back: bool,
+    /// When the node last asked for part of a payload, or was sent some.
+    pub uploaded: Now,
+    /// The end of the last that it was sent.
+    pub upload_place: u64,
+    /// The space of each part asked of the node.
+    pub downloads: BTreeMap<RequestId, SpaceId>,
+    /// When it last carried more than beats.
+    stirred: Now,
+    is_hushed: bool,
+    /// The subscriptions that the node's joint beats are for.
+    pub idle_channels: BTreeSet<Channel>,
+    /// When a sounding was last asked for, and when one last came as only a fast link brings it.
+    sounding_at: Now,
+    broad_at: Now,
+    lane: Option<Lane>,
+    /// When lanes may next be dialled for it.
+    lanes_at: Now,
+}
+
+impl Connection {
+    fn dialling(node: NodeIndex, round_trip: Duration, now: Now) -> Self {
+        Self {
+            node,
+            up: false,
+            heard: now,
+            trust: SLOW_DIAL.max(3 * round_trip),
+            dialled_at: now,
+            spoke: now,
+            used: now,
+            woken_at: None,
+            path: Path::default(),
+            credit: Credit::default(),
+            fragments: Fragments::default(),
+            bytes_per_s: LEAST_BYTES_PER_S,
+            unsent: 0,
+            capabilities: Default::default(),
+            uploads: VecDeque::new(),
+            brings_back: false,
+            uploaded: now,
+            upload_place: 0,
+            downloads: BTreeMap::new(),
+            stirred: now,
+            is_hushed: false,
+            idle_channels: BTreeSet::new(),
+            sounding_at: Now::ZERO,
+            broad_at: Now::ZERO,
+            lane: None,
+            lanes_at: now,
+        }
+    }
+
+    pub fn is_quiet(&self, now: Now) -> bool {
+        !self.up || now >= self.doubtful_at()
+    }
+
+    /// When another node is worth trying as well, unless this one is heard first.
+    pub fn doubtful_at(&self) -> Now {
+        self.heard + self.trust
+    }
+
+    /// Queues a request behind the others, unless it is for a payload that overtakes one of them.
+    pub fn add_upload(&mut self, upload: Upload) {
+        let overtaken = self.uploads.iter().position(|other| upload.key.overtakes(other.bytes_left()));
+        self.uploads.insert(overtaken.unwrap_or(self.uploads.len()), upload);
+    }
+
+    /// Names the end of all that has been sent so far.
+    pub fn place(&self) -> u64 {
+        self.path.sent
+    }
+
+    /// Whether the frame that ends at `place` is still on its way up, on a link that may be as thin as any.
+    pub fn is_crossing(&self, place: u64, now: Now) -> bool {
+        self.path.due_at(place, LEAST_BYTES_PER_S).is_some_and(|at| now < at + self.trust)
+    }
+
+    /// When the node should have said that it has the frame that ends at `place`. Zero if it owes no such word.
+    pub fn due_at(&self, place: u64) -> Now {
+        self.path.due_at(place, self.bytes_per_s).unwrap_or_default()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    pub open: BTreeMap<ConnId, Connection>,
+    last: u64,
+    /// Dials that were passed over and go on, one to a node at most, since the link may be longer than was thought.
+    overdue: BTreeMap<ConnId, Connection>,
+    /// The last of them that has got through.
+    pub late: Option<ConnId>,
+    /// The last connection that ended as soon as it was up, on a link that is not thin. A node whose disk hangs does that.
+    pub shut_out: Option<ConnId>,
+    /// How often a connection has come up or gone.
+    pub changes: u64,
+    /// The last node that was given up or passed over, and why, unless a dial has worked since.
+    pub failure: Option<(NodeIndex, &'static str)>,
+    /// When the pause ends that a space last began after finding no node.
+    pub retry_at: Now,
+    round_trip: Duration,
+    /// How long a message from a node waits behind feed and content, as of the last input.
+    queue: Duration,
+    uplink: Uplink,
+    /// See [`Pace`].
+    next_upload_at: Now,
+    downlink: Downlink,
+    pub doubts: Doubts,
+    /// For each space, the last list of lost payloads of which the device holds none.
+    lacked_lists: BTreeMap<SpaceId, u64>,
+    pub openings: Openings,
+    beginnings: Beginnings,
+}
+
+impl Links {
+    pub fn to(&self, node: NodeIndex) -> Option<(ConnId, &Connection)> {
+        self.open.iter().find(|(_, link)| link.node == node && link.lane.is_none()).map(|(conn, link)| (*conn, link))
+    }
+
+    /// The connection to `node`, if it is up and has missed no heartbeat.
+    pub fn heard_from(&self, node: NodeIndex, now: Now) -> Option<ConnId> {
+        self.to(node).filter(|(_, link)| !link.is_quiet(now)).map(|(conn, _)| conn)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.open.values().any(|link| link.up)
+    }
+
+    /// Whether the link is known to be thin or long.
+    pub fn is_thin(&self) -> bool {
+        let best = [self.uplink.bytes_per_s(), self.downlink.bytes_per_s()].into_iter().flatten().reduce(f64::max);
+        self.round_trip > LONG_ROUND_TRIP || best.is_some_and(|rate| rate < THIN_BYTES_PER_S)
+    }
+
+    pub fn note_failure(&mut self, conn: ConnId, why: &'static str) {
+        self.failure = self.open.get(&conn).map(|link| (link.node, why)).or(self.failure);
+    }
+
+    /// The measured bytes per second up and down, each if that way is now full.
+    pub fn rates_if_full(&self) -> [Option<f64>; 2] {
+        let is_sending = self.open.values().any(|link| link.is_crossing(link.place(), link.heard));
+        [self.uplink.bytes_per_s().filter(|_| is_sending), self.downlink.bytes_per_s().filter(|_| self.is_receiving())]
+    }
+
+    /// The measured bytes per second down.
+    pub fn bytes_per_s_down(&self) -> Option<f64> {
+        self.downlink.bytes_per_s()
+    }
+
+    /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// How long the link now takes over a short message and its answer.
+    pub fn lag(&self) -> Duration {
+        self.round_trip + self.queue + self.packet_time()
+    }
+
+    /// How long a packet takes up a link that is known to be thin.
+    fn packet_time(&self) -> Duration {
+        Duration::from_secs_f64(self.uplink.bytes_per_s().map_or(0.0, |rate| PACKET_BYTES as f64 / rate))
+    }
+
+    /// The size that a frame to a node should have.
+    pub fn frame_bytes(&self) -> usize {
+        self.uplink.frame_bytes()
+    }
+
+    /// The longest answer to ask for, if the link is so thin that a usual one takes seconds, or may yet turn out so. Heads
+    /// wait behind an answer that has begun.
+    pub fn most_answer_bytes(&self) -> Option<usize> {
+        Some(self.downlink.assumed_bytes_per_s()).filter(|rate| *rate < 64e3).map(|rate| rate as usize)
+    }
+
+    /// How much may be asked for at a time on such a link. The requests for more would only delay the first answer.
+    pub fn most_asked_bytes(&self) -> Option<usize> {
+        self.most_answer_bytes().map(|answer_bytes| self.downlink.window_bytes(self.round_trip) + 2 * answer_bytes)
+    }
+
+    /// The longest answer in a comparison, which on any thin or long link must be able to go on after a cut.
+    pub fn most_compared_bytes(&self) -> Option<usize> {
+        self.downlink.bytes_per_s().filter(|_| self.is_thin()).map(|rate| rate as usize)
+    }
+
+    /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out.
+    pub fn has_room(&self, conn: ConnId) -> bool {
+        let is_uploading = self.open.get(&conn).is_some_and(|link| !link.uploads.is_empty());
+        self.has_room_within(conn, if is_uploading { 2 } else { 1 }, 256 << 10)
+    }
+
+    /// Whether to send more of a payload now.
+    pub fn has_room_for_upload(&self, conn: ConnId) -> bool {
+        self.has_room_within(conn, 1, 32 << 10)
+    }
+
+    fn has_room_within(&self, conn: ConnId, windows: usize, unsent_bytes: usize) -> bool {
+        self.open.get(&conn).is_some_and(|link| {
+            let window_bytes = self.uplink.window_bytes(link.path.round_trip() + link.path.held_up);
+            link.unsent < unsent_bytes && link.path.has_room(windows * window_bytes)
+        })
+    }
+
+    /// Whether part of a payload is waiting for `conn` or its lanes, or is on its way over them.
+    pub fn is_uploading(&self, conn: ConnId, now: Now) -> bool {
+        let mut links = self.open.iter().filter(|(other, _)| self.main_of(**other) == conn);
+        links.any(|(_, link)| !link.uploads.is_empty() || link.is_crossing(link.upload_place, now))
+    }
+
+    /// Whether feed, content or an upload would be interrupted by a change of node.
+    pub fn is_busy(&self) -> bool {
+        self.is_receiving() || self.open.values().any(|link| !link.uploads.is_empty())
+    }
+
+    /// Whether feed or content is filling the link.
+    pub fn is_receiving(&self) -> bool {
+        !self.queue.is_zero()
+    }
+
+    /// Takes in `bytes` from the node on `conn`: a whole frame, or more of one. Says whether the connection is up.
+    pub fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
+        let Some(link) = self.open.get_mut(&conn).filter(|link| link.up) else { return false };
+        link.heard = now;
+        match is_whole {
+            true => link.credit.received(&mut self.downlink, bytes, link.path.round_trip(), now),
+            false => link.credit.arriving(&mut self.downlink, bytes, link.path.round_trip(), now),
+        }
+        self.review(now);
+        true
+    }
+
+    pub fn echoed(&mut self, conn: ConnId, arrived_at: Duration, now: Now) {
+        if let Some(link) = self.open.get_mut(&conn) {
+            link.path.echoed(&mut self.uplink, arrived_at, self.queue, now);
+            link.woken_at.take_if(|at| link.path.called_at() < Some(*at));
+            self.review(now);
+        }
+    }
+
+    /// The longest that a frame with this `stamp` can have been on its way, if it has come on `conn` at `now`.
+    pub fn time_on_link(&self, conn: ConnId, stamp: instep_wire::Stamp, now: Now) -> Duration {
+        let clock = self.open.get(&conn).and_then(|link| link.path.node_clock);
+        clock.map_or(self.lag(), |clock| clock.time_on_link(stamp, now))
+    }
+
+    /// Brings what follows from the measurements up to date.
+    fn review(&mut self, now: Now) {
+        let up = self.open.values().filter(|link| link.up);
+        self.round_trip = up.map(|link| link.path.round_trip()).min().unwrap_or(self.round_trip);
+        self.queue = self.downlink.queue(self.round_trip, now);
+        let trust = HEARTBEAT + HEARTBEAT_SLACK.max(self.lag() / 2 + self.queue / 2);
+        for link in self.open.values_mut().filter(|link| link.up) {
+            (link.trust, link.bytes_per_s) =
+                (trust + link.hush(), self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S));
+        }
+    }
+}
+
+impl Core {
+    /// The connection to `node`, which may still be dialling. `None` if the map has no such node.
+    pub fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
+        self.dial_with(node, self.links.approach(self.clock.now))
+    }
+
+    fn dial_with(&mut self, node: NodeIndex, approach: Approach) -> Option<ConnId> {
+        if let Some((conn, _)) = self.links.to(node) {
+            return Some(conn);
+        }
+        self.dial_another(node, approach)
+    }
+
+    fn dial_another(&mut self, node: NodeIndex, approach: Approach) -> Option<ConnId> {
+        let info = self.config.map.node(node)?.clone();
+        self.links.last += 1;
+        let conn = ConnId(self.links.last);
+        self.links.open.insert(conn, Connection::dialling(node, self.links.round_trip, self.clock.now));
+        self.outputs.push_back(Output::Dial { conn, node: info, approach });
+        Some(conn)
+    }
+
+    /// Takes in that a dial has worked. One that was passed over takes the place of a later one that has not.
+    pub fn connected(&mut self, conn: ConnId) {
+        if let Some(link) = self.links.overdue.remove(&conn) {
+            match self.links.to(link.node).map(|(later, link)| (later, link.up)) {
+                Some((_, true)) => return self.outputs.push_back(Output::Close { conn }),
+                Some((later, false)) => self.close(later, "an earlier dial has got through"),
+                None => {}
+            }
+            self.links.open.insert(conn, link);
+            self.links.late = Some(conn);
+        }
+        let now = self.clock.now;
+        let Some(link) = self.links.open.get_mut(&conn) else { return };
+        let round_trip = now.saturating_sub(link.heard) / 2;
+        (link.up, link.heard, link.used, link.path) = (true, now + 2 * round_trip, now, Path::new(round_trip));
+        let (fragments, begun) = self.links.beginnings.resume();
+        link.fragments = fragments;
+        self.links.doubts.clear(link.node);
+        (self.links.changes, self.links.failure) = (self.links.changes + 1, None);
+        self.links.downlink.dialled(round_trip);
+        self.links.uplink.first_bytes = self.links.uplink.first_bytes.max(self.links.downlink.first_window_bytes());
+        self.links.review(now);
+        self.probe(conn, true);
+        self.renew_credit(conn, isize::MAX / 2);
+        begun.inspect(|begun| _ = self.send(conn, begun));
+    }
+
+    /// Keeps a connection open, and says whether it is up. `None` if it is gone.
+    pub fn using(&mut self, conn: ConnId) -> Option<bool> {
+        let link = self.links.open.get_mut(&conn)?;
+        link.used = self.clock.now;
+        Some(link.up)
+    }
+
+    pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        self.stir_link(conn, self.clock.now);
+        // A path that has been emptied for a probe would be in use again.
+        self.probe(conn, false);
+        let Some(link) = self.links.open.get_mut(&conn) else { return };
+        let needs_mark = link.path.send(frame.len(), &self.links.uplink, self.clock.now);
+        self.put_frame(conn, frame);
+        if needs_mark {
+            self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
+        }
+    }
+
+    /// Sends a frame of the link's own, which is too short to count.
+    fn put_frame(&mut self, conn: ConnId, frame: Bytes) {
+        if let Some(link) = self.links.open.get_mut(&conn) {
+            link.spoke = self.clock.now;
+            link.unsent += frame.len();
+            self.outputs.push_back(Output::Send { conn, frame });
+        }
+    }
+
+    /// Measures a connection's round trip, if that is due.
+    pub fn probe(&mut self, conn: ConnId, is_idle: bool) {
+        if self.links.open.get_mut(&conn).is_some_and(|link| link.path.probe(is_idle, self.clock.now)) {
+            self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
+        }
+    }
+
+    /// Lets the node on `conn` send more, if it has used enough of its credit and the device has `room_bytes`.
+    pub fn renew_credit(&mut self, conn: ConnId, room_bytes: isize) {
+        let Some(link) = self.links.open.get_mut(&conn).filter(|link| link.up) else { return };
+        if let Some(credit) = link.credit.renewal(&self.links.downlink, link.path.round_trip(), room_bytes) {
+            self.put_frame(conn, instep_wire::encode(&credit));
+        }
+    }
+
+    /// Forgets a connection that has ended. Its spaces notice at their next turn.
+    pub fn forget_link(&mut self, conn: ConnId) {
+        if let Some(link) = self.links.open.remove(&conn) {
+            self.links.changes += 1;
+            if link.is_stuck(self.clock.now) {
+                self.links.doubts.note_stall(self.clock.now);
+            }
+            link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
+            if link.up && link.lane.is_none() {
+                if self.clock.now < link.heard && !self.links.is_thin() {
+                    self.links.shut_out = Some(conn);
+                }
+                self.links.openings.note_cut(conn, self.clock.now);
+                self.links.beginnings.keep(link.fragments, link.heard >= link.dialled_at + LASTING);
+            }
+            link.lane.into_iter().for_each(|lane| self.lane_ended(lane));
+        }
+        self.links.overdue.remove(&conn);
+        self.fetcher.closed(conn);
+        self.clock.again();
+    }
+
+    pub fn close(&mut self, conn: ConnId, why: &str) {
+        if let Some(link) = self.links.open.get(&conn).or(self.links.overdue.get(&conn)) {
+            tracing::debug!(node = link.node, why, "closing a connection");
+            self.outputs.push_back(Output::Close { conn });
+            self.forget_link(conn);
+        }
+    }
+
+    /// Has the spaces go on without a dial, which itself goes on unless an older one to its node does.
+    fn pass_over(&mut self, conn: ConnId) {
+        let Some(node) = self.links.open.get(&conn).map(|link| link.node) else { return };
+        self.links.note_failure(conn, "no answer while connecting");
+        self.links.doubts.suspect(node, self.clock.now);
+        if self.links.overdue.values().any(|link| link.node == node) {
+            return self.close(conn, "the dial took too long");
+        }
+        self.links.changes += 1;
+        self.links.overdue.extend(self.links.open.remove_entry(&conn));
+        self.clock.again();
+    }
+
+    /// Sends heartbeats and probes, and closes what has timed out.
+    pub fn tend_links(&mut self) {
+        let now = self.clock.now;
+        self.links.review(now);
+        let (dial_patience, silence) = (DIAL_PATIENCE.max(4 * self.links.round_trip), node_silence(self.links.lag()));
+        let is_idle = !self.links.is_receiving();
+        for conn in Vec::from_iter(self.links.open.keys().copied()) {
+            if self.tend_lane(conn) {
+                continue;
+            }
+            let link = &self.links.open[&conn];
+            if !link.up {
+                if link.lane.is_none() && self.clock.due(link.heard + dial_patience) {
+                    self.pass_over(conn);
+                }
+            } else if self.clock.due(link.heard + silence + link.hush()) {
+                self.close_silent(conn);
+            } else if self.links.answer_by(link).is_some_and(|at| self.clock.due(at)) {
+                self.links.doubts.note_move(now);
+                self.close(conn, "it has not survived the change of network");
+            } else if self.clock.due(link.used + UNUSED) {
+                self.close(conn, "no space needs it");
+            } else {
+                self.probe(conn, is_idle && (!link.is_hushed || link.path.is_long_unprobed(now)));
+                self.hush_if_idle(conn);
+                let link = &self.links.open[&conn];
+                if self.clock.due(link.spoke + link.heartbeat()) {
+                    self.clock.wake(now + link.heartbeat());
+                    self.put_frame(conn, Bytes::new());
+                }
+            }
+        }
+        for (conn, began) in Vec::from_iter(self.links.overdue.iter().map(|(conn, link)| (*conn, link.heard))) {
+            if self.clock.due(began + LONGEST_DIAL) {
+                self.close(conn, "the dial took too long");
+            }
+        }
+    }
+}

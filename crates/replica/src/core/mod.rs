@@ -1,0 +1,128 @@
+//! What all of a replica's spaces share: the store and its open commit, the disk's room, the connections, the clock's last
+//! reading and the output queue. It knows nothing of a space.
+
+mod clock;
+mod durability;
+mod lately_saved;
+pub(crate) mod links;
+mod room;
+mod txn;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, Mutex},
+};
+
+use instep_disk::{Disk, Job, Ticket};
+use instep_model::SpaceId;
+use instep_payload::{Fetcher, Files};
+use instep_store::device::Store;
+use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+pub(crate) use self::{
+    clock::Clock,
+    durability::STORAGE_PAUSE,
+    room::{Claim, DiskRoom, Level},
+};
+use self::{durability::Durability, lately_saved::LatelySaved, links::Links, txn::Txn};
+use crate::{Config, Event, Output, Result, Stager};
+
+#[derive(Debug)]
+pub(crate) struct Core {
+    pub config: Config,
+    pub store: Store,
+    pub txn: Txn,
+    pub files: Files,
+    pub stager: Stager,
+    pub fetcher: Fetcher,
+    /// Large payloads that reads have found missing or damaged.
+    pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
+    pub lately_saved: LatelySaved,
+    pub links: Links,
+    pub clock: Clock,
+    pub rng: StdRng,
+    /// Orders a space's owners for this device alone, which spreads devices over nodes.
+    pub salt: u64,
+    channels: BTreeMap<Channel, SpaceId>,
+    last_channel: Channel,
+    durability: Durability,
+    pub room: DiskRoom,
+    /// A catch-up has the processor and the disk to itself until then.
+    pub catching_up_until: Now,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Core {
+    /// Opens all else that is on the `disk` of a `store`.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        store: Store,
+        config: Config,
+        (seed, mut rng): (u64, StdRng),
+        now: Now,
+    ) -> Result<Self> {
+        let room = DiskRoom::new(disk.clone(), config.reserve_bytes);
+        let files = Files::open_on_device(disk, seed)?;
+        let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
+        Ok(Self {
+            stager: Stager { files: files.clone(), key: config.key.clone(), nonces },
+            config,
+            store,
+            txn: Txn::default(),
+            fetcher: Fetcher::new(files.clone()),
+            files,
+            lost_payloads: Mutex::default(),
+            lately_saved: LatelySaved::default(),
+            links: Links::default(),
+            clock: Clock { now, wake_at: Some(now) },
+            salt: rng.random(),
+            rng,
+            channels: BTreeMap::new(),
+            last_channel: 0,
+            durability: Durability::default(),
+            room,
+            catching_up_until: Now::ZERO,
+            outputs: VecDeque::new(),
+        })
+    }
+
+    pub fn tell(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    /// Sends a message, and says how many bytes it took.
+    pub fn send(&mut self, conn: ConnId, message: &ToNode) -> u64 {
+        let frame = instep_wire::encode(message);
+        let bytes = frame.len() as u64;
+        self.send_frame(conn, frame);
+        bytes
+    }
+
+    pub fn spawn<T: Send + 'static>(
+        &mut self,
+        label: &'static str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Ticket<T> {
+        let (job, ticket) = Job::new(label, work);
+        self.outputs.push_back(Output::Job(job));
+        ticket
+    }
+
+    /// A new number for a subscription of `space`.
+    pub fn open_channel(&mut self, space: SpaceId) -> Channel {
+        self.last_channel = self.last_channel.wrapping_add(1);
+        self.channels.insert(self.last_channel, space);
+        self.last_channel
+    }
+
+    pub fn close_channel(&mut self, channel: Channel) {
+        let space = self.channels.remove(&channel);
+        assert!(space.is_some(), "a channel is closed once");
+    }
+
+    /// The space whose subscription has this number, while that lasts.
+    pub fn space_of(&self, channel: Channel) -> Option<SpaceId> {
+        self.channels.get(&channel).copied()
+    }
+}

@@ -1,0 +1,224 @@
+//! Reads of one space. A [`Reader`] has shared references only, so no read can change what another one sees.
+//!
+//! What reads remember for later ones is behind locks of its own, and only ever saves work or explains a page's `next`.
+
+mod bookmarks;
+mod changed;
+mod replay;
+mod snapshot;
+
+use std::{io, ops::Bound};
+
+use instep_model::{Body, ChangeId, Heads, Kind, Payload, TreeId, TypeName};
+
+pub(crate) use self::{bookmarks::Bookmarks, replay::LongHistories};
+use self::{bookmarks::HistoryMark, replay::Replay};
+pub use self::{
+    changed::{Changed, ChangedCursor},
+    snapshot::Snapshot,
+};
+use crate::{
+    ChangeInfo, Entry, Error, Filter, Page, PayloadReader, Refused, Result, Unsaved,
+    core::Core,
+    outbox::{Local, RefusedList, read_record},
+    stage::Source,
+};
+
+/// The most entries that one call of `list` looks at beyond those it returns.
+const LIST_SCAN: usize = 8192;
+/// A page of history stops carrying payloads at this size.
+const PAGE_INLINE_BYTES: usize = 4 << 20;
+pub(crate) const NO_CONTENT: Error = Error::NotHeld("the object's content is not here");
+
+/// One space, for reading. Its methods are described at those of the replica that call them.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Reader<'a> {
+    pub core: &'a Core,
+    pub local: &'a Local,
+    pub bookmarks: &'a Bookmarks,
+    pub long_histories: &'a LongHistories,
+}
+
+/// Why an object does not have a change.
+fn lacks_change(holds_all: bool) -> Error {
+    if holds_all { Error::NotFound("change") } else { Error::NotHeld("the change is not here") }
+}
+
+/// The first `limit` of `items`, with the key of the last if there are more.
+fn page<T, K>(items: impl Iterator<Item = T>, limit: usize, key: impl Fn(&T) -> K) -> Page<T, K> {
+    let mut items = items.peekable();
+    let taken: Vec<_> = items.by_ref().take(limit.max(1)).collect();
+    Page { next: items.peek().and(taken.last()).map(key), items: taken }
+}
+
+impl Reader<'_> {
+    pub fn entry(&self, object: TreeId) -> Result<Entry> {
+        let local = self.local;
+        let (ty, stub) = local.locate(self.core, object)?;
+        Ok(local.entry(ty, object, stub))
+    }
+
+    pub fn entries(&self, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
+        let Self { core, local, .. } = *self;
+        local.check_index(core)?;
+        let entry = |&id: &TreeId| {
+            let stub = core.store.stub(local.id(), ty, id)?;
+            let is_queued = || local.outbox().trees.get(&id).is_some_and(|edited| edited.ty == *ty);
+            Ok((stub.is_some() || is_queued()).then(|| local.entry(ty.clone(), id, stub)))
+        };
+        let entries: Vec<_> = objects.iter().map(entry).collect::<Result<_>>()?;
+        // The keys of a damaged block read as absent, and only the store's doubt shows it.
+        if core.store.entries_in_doubt() && entries.iter().any(Option::is_none) {
+            Err(Error::Damaged)
+        } else {
+            Ok(entries)
+        }
+    }
+
+    pub fn prepare_history(&self, object: TreeId) -> Result<u64> {
+        let Self { core, local, .. } = *self;
+        let (ty, stub) = local.locate(core, object)?;
+        stub.map_or(Ok(0), |stub| Replay::prepare(*self, &ty, &stub))
+    }
+
+    pub fn changes_since(
+        &self,
+        object: TreeId,
+        since: &Heads,
+        after: Option<ChangeId>,
+        limit: usize,
+    ) -> Result<Page<ChangeInfo, ChangeId>> {
+        let Self { core, local, .. } = *self;
+        let (ty, stub) = local.locate(core, object)?;
+        let Entry { held_heads: heads, .. } = local.entry(ty.clone(), object, stub.clone());
+        let mut replay = Replay::new(*self, &ty, object, stub.as_ref(), &heads)?;
+        let (root, first) = (object.as_change(), *replay.order().first().ok_or(NO_CONTENT)?);
+        let mark = after.and_then(HistoryMark::from_id);
+        let listed_heads = mark.map_or(Some(heads.clone()), |mark| self.bookmarks.heads_of(mark, object, &heads));
+        let listed_heads = listed_heads.filter(|listed| listed.iter().all(|id| replay.place(*id).is_some()));
+        let listed_heads = listed_heads.ok_or(Error::CursorExpired)?;
+        // Leaving out the changes that have come since the first page leaves the others in the order that they had.
+        let newer = Vec::from_iter(replay.uncovered(&heads, &listed_heads, 0).filter_map(|id| replay.place(id)));
+        let passed = match mark {
+            Some(mark) => Some(newer.iter().fold(mark.passed, |at, newer| at.saturating_add(usize::from(*newer < at)))),
+            None => after.filter(|id| *id != root).map_or(Some(0), |id| Some(replay.place(id)? + 1)),
+        };
+        let passed = passed.filter(|passed| *passed <= replay.order().len());
+        if since.iter().any(|id| *id != root && replay.place(*id).is_none()) {
+            return Err(lacks_change(local.holds_all(&ty, object, stub)));
+        }
+        let rest = replay.uncovered(&heads, since, passed.ok_or(Error::NotFound("change"))?);
+        let rest = rest.filter(|id| replay.place(*id).is_some_and(|place| newer.binary_search(&place).is_err()));
+        let ids = (after.is_none() && since.is_empty()).then_some(root).into_iter().chain(rest);
+        let Page { items: ids, next } = page(ids, limit, |id| replay.place(*id).map_or(0, |place| place + 1));
+        let next = next.map(|end| end - newer.partition_point(|place| *place < end));
+        let next = next.map(|passed| self.bookmarks.mark_history(object, listed_heads, passed));
+        let (mut items, mut inline_bytes) = (Vec::with_capacity(ids.len()), 0);
+        for id in ids {
+            let change = replay.change(if id == root { first } else { id })?;
+            let (author, saved) = (change.author, !local.outbox().is_unsaved(&change.id()));
+            let (parents, kind, payload_hash, operation, inline) = Default::default();
+            let mut step =
+                ChangeInfo { id, parents, author, time_ms: 0, kind, size: 0, payload_hash, operation, saved, inline };
+            if id != root {
+                step.operation = change.operation().map(|operation| operation.id);
+                let Body { parents, time_ms, kind, payload, .. } = change.into_body();
+                (step.parents, step.time_ms, step.kind) = (parents, time_ms, Some(kind));
+                (step.size, step.payload_hash) = (payload.len(), Some(payload.hash()));
+                if let Payload::Inline(bytes) = payload
+                    && inline_bytes < PAGE_INLINE_BYTES
+                {
+                    inline_bytes += bytes.len();
+                    step.inline = Some(bytes);
+                }
+            }
+            items.push(step);
+        }
+        Ok(Page { items, next })
+    }
+
+    pub fn payload(&self, object: TreeId, change: ChangeId) -> Result<PayloadReader> {
+        let Self { core, local, .. } = *self;
+        let record = match (local.outbox().find(&change), local.refused().changes.get(&change)) {
+            (Some((seq, queued)), _) if queued.tree == object => Some(read_record(&core.store, local.id(), seq)?),
+            (_, Some(refused)) if refused.tree == object => Some(RefusedList::read(&core.store, local.id(), change)?),
+            _ => None,
+        };
+        if let Some(record) = record {
+            return local.open_payload(core, &record.ty, &record.change);
+        }
+        let (ty, stub) = local.locate(core, object)?;
+        let entry = local.entry(ty.clone(), object, stub.clone());
+        if change == object.as_change() && !entry.held_heads.is_empty() {
+            return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });
+        }
+        let tip = stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
+        if let Some(held) = core.store.find_change((local.id(), &ty, object), &tip, change)? {
+            return local.open_payload(core, &ty, &held);
+        }
+        Err(lacks_change(local.holds_all(&ty, object, stub)))
+    }
+
+    pub fn list(&self, filter: &Filter, after: Option<TreeId>, limit: usize) -> Result<Page<Entry, TreeId>> {
+        let Self { core, local, .. } = *self;
+        local.check_index(core)?;
+        let first_type = match (&filter.ty, after) {
+            (None, Some(after)) => Some(self.type_of_listed(after)?),
+            (ty, _) => ty.clone(),
+        };
+        // A scan passes over a damaged block, and only the store's doubt shows it.
+        let checked = |page| if core.store.entries_in_doubt() { Err(Error::Damaged) } else { Ok(page) };
+        let (mut items, mut passed, mut last) = (Vec::new(), 0, None);
+        for (ty, counts) in local.counts(core) {
+            let has_any = filter.state.is_none_or(|state| counts.of(state) > 0);
+            if !has_any || first_type.as_ref().is_some_and(|first| ty < *first || filter.ty.is_some() && ty != *first) {
+                continue;
+            }
+            for entry in local.entries(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
+                let entry = entry?;
+                let is_listed = filter.state.is_none_or(|state| state == entry.state);
+                if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
+                    let next = last.map(|(id, ty)| (self.bookmarks.mark_list(id, ty), id).1);
+                    return checked(Page { items, next });
+                }
+                last = Some((entry.id, entry.ty.clone()));
+                if is_listed { items.push(entry) } else { passed += 1 }
+            }
+        }
+        checked(Page { items, next: None })
+    }
+
+    pub fn unsaved(&self, after: Option<u64>, limit: usize) -> Result<Page<Unsaved, u64>> {
+        self.local.check_loaded()?;
+        let outbox = self.local.outbox();
+        let seqs = outbox.unsaved.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let Page { items, next } = page(seqs, limit, |seq| **seq);
+        let queued = items.into_iter().map(|seq| &outbox.changes[seq]);
+        let items = queued.map(|it| Unsaved { id: it.id, object: it.tree, ty: outbox.trees[&it.tree].ty.clone() });
+        Ok(Page { items: items.collect(), next })
+    }
+
+    pub fn refused_objects(&self, lowest: TreeId, limit: usize) -> Result<Vec<TreeId>> {
+        let local = self.local;
+        local.check_loaded()?;
+        let trees = || local.refused().changes.values().map(|refused| refused.tree);
+        let after = |last: &TreeId| trees().filter(|tree| tree > last).min();
+        Ok(std::iter::successors(trees().filter(|tree| *tree >= lowest).min(), after).take(limit).collect())
+    }
+
+    pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<Refused, ChangeId>> {
+        self.local.check_loaded()?;
+        let refused = self.local.refused_after(self.core, after)?.take(limit.max(1).saturating_add(1));
+        Ok(page(refused.collect::<Result<Vec<_>>>()?.into_iter(), limit, |refused| refused.id))
+    }
+
+    /// The type of a tree that has been listed, although its creation may have been refused or lost since.
+    fn type_of_listed(&self, tree: TreeId) -> Result<TypeName> {
+        let Self { core, local, .. } = *self;
+        let located = self.bookmarks.type_of(tree).map_or_else(|| local.locate(core, tree).map(|(ty, _)| ty), Ok);
+        located.or_else(|error| match local.refused().changes.iter().find(|(_, refused)| refused.tree == tree) {
+            Some((change, _)) => Ok(RefusedList::read(&core.store, local.id(), *change)?.ty),
+            None => Err(error),
+        })
+    }
+}

@@ -1,0 +1,120 @@
+//! Leaving a space, and removing the payloads that no space claims.
+//!
+//! One commit removes its index, content and records. Large payloads are files of their own, which must outlast that
+//! commit's fsync, so it leaves a record by which the next opening finishes the work after a crash.
+
+use std::io;
+
+use instep_disk::Ticket;
+use instep_model::SpaceId;
+use instep_payload::Sweep;
+use instep_store::device::Store;
+use instep_wire::{Now, PayloadKey};
+
+use crate::{
+    Commit, Error, Event, Replica, Result,
+    meta::{Table, undamaged},
+    outbox::remove_payload,
+};
+
+/// A space that has been left, and whose large payloads are still here.
+#[derive(Debug)]
+pub(super) struct Leaving {
+    space: SpaceId,
+    commit: Commit,
+    /// It has begun with the commit, so it spares what the space has been given since by joining it again.
+    sweep: Option<Sweep>,
+    job: Option<Ticket<io::Result<()>>>,
+}
+
+impl Replica {
+    /// Forgets a space, and frees its disk. Fails while it has unsaved or refused changes. [`Event::Left`] follows.
+    pub fn leave(&mut self, id: SpaceId, now: Now) -> Result<Commit> {
+        let (space, core) = self.enter(id, now)?;
+        space.local().check_leaving(core)?;
+        let commit = core.transact_freeing(|core| remove_stored(&mut core.store, id))?;
+        core.room.note_claim(id, Default::default());
+        core.tend_backlog_reserve(false);
+        self.spaces.remove(&id).expect("it has been entered").close(&mut self.core);
+        // Both go by places in the content, which are used again if the space is joined anew.
+        self.long_histories = Default::default();
+        self.memos.forget_checkpoints();
+        self.agenda.forget(id);
+        self.leavings.push(Leaving { space: id, commit, sweep: Some(self.core.files.sweep()), job: None });
+        Ok(commit)
+    }
+
+    /// Has the large payloads of spaces removed once their leaving is durable.
+    pub(super) fn go_on_leaving(&mut self) {
+        let mut ended = Vec::new();
+        self.leavings.retain_mut(|Leaving { space, commit, sweep, job }| {
+            let space = *space;
+            if let Some(sweep) = sweep.take_if(|_| commit.0 <= self.core.store.synced()) {
+                *job = Some(self.core.spawn("remove payloads", move || sweep.remove_space(space)));
+            }
+            job.as_ref().and_then(Ticket::take).map(|removal| ended.push((space, removal))).is_none()
+        });
+        for (space, removal) in ended {
+            if self.leavings.iter().all(|later| later.space != space) {
+                self.end_leaving(space, removal);
+                self.core.tell(Event::Left { space });
+            }
+        }
+    }
+
+    /// Removes the large payloads of the spaces that an earlier opening has left.
+    pub(super) fn finish_leaving(&mut self) {
+        let prefix = [Table::Left as u8];
+        let records = self.core.store.scan_meta(&prefix, &prefix).map_while(|record| undamaged(record).ok()).flatten();
+        for id in Vec::from_iter(records.filter_map(|(key, _)| Table::space_of(&key))) {
+            let removal = if self.spaces.contains_key(&id) { Ok(()) } else { self.core.files.remove_space(id) };
+            self.end_leaving(id, removal);
+        }
+    }
+
+    /// A `removal` that has failed is tried again at the next opening.
+    fn end_leaving(&mut self, id: SpaceId, removal: io::Result<()>) {
+        let forget = |()| self.core.commit(|core| Table::Left.remove(&mut core.store, id, &[]));
+        if let Err(error) = removal.map_err(Error::from).and_then(forget) {
+            tracing::warn!(%error, "cannot remove the payloads of a space that was left");
+        }
+    }
+}
+
+fn remove_stored(store: &mut Store, space: SpaceId) -> Result<()> {
+    Table::OF_A_SPACE.into_iter().try_for_each(|table| table.clear(store, space))?;
+    store.remove_space(space)?;
+    Table::Left.put(store, space, &[], &())
+}
+
+/// # Payloads that nothing needs
+impl Replica {
+    /// Removes the payloads of writes that a crash has cut off. Where damage leaves any doubt, they stay.
+    pub(super) fn remove_stranded_payloads(&self) {
+        let core = &self.core;
+        let is_sure = !core.store.needs_scrub() && core.store.synced() == core.store.committed();
+        let keep = |key: &PayloadKey| {
+            self.spaces.get(&key.space).is_some_and(|space| space.local().may_need_payload(core, key))
+        };
+        if is_sure && let Err(error) = core.files.remove_stranded(keep) {
+            tracing::warn!(%error, "cannot remove the payloads of writes that were cut off");
+        }
+    }
+
+    /// Has the payloads that failed writes have left looked at.
+    pub(super) fn take_abandoned_payloads(&mut self) {
+        // A space that is being left needs its payloads until that is durable.
+        if !self.leavings.is_empty() {
+            return;
+        }
+        for key in self.core.files.take_abandoned() {
+            match self.spaces.get_mut(&key.space) {
+                Some(space) => {
+                    space.local_mut().note_abandoned(&key);
+                    self.agenda.stir(key.space);
+                }
+                None => remove_payload(&self.core, &key),
+            }
+        }
+    }
+}

@@ -1,0 +1,475 @@
+//! One joined space: the order in which its parts take their turn, and the news that passes between them.
+//!
+//! A part calls only those below it. What it has for those above, it queues, and [`Space::pass_news`] delivers.
+//! All syncing runs in [`Space::guarded`]: if anything fails before the commit, store and memory go back to the last one.
+
+#[cfg(test)]
+mod tests;
+mod untold;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use instep_model::{ChangeId, Selection, SpaceId, TreeId};
+use instep_store::Damage;
+use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice, Verdict};
+
+use self::untold::Untold;
+use crate::{
+    Barrier, Commit, Passage, Result, Retry, Status, SyncToken,
+    core::{Core, Level},
+    meta::Joined,
+    outage::Outage,
+    outbox::Local,
+    read::{Bookmarks, LongHistories, Reader},
+    status::{Monitor, Parts},
+    stream::{Inbox, Notice, Stream},
+    syncs::Syncs,
+};
+
+/// A failure of the store this long after the last rest has nothing to do with the one before.
+const RECOVERED_AFTER: Duration = Duration::from_secs(5);
+
+/// What a message of the stream has led to.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Receipt {
+    pub needs_turn: bool,
+    /// It is in the inbox.
+    pub is_queued: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    local: Local,
+    stream: Stream,
+    syncs: Syncs,
+    monitor: Monitor,
+    untold: Untold,
+    bookmarks: Bookmarks,
+    /// Syncing rests after the store has failed.
+    rest: Outage,
+}
+
+/// # Its parts
+impl Space {
+    /// It has nothing of the store before [`Space::load`].
+    pub fn new(core: &Core, id: SpaceId, joined: Joined) -> Self {
+        Self {
+            local: Local::new(core, id, joined),
+            stream: Stream::new(core, id),
+            syncs: Syncs::default(),
+            monitor: Monitor::default(),
+            untold: Untold::default(),
+            bookmarks: Bookmarks::default(),
+            rest: Outage::default(),
+        }
+    }
+
+    /// Reads from the store all that memory mirrors. If that fails, it is tried again at the space's turns.
+    pub fn load(&mut self, core: &mut Core) -> Result<()> {
+        let loaded = self.stream.load(core).and_then(|()| self.local.load(core));
+        self.local.set_must_reload(loaded.is_err());
+        loaded
+    }
+
+    pub fn id(&self) -> SpaceId {
+        self.local.id()
+    }
+
+    pub fn local(&self) -> &Local {
+        &self.local
+    }
+
+    /// For local writes, and for what else concerns no other part.
+    pub fn local_mut(&mut self) -> &mut Local {
+        &mut self.local
+    }
+
+    pub fn stream(&self) -> &Stream {
+        &self.stream
+    }
+
+    pub fn syncs_mut(&mut self) -> &mut Syncs {
+        &mut self.syncs
+    }
+
+    pub fn monitor_mut(&mut self) -> &mut Monitor {
+        &mut self.monitor
+    }
+
+    pub fn reader<'a>(&'a self, core: &'a Core, long_histories: &'a LongHistories) -> Reader<'a> {
+        Reader { core, local: &self.local, bookmarks: &self.bookmarks, long_histories }
+    }
+
+    pub fn status(&self, core: &Core, now: Now) -> Result<Status> {
+        self.monitor.status(core, Parts { local: &self.local, stream: &self.stream, syncs: &self.syncs }, now)
+    }
+}
+
+/// # Its turns
+impl Space {
+    /// Does all that is due, and commits.
+    pub fn take_turn(&mut self, core: &mut Core) {
+        if core.clock.due(self.rest.until) {
+            if self.local.must_reload() {
+                self.reload(core);
+            }
+            self.guarded(core, Self::sync_on);
+        }
+        core.room.note_claim(self.id(), self.local.outbox().claim);
+        core.tend_backlog_reserve(self.local.is_draining(core));
+        self.local.store_verdicts(core);
+        self.local.forget_confirmed(core);
+        if self.local.free_remains(core) {
+            self.settle(core);
+        }
+        self.local.reclaim_payloads(core);
+        self.untold.tell_slice(core, &self.local);
+        self.syncs.report_barriers(core, &self.local, &self.stream);
+        if self.local.take_moved() {
+            self.monitor.note_moved();
+        }
+        self.monitor.report(core, Parts { local: &self.local, stream: &self.stream, syncs: &self.syncs });
+        self.stream.watch_node(core, &self.local, self.monitor.received(), self.syncs.are_waiting());
+    }
+
+    fn sync_on(&mut self, core: &mut Core) -> Result<()> {
+        self.heed_damage(core)?;
+        if self.stream.is_seeking() {
+            // Ahead of the subscription, so that the verdicts do not queue behind what the device has missed.
+            self.offer(core)?;
+        }
+        self.stream.keep_session(core, &self.local, self.syncs.are_waiting());
+        self.pass_news(core);
+        self.stream.fetch(core, &mut self.local)?;
+        self.offer(core)?;
+        self.local.clear_unfinished(core)?;
+        self.local.drop_receipts(core)?;
+        self.advance_syncs(core)
+    }
+
+    fn offer(&mut self, core: &mut Core) -> Result<()> {
+        self.local.set_footing(self.stream.footing());
+        self.local.offer(core, self.stream.route_mut())?;
+        self.pass_news(core);
+        Ok(())
+    }
+
+    fn advance_syncs(&mut self, core: &mut Core) -> Result<()> {
+        self.syncs.advance(core, &mut self.local, &mut self.stream, self.monitor.supply())
+    }
+
+    /// Whether it waits for something that all spaces share, such as an fsync or room on a link.
+    pub fn is_restless(&self, core: &Core) -> bool {
+        // Without a link, an outbox waits for nothing but a dial.
+        let may_save = core.links.is_up() || core.store.synced() < core.store.committed();
+        !self.local.outbox().changes.is_empty() && may_save
+            || self.stream.conn().is_some() && self.syncs.hold_the_inbox()
+            || self.syncs.are_waiting() && core.links.is_up()
+            || self.local.is_reclaiming()
+            || self.local.trees().downloads().stash().payloads().next().is_some()
+    }
+
+    /// Delivers what each part has queued for those above it.
+    fn pass_news(&mut self, core: &Core) {
+        self.stream.heed_demands(&mut self.local);
+        self.syncs.expect_echoes(&mut self.local, &self.stream, core.clock.now);
+        while let Some(notice) = self.stream.next_notice() {
+            match notice {
+                Notice::Subscribed { token } => self.syncs.note_subscribed(token),
+                Notice::Reconnected => self.local.offers_mut().restart(),
+                Notice::Denied { is_final } => {
+                    self.syncs.deny();
+                    if is_final {
+                        self.local.end_rest();
+                    }
+                }
+            }
+        }
+        self.local.set_denied(self.stream.is_denied());
+    }
+
+    /// Runs `work` and commits. If that fails the space goes back to its last commit, and subscribes anew after a pause.
+    fn guarded(&mut self, core: &mut Core, work: impl FnOnce(&mut Self, &mut Core) -> Result<()>) {
+        if self.local.must_reload() {
+            return;
+        }
+        let Err(error) = work(self, core).and_then(|()| self.commit(core)) else { return };
+        tracing::warn!(space = ?self.id(), %error, "syncing has to pause");
+        core.note_failure(&error);
+        if core.clock.now > self.rest.until + RECOVERED_AFTER {
+            self.rest = Outage::default();
+        }
+        self.monitor.note_failure(&error);
+        self.reload(core);
+    }
+
+    /// Commits what follows for the outbox from a change that has its own commit.
+    fn settle(&mut self, core: &mut Core) {
+        self.guarded(core, |_, _| Ok(()));
+        self.pass_news(core);
+    }
+
+    fn commit(&mut self, core: &mut Core) -> Result<()> {
+        self.pass_news(core);
+        let before = core.store.committed();
+        self.local.commit(core)?;
+        if core.store.committed() > before {
+            self.monitor.note_stored();
+        }
+        self.syncs.commit();
+        self.pass_news(core);
+        Ok(())
+    }
+
+    fn reload(&mut self, core: &mut Core) {
+        self.syncs.roll_back(&core.roll_back());
+        self.stream.end_session(core);
+        self.local.roll_back(core);
+        self.pass_news(core);
+        // It is tried again after the pause.
+        self.load(core).ok();
+        self.rest.pause(core);
+    }
+}
+
+/// # From the application
+impl Space {
+    pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
+        let (commit, moved) = self.local.select(core, selection)?;
+        for ty in &moved {
+            self.local.reconsider(core, ty);
+            self.untold.add(ty);
+            self.syncs.owe_again(ty);
+            self.settle(core);
+        }
+        Ok(commit)
+    }
+
+    pub fn pin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
+        let (commit, pinned) = self.local.pin(core, tree)?;
+        if let Some(ty) = pinned {
+            self.syncs.owe_again(&ty);
+            self.pass_news(core);
+        }
+        Ok(commit)
+    }
+
+    pub fn unpin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
+        let (commit, dropped) = self.local.unpin(core, tree)?;
+        if let Some(ty) = dropped {
+            self.syncs.owe_again(&ty);
+            self.settle(core);
+        }
+        Ok(commit)
+    }
+
+    pub fn want(&mut self, core: &mut Core, tree: TreeId) -> Result<()> {
+        self.local.want(core, tree)?;
+        self.pass_news(core);
+        Ok(())
+    }
+
+    pub fn sync(&mut self, core: &mut Core) -> Result<SyncToken> {
+        self.syncs.begin(core, &self.local)
+    }
+
+    pub fn ask_barrier(&mut self, core: &mut Core) -> Barrier {
+        self.syncs.ask_barrier(core, &self.stream)
+    }
+
+    pub fn passage(&self, core: &Core, barrier: Barrier, object: TreeId) -> Passage {
+        let ty = self.local.locate(core, object).ok().map(|(ty, _)| ty);
+        self.syncs.passage(core, &self.stream, barrier, ty.as_ref())
+    }
+
+    pub fn retry_slice(&mut self, core: &mut Core, retry: &mut Retry) -> Result<Commit> {
+        self.local.check_outbox(core, 0)?;
+        let taken_up = self.local.retry_slice(core, retry).and_then(|()| self.commit(core));
+        if taken_up.is_err() {
+            self.reload(core);
+        }
+        // The device may have been granted again since it last asked.
+        self.stream.ask_again();
+        taken_up.map(|()| core.hurry())
+    }
+
+    pub fn forget_cursors(&mut self, core: &mut Core) -> Result<()> {
+        self.stream.forget_cursors(core)
+    }
+
+    /// Forgets all back-off, since the network is back.
+    pub fn wake(&mut self, core: &mut Core) {
+        if self.stream.wake(core) {
+            self.local.offers_mut().restart();
+        }
+    }
+
+    /// Stops all that a space is doing once it has been left.
+    pub fn close(mut self, core: &mut Core) {
+        self.stream.end_session(core);
+        self.local.close(core);
+    }
+}
+
+/// # From the cluster
+impl Space {
+    /// Takes in a message of the stream, which came in a frame of `bytes`. Most are only queued.
+    pub fn receive(&mut self, core: &mut Core, conn: ConnId, message: ToDevice, bytes: usize) -> Receipt {
+        let mut receipt = Receipt::default();
+        if self.stream.conn() != Some(conn) {
+            return receipt;
+        }
+        self.monitor.count_received(bytes);
+        if self.take_idle_beat(core, &message) {
+            return receipt;
+        }
+        // A full disk applies nothing of the inbox, so whether the device is admitted is taken in at once.
+        if matches!(message, ToDevice::WantCursors { .. } | ToDevice::WantSamples { .. } | ToDevice::Started { .. }) {
+            self.stream.note_admitted();
+            self.pass_news(core);
+            receipt.needs_turn = true;
+        }
+        self.monitor.hear(&message, bytes);
+        let is_first = self.stream.following().is_none() && self.stream.inbox().is_none_or(Inbox::is_empty);
+        match message {
+            ToDevice::Ended { why, .. }
+                if is_first || why == End::NotAMember && core.room.level() == Level::Nothing =>
+            {
+                self.guarded(core, |space, core| space.stream.ended(core, &space.local, why));
+                receipt.needs_turn = true;
+            }
+            ToDevice::Located { places, .. } => {
+                self.guarded(core, |space, core| space.stream.take_places(core, &mut space.local, places));
+                receipt.needs_turn = true;
+            }
+            ToDevice::Withheld { .. } | ToDevice::Lacked { .. } => {}
+            message => {
+                if self.stream.receive(message, bytes, core.clock.now) {
+                    self.monitor.count_content(bytes);
+                }
+                receipt.is_queued = true;
+            }
+        }
+        receipt
+    }
+
+    /// Takes in a beat that says only that a space which is in step still is, and says whether it was one. It needs no turn.
+    fn take_idle_beat(&mut self, core: &Core, message: &ToDevice) -> bool {
+        let is_idle = self.monitor.has_told_in_step()
+            && self.local.outbox().changes.is_empty()
+            && !self.syncs.are_waiting()
+            && !self.syncs.hold_the_inbox();
+        let Some(current_at) = is_idle.then(|| self.stream.take_idle_beat(core, message)).flatten() else {
+            return false;
+        };
+        self.monitor.note_current(current_at);
+        true
+    }
+
+    /// Takes in finished jobs, and says whether [`Space::apply_inbox`] would find something to do.
+    pub fn has_work(&mut self) -> bool {
+        self.stream.has_work() && !self.syncs.hold_the_inbox()
+    }
+
+    pub fn apply_inbox(&mut self, core: &mut Core) {
+        self.guarded(core, |space, core| space.stream.apply_inbox(core, &mut space.local, space.syncs.are_waiting()));
+    }
+
+    pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) {
+        self.stream.hear_verdicts(verdicts);
+        self.local.set_footing(self.stream.footing());
+        self.guarded(core, |space, core| space.local.take_verdicts(core, conn, verdicts));
+    }
+
+    pub fn remap(&mut self, core: &Core) {
+        self.stream.remap(core);
+    }
+
+    pub fn payload_arrived(&mut self, core: &mut Core, key: &PayloadKey) {
+        self.guarded(core, |space, core| {
+            space.stream.payload_arrived(key);
+            space.local.take_payload(core, key)
+        });
+    }
+
+    pub fn payload_missing(&mut self, core: &mut Core, key: &PayloadKey) {
+        self.stream.payload_missing(core, key);
+        self.local.downloads_mut().note_miss(core, key);
+        self.pass_news(core);
+    }
+}
+
+/// # From the disk
+impl Space {
+    /// Stores that the index may lack trees.
+    pub fn doubt_index(&mut self, core: &mut Core) {
+        self.guarded(core, |space, core| {
+            space.local.change_trees(core, |trees, core| trees.set_index_complete(core, false))
+        });
+    }
+
+    /// Acts on the damage that the store has told of.
+    pub fn take_damage(&mut self, core: &mut Core, damages: &[Damage]) {
+        self.local.note_damage(damages);
+        self.guarded(core, Self::heed_damage);
+    }
+
+    fn heed_damage(&mut self, core: &mut Core) -> Result<()> {
+        let damages = self.local.trees().unheeded().clone();
+        if damages.is_empty() {
+            return Ok(());
+        }
+        let mut types = BTreeSet::new();
+        for damage in &damages {
+            self.local.heed_damage(core, damage)?;
+            match damage {
+                Damage::Entries { ty, .. } => {
+                    self.stream.distrust(ty);
+                    types.insert(ty);
+                }
+                Damage::Content { ty, .. } => {
+                    self.untold.add(ty);
+                    types.insert(ty);
+                }
+                Damage::History { ty, .. } => _ = types.insert(ty),
+                Damage::Metadata => {
+                    self.stream.forget_cursors(core)?;
+                    self.stream.load(core)?;
+                    self.local.load_after_damage(core)?;
+                }
+                Damage::Commit | Damage::Index => {}
+            }
+        }
+        for ty in types {
+            self.local.note_content_lost(core, ty)?;
+            self.syncs.owe_again(ty);
+        }
+        self.commit(core)?;
+        self.local.note_heeded();
+        Ok(())
+    }
+
+    /// See [`Local::payload_lost`].
+    pub fn payload_lost(&mut self, core: &mut Core, key: &PayloadKey, is_asked: bool) {
+        self.replace_payload(core, key, |local, core| local.payload_lost(core, key, is_asked));
+    }
+
+    /// See [`Local::payload_unreadable`].
+    pub fn payload_unreadable(&mut self, core: &mut Core, key: &PayloadKey, is_lasting: bool) {
+        self.replace_payload(core, key, |local, core| local.payload_unreadable(core, key, is_lasting));
+    }
+
+    fn replace_payload(
+        &mut self,
+        core: &mut Core,
+        key: &PayloadKey,
+        turns_pending: impl FnOnce(&mut Local, &mut Core) -> Result<bool>,
+    ) {
+        self.guarded(core, |space, core| {
+            if turns_pending(&mut space.local, core)? {
+                space.syncs.owe_again(&key.ty);
+            }
+            Ok(())
+        });
+    }
+}

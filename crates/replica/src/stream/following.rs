@@ -1,0 +1,452 @@
+//! A stream that has begun: where each type is, the last beat, and what has been asked for.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{NodeIndex, SetHash, SpaceId, TreeId, TypeName};
+use instep_wire::{ConnId, Cut, Now, ToDevice, TreeRef, TypeState};
+
+use super::{
+    Position,
+    claims::Claims,
+    compare::Comparing,
+    fill::{self, Asking, Filler, Guesses, Pulled},
+    phase::{Opening, Subscription, followed},
+    requests::{Asked, Request, Requests},
+    steps::Steps,
+};
+use crate::{
+    Result,
+    core::Core,
+    outbox::Local,
+    trees::{Demand, Source, Trees},
+};
+
+/// Merges and the scrub wait until no frame of a catch-up has come for this long.
+const CATCH_UP_LULL: Duration = Duration::from_secs(1);
+
+/// What a node has done that no sound one does. The device turns to another.
+pub(super) type Fault = &'static str;
+
+/// Where the stream is in one type.
+#[derive(Debug, Default)]
+pub(crate) struct Followed {
+    /// Whether the node named the type when the stream began.
+    is_listed: bool,
+    /// The place of the node's last state in the feed.
+    stated_at: Cut,
+    /// The highest token that a state has been given for, ahead of the round's beat.
+    token: u64,
+    /// The place of the last state whose digest the index had.
+    matched_at: Cut,
+    /// Whether the feed has more changes to come, which must not be fetched as well.
+    content_flowing: bool,
+    pub(super) comparing: Comparing,
+    pub(super) filler: Filler,
+}
+
+impl Followed {
+    /// Whether the index had the node's digest at its last state.
+    pub fn has_matched(&self) -> bool {
+        self.comparing.has_matched()
+    }
+
+    pub fn token(&self) -> u64 {
+        self.token
+    }
+
+    /// The trees that are known to be on their way, or about to be asked for.
+    pub fn coming(&self) -> impl Iterator<Item = TreeId> {
+        self.filler.trees()
+    }
+
+    /// Whether the heads are recent enough to fetch content by.
+    pub(super) fn has_heads(&self) -> bool {
+        self.comparing.has_state() && !self.comparing.is_first_pass()
+    }
+
+    /// Whether content may be fetched now.
+    pub(super) fn may_fill(&self) -> bool {
+        self.has_heads() && !self.content_flowing
+    }
+
+    /// Whether the heads of every tree cover all changes up to this place in the feed.
+    pub(super) fn has_matched_up_to(&self, cut: &Cut) -> bool {
+        self.matched_at.reaches(cut)
+    }
+}
+
+/// The last beat.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Beat {
+    /// The highest token that a beat has covered.
+    pub covered: u64,
+    /// When its cut stopped being the node's newest.
+    pub at: Now,
+}
+
+#[derive(Debug)]
+pub(crate) struct Following {
+    space: SpaceId,
+    pub(super) subscription: Subscription,
+    since: Now,
+    /// The map's when the stream began.
+    era: u64,
+    types: BTreeMap<TypeName, Followed>,
+    beat: Option<Beat>,
+    /// The beat's time less its time on the link, so that its cut has all that was saved before then.
+    current_at: Now,
+    /// Whether all types are at that cut.
+    is_level: bool,
+    requests: Requests,
+}
+
+/// # Where it is
+impl Following {
+    pub fn node(&self) -> NodeIndex {
+        self.subscription.line.node
+    }
+
+    pub fn conn(&self) -> ConnId {
+        self.subscription.line.conn
+    }
+
+    pub fn types(&self) -> &BTreeMap<TypeName, Followed> {
+        &self.types
+    }
+
+    pub fn beat(&self) -> Option<Beat> {
+        self.beat
+    }
+
+    pub fn current_at(&self) -> Now {
+        self.current_at
+    }
+
+    pub fn is_level(&self) -> bool {
+        self.is_level
+    }
+
+    /// The token of the subscription's own barrier.
+    pub fn first_token(&self) -> u64 {
+        self.subscription.first_token()
+    }
+
+    /// Whether the index has the heads of all that was saved before the barrier for `token`.
+    pub fn covers(&self, token: u64) -> bool {
+        self.beat.is_some_and(|beat| beat.covered >= token) && self.types.values().all(Followed::has_matched)
+    }
+
+    /// The highest token for whose barrier the index has a type's heads, or else 0.
+    pub fn passed_by(&self, ty: &TypeName) -> u64 {
+        let covered = self.beat.map_or(0, |beat| beat.covered);
+        self.types.get(ty).filter(|followed| followed.has_matched()).map_or(0, |followed| followed.token.max(covered))
+    }
+
+    /// The same for all types, those that are new included.
+    pub fn passed_by_all(&self) -> u64 {
+        self.beat.filter(|_| self.covers(0)).map_or(0, |beat| beat.covered)
+    }
+
+    pub(super) fn since(&self) -> Now {
+        self.since
+    }
+
+    pub(super) fn has_matched(&self, ty: &TypeName) -> bool {
+        self.types.get(ty).is_some_and(Followed::has_matched)
+    }
+
+    pub(super) fn awaits_content(&self) -> bool {
+        self.requests.await_content()
+    }
+
+    /// Whether the node owes more than a heartbeat.
+    pub(super) fn is_flowing(&self) -> bool {
+        self.beat.is_none_or(|beat| beat.covered < self.subscription.token()) || self.awaits_content()
+    }
+
+    /// Whether a change of node would interrupt nothing.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.covers(self.subscription.token()) && self.requests.is_empty()
+    }
+
+    /// The type of the items in `message`, if it has any that are still wanted.
+    pub(super) fn type_of<'a>(&'a self, message: &'a ToDevice) -> Option<&'a TypeName> {
+        match message {
+            ToDevice::Feed { ty, .. } => Some(ty),
+            ToDevice::Page { request, .. } | ToDevice::Pulled { request, .. } | ToDevice::Compared { request, .. } => {
+                self.requests.get(*request).map(|request| &request.ty)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether new heads from `source` may fail to cover a type's held content.
+    ///
+    /// A restored node takes a later cursor for the end of its backup, and gives cursors of its own before the comparison
+    /// is over. So in a new era, as after a sample, only a digest shows that the feed goes on from a state that the device
+    /// has had. 0.7.0 began no era after a restore, so the same goes for a folder that has none stored.
+    pub(super) fn may_set_back(
+        &self,
+        core: &Core,
+        trees: &Trees,
+        position: &Position,
+        ty: &TypeName,
+        source: Source,
+    ) -> bool {
+        if !trees.keeps_any(ty) || ty.is_members() {
+            return false;
+        }
+        let followed = self.types.get(ty).filter(|followed| !followed.has_matched());
+        let is_unproven = self.subscription.has_sent_samples() || !position.has_proven(core.config.map.era());
+        source == Source::Comparison || followed.is_some_and(|it| it.comparing.has_state() || is_unproven)
+    }
+}
+
+/// # Asking
+impl Following {
+    /// Begins with the types that the node has `listed`. It has none of the others, or has them as they were claimed.
+    pub(super) fn start(core: &Core, space: SpaceId, opening: Opening, listed: Vec<(TypeName, u64)>) -> Self {
+        let Opening { subscription, mut claims, .. } = opening;
+        let mut following = Self {
+            space,
+            subscription,
+            since: core.clock.now,
+            era: core.config.map.era(),
+            types: listed
+                .into_iter()
+                .map(|(ty, _)| (ty, Followed { is_listed: true, ..Followed::default() }))
+                .collect(),
+            beat: None,
+            current_at: Now::ZERO,
+            is_level: false,
+            requests: Requests::default(),
+        };
+        let nothing = TypeState { digest: SetHash::default().digest(), trees: 0 };
+        let mut unlisted: Claims = core.store.types(space).map(|(ty, _)| (ty.clone(), nothing)).collect();
+        unlisted.append(&mut claims);
+        unlisted.retain(|ty, _| !following.types.contains_key(ty));
+        for (ty, state) in unlisted {
+            following.check_state(core, &ty, state);
+        }
+        following
+    }
+
+    pub(super) fn tell_selection(&mut self, core: &mut Core, trees: &Trees) {
+        let selection = followed(trees, core);
+        let is_listed = |(ty, followed): (&TypeName, &Followed)| followed.has_heads() || !selection.contains(ty);
+        self.subscription.select(core, selection, || trees.was_index_complete() || self.types.iter().all(is_listed));
+    }
+
+    pub(super) fn fetch(&mut self, core: &mut Core, trees: &Trees, guesses: &mut Guesses) -> Result<()> {
+        // Heads never wait for content, so content takes none of the room that a comparison is waiting for.
+        if !self.requests.may_compare(&mut core.clock) {
+            return Ok(());
+        }
+        self.compare(core, trees)?;
+        if self.requests.may_fill(&mut core.clock) {
+            let Subscription { line, inbox, .. } = &mut self.subscription;
+            let mut asking = Asking { trees, line, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
+            fill::fill(core, &mut self.types, &mut asking)?;
+        }
+        Ok(())
+    }
+
+    /// Sends asks for the types whose digests differ, selected types first.
+    fn compare(&mut self, core: &mut Core, trees: &Trees) -> Result<()> {
+        let mut differing = Vec::from_iter(self.types.iter_mut().filter(|(_, followed)| followed.comparing.differs()));
+        differing.sort_by_key(|(ty, _)| !trees.selects(ty));
+        for (ty, followed) in differing {
+            followed.comparing.ask(core, (self.space, ty), &mut self.subscription.line, &mut self.requests)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn heed(&mut self, demand: Demand) {
+        let followed = match &demand {
+            Demand::Pending { ty, .. } => Some(self.types.entry(ty.clone()).or_default()),
+            other => self.types.get_mut(other.ty()),
+        };
+        if let Some(followed) = followed {
+            followed.filler.heed(demand, &mut self.requests);
+        }
+    }
+
+    pub(super) fn distrust(&mut self, ty: &TypeName) {
+        self.requests.forget_comparisons(ty);
+        if let Some(followed) = self.types.get_mut(ty) {
+            followed.comparing.distrust();
+        }
+    }
+}
+
+/// # Hearing
+impl Following {
+    /// Queues a message that came in a frame of `bytes`. Says whether it answers a fetch of content.
+    pub(super) fn receive(&mut self, message: ToDevice, bytes: usize, now: Now) -> bool {
+        let inbox = &mut self.subscription.inbox;
+        match &message {
+            ToDevice::Page { request, batch, .. } | ToDevice::Pulled { request, batch, .. } => {
+                let Some(ty) = self.requests.note_arrived(*request, bytes, now) else { return false };
+                let steps = Steps::Unread(ty.clone(), batch.clone(), None);
+                inbox.push(message, steps, bytes, now);
+                return true;
+            }
+            ToDevice::Compared { request, answer } => {
+                let Some(Request { ty, asked, .. }) = self.requests.get(*request) else { return false };
+                let awaited = match (asked, self.types.get(ty)) {
+                    (Asked::Compare(ask), Some(followed)) => followed.comparing.awaited(*ask),
+                    _ => None,
+                };
+                let steps = awaited.map_or(Steps::Bad("an answer of the wrong kind"), |awaited| {
+                    Steps::Answer(ty.clone(), answer.clone(), Box::new(awaited))
+                });
+                inbox.push(message, steps, bytes, now);
+            }
+            _ => inbox.receive(message, bytes, now),
+        }
+        false
+    }
+
+    pub(super) fn take_idle_beat(&mut self, core: &Core, message: &ToDevice) -> Option<Now> {
+        let &ToDevice::Beat { token, age_ms, stamp, is_level: true, .. } = message else { return None };
+        let (now, conn) = (core.clock.now, self.conn());
+        let at = now.saturating_sub(Duration::from_millis(age_ms.into()));
+        let is_idle = self.is_level && self.subscription.inbox.is_empty();
+        let beat = self.beat.as_mut().filter(|beat| is_idle && token <= beat.covered && at >= beat.at)?;
+        beat.at = at;
+        self.current_at = at.saturating_sub(core.links.time_on_link(conn, stamp, now));
+        Some(self.current_at)
+    }
+
+    /// Takes in that heads are about to move, in a frame that may be `passing` a pause.
+    pub(super) fn note_moving(&mut self, is_passing: bool) {
+        self.is_level &= is_passing;
+    }
+
+    pub(super) fn comparing(&mut self, ty: &TypeName) -> Option<&mut Comparing> {
+        self.types.get_mut(ty).map(|followed| &mut followed.comparing)
+    }
+
+    /// Acts on a message that came `at` this time, and whose items have all been applied.
+    pub(super) fn finish(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        (position, guesses): (&mut Position, &mut Guesses),
+        message: ToDevice,
+        at: Now,
+    ) -> Result<Option<Fault>> {
+        let (now, asked_token) = (core.clock.now, self.subscription.token());
+        match message {
+            ToDevice::Goal { goal, .. } => position.goal = Some(goal),
+            ToDevice::Feed { ty, cursor, behind, state, is_for_goal, .. } => {
+                if self.beat.is_none() {
+                    core.catching_up_until = now + CATCH_UP_LULL;
+                }
+                let followed = self.types.entry(ty.clone()).or_default();
+                followed.content_flowing = behind > 0;
+                if state.is_some() {
+                    followed.stated_at.clone_from(&cursor.heads);
+                    let token = position.goal.as_ref().filter(|_| is_for_goal).map_or(0, |goal| goal.token);
+                    followed.token = followed.token.max(token.min(asked_token));
+                }
+                position.store_cursor(&mut core.store, &ty, cursor)?;
+                if let Some(state) = state {
+                    self.check_state(core, &ty, state);
+                }
+            }
+            ToDevice::Beat { .. } if self.types.values().any(|ty| ty.is_listed && !ty.comparing.has_state()) => {
+                return Ok(Some("the first round left out a type"));
+            }
+            ToDevice::Beat { token, age_ms, stamp, is_level, .. } => {
+                let covered = self.beat.map_or(0, |beat| beat.covered).max(token.min(asked_token));
+                let beat = Beat { covered, at: at.saturating_sub(Duration::from_millis(age_ms.into())) };
+                self.current_at = beat.at.saturating_sub(core.links.time_on_link(self.conn(), stamp, at));
+                self.beat = Some(beat);
+                self.is_level = is_level;
+                position.goal = None;
+            }
+            ToDevice::Compared { request, .. } => {
+                if let Some(request) = self.requests.take_compared(request) {
+                    return Ok(self.end_pass_if_done(core, &request.ty));
+                }
+            }
+            ToDevice::Page { request, batch, rest } => {
+                let Some(Request { ty, asked, .. }) = self.requests.take_fetched(request, now) else { return Ok(None) };
+                let Asked::Page { first, last } = asked else { return Ok(Some("an answer of the wrong kind")) };
+                let filler = &mut self.types.entry(ty.clone()).or_default().filler;
+                filler.page_applied(core, local.trees(), &ty, first..=last, (batch.len(), rest))?;
+            }
+            ToDevice::Pulled { request, batch, answered, diverged, rest } => {
+                let Some(Request { ty, asked, .. }) = self.requests.take_fetched(request, now) else { return Ok(None) };
+                let Asked::Pull(asked) = asked else { return Ok(Some("an answer of the wrong kind")) };
+                let pulled = Pulled { asked, answered: answered as usize, bytes: batch.len(), diverged, rest };
+                self.pull_applied(core, local, guesses, &ty, pulled)?;
+            }
+            ToDevice::Later { request, after_ms } => {
+                let Some(Request { ty, asked, .. }) = self.requests.take_put_off(request, after_ms, now) else {
+                    return Ok(None);
+                };
+                let followed = self.types.entry(ty).or_default();
+                match asked {
+                    Asked::Compare(ask) => followed.comparing.retry(ask),
+                    asked => followed.filler.put_back(asked, &mut self.requests),
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Notes the session's era if every type's digest has matched.
+    pub(super) fn prove_era(&self, core: &mut Core, position: &mut Position) -> Result<()> {
+        if !position.has_proven(self.era) && self.types.values().all(Followed::has_matched) {
+            position.prove(&mut core.store, self.era)?;
+        }
+        Ok(())
+    }
+
+    fn pull_applied(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        guesses: &mut Guesses,
+        ty: &TypeName,
+        pulled: Pulled,
+    ) -> Result<()> {
+        let followed = self.types.entry(ty.clone()).or_default();
+        let (has_heads, Subscription { line, inbox, .. }) = (followed.has_heads(), &mut self.subscription);
+        let mut asking =
+            Asking { trees: local.trees(), line, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
+        for tree in followed.filler.pull_applied(core, &mut asking, ty, pulled, has_heads) {
+            let stub = local.trees().look_up(core, ty, TreeRef::Id(tree))?;
+            if let Some(stub) = stub.filter(|stub| !stub.held.heads.is_empty()) {
+                local.bring_back(core, ty, stub)?;
+                local.downloads_mut().note_pending(ty, tree);
+            }
+        }
+        Ok(())
+    }
+
+    /// Compares the index with the node's `state`, which describes this very point of the stream.
+    fn check_state(&mut self, core: &Core, ty: &TypeName, state: TypeState) {
+        let followed = self.types.entry(ty.clone()).or_default();
+        let was_comparing = followed.comparing.is_under_way();
+        if followed.comparing.check(state, core.store.digest(self.space, ty)) {
+            followed.matched_at.clone_from(&followed.stated_at);
+            if was_comparing {
+                self.requests.forget_comparisons(ty);
+                followed.filler.search();
+            }
+        }
+    }
+
+    /// After an answer: the feed is at its end, so the last state still holds, and the digest says whether to go on.
+    fn end_pass_if_done(&mut self, core: &mut Core, ty: &TypeName) -> Option<Fault> {
+        let followed = self.types.get_mut(ty)?;
+        let state = followed.comparing.end_pass()?;
+        followed.filler.search();
+        self.check_state(core, ty, state);
+        self.types[ty].comparing.judge_pass(core, (self.space, ty))
+    }
+}

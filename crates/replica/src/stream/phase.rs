@@ -1,0 +1,246 @@
+//! A session with one node. Each phase has only the state that means something in it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, Selection, SpaceId, TypeName};
+use instep_wire::{Channel, ConnId, Differing, Now, Sample, ToNode};
+
+use super::{
+    Following, Inbox, Position,
+    claims::{self, Claims, fitting},
+};
+use crate::{
+    core::{Core, Level},
+    trees::Trees,
+};
+
+/// A node that has not begun the stream in this time is passed over.
+const START_PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Default)]
+pub(super) enum Phase {
+    /// It pauses after failures or a denial, or is about to dial.
+    #[default]
+    Idle,
+    /// It waits for its connection, or for its turn to subscribe.
+    Dialling(Line),
+    /// It has subscribed, and the node has yet to begin the stream.
+    Opening(Box<Opening>),
+    Following(Box<Following>),
+}
+
+impl Phase {
+    pub fn line(&self) -> Option<&Line> {
+        match self {
+            Self::Dialling(line) => Some(line),
+            _ => self.subscription().map(|subscription| &subscription.line),
+        }
+    }
+
+    pub fn subscription(&self) -> Option<&Subscription> {
+        match self {
+            Self::Idle | Self::Dialling(_) => None,
+            Self::Opening(opening) => Some(&opening.subscription),
+            Self::Following(following) => Some(&following.subscription),
+        }
+    }
+
+    pub fn subscription_mut(&mut self) -> Option<&mut Subscription> {
+        match self {
+            Self::Idle | Self::Dialling(_) => None,
+            Self::Opening(opening) => Some(&mut opening.subscription),
+            Self::Following(following) => Some(&mut following.subscription),
+        }
+    }
+}
+
+/// The way to a session's node.
+#[derive(Debug)]
+pub(super) struct Line {
+    pub node: NodeIndex,
+    pub conn: ConnId,
+    pub channel: Channel,
+    sent_bytes: u64,
+}
+
+impl Line {
+    pub fn new(node: NodeIndex, conn: ConnId, channel: Channel) -> Self {
+        Self { node, conn, channel, sent_bytes: 0 }
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    pub fn send(&mut self, core: &mut Core, message: &ToNode) {
+        self.sent_bytes += core.send(self.conn, message);
+    }
+
+    fn send_frame(&mut self, core: &mut Core, frame: Bytes) {
+        self.sent_bytes += frame.len() as u64;
+        core.send_frame(self.conn, frame);
+    }
+}
+
+/// What the node has been told, and what it has sent that is not yet applied.
+#[derive(Debug)]
+pub(super) struct Subscription {
+    pub line: Line,
+    pub inbox: Inbox,
+    selection: Selection,
+    is_paused: bool,
+    has_sent_samples: bool,
+    first_token: u64,
+    token: u64,
+}
+
+/// The types whose changes the node is to send. Without room for content, heads alone keep the digest right.
+pub(super) fn followed<'a>(trees: &'a Trees, core: &Core) -> &'a Selection {
+    static HEADS_ONLY: Selection = Selection::Only(BTreeSet::new());
+    if core.room.level() == Level::Content { trees.selection() } else { &HEADS_ONLY }
+}
+
+impl Subscription {
+    /// The token of its own barrier.
+    pub fn first_token(&self) -> u64 {
+        self.first_token
+    }
+
+    /// The highest token that has been asked for.
+    pub fn token(&self) -> u64 {
+        self.token
+    }
+
+    /// Whether the node may have placed a cursor by a sample, which proves nothing of the other trees.
+    pub fn has_sent_samples(&self) -> bool {
+        self.has_sent_samples
+    }
+
+    pub fn ask_barrier(&mut self, core: &mut Core, token: u64) {
+        assert!(token > self.token, "tokens only grow");
+        self.token = token;
+        self.line.send(core, &ToNode::Sync { channel: self.line.channel, token });
+    }
+
+    pub fn set_paused(&mut self, core: &mut Core, is_paused: bool) {
+        if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
+            self.line.send(core, &ToNode::Pause { channel: self.line.channel, is_paused });
+        }
+    }
+
+    /// Tells the node of a `selection` that is new to it, if the device `is_ready` for that.
+    pub fn select(&mut self, core: &mut Core, selection: &Selection, is_ready: impl FnOnce() -> bool) {
+        if self.selection != *selection && is_ready() {
+            self.selection = selection.clone();
+            self.line.send(core, &ToNode::Select { channel: self.line.channel, selection: selection.clone() });
+        }
+    }
+
+    pub fn send_samples(&mut self, core: &mut Core, space: SpaceId, types: Vec<TypeName>) {
+        self.has_sent_samples = true;
+        let sample = |ty: TypeName| {
+            let from = Sample::first_prefix(core.store.summary(space, &ty).trees);
+            let stubs = core.store.scan(space, &ty, from).take(2 * Sample::TREES).map_while(Result::ok);
+            let marks = stubs.flat_map(|stub| Sample::mark(stub.known.iter())).collect();
+            Sample { digest: core.store.digest(space, &ty), ty, from, marks }
+        };
+        let samples = types.into_iter().take(Sample::TYPES).map(sample).collect();
+        self.line.send(core, &ToNode::Samples { channel: self.line.channel, samples });
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Opening {
+    pub subscription: Subscription,
+    pub claims: Claims,
+    /// When the last of what the node needs was sent, and where that ends on the connection.
+    sent_at: Now,
+    sent_to: u64,
+}
+
+impl Opening {
+    /// Subscribes from the stored `position`.
+    pub fn subscribe(
+        core: &mut Core,
+        mut line: Line,
+        trees: &Trees,
+        position: &Position,
+        terms: instep_wire::Opening,
+    ) -> Self {
+        let (space, token) = (trees.space(), terms.token);
+        let (groups, claims) = claims::of(&core.store, space);
+        let mut cursors = position.all_cursors(core, trees);
+        cursors.retain(|ty, _| groups.is_empty() || ty.is_members());
+        // Changes to trees that are not listed yet would be thrown away, so a new device begins with heads alone.
+        let is_new = !trees.was_index_complete() && trees.members().name().is_none();
+        let selection = if is_new { Selection::from_iter([]) } else { followed(trees, core).clone() };
+        let unplaced =
+            Vec::from_iter(cursors.keys().filter(|ty| !position.has_cursor(ty) && !ty.is_members()).cloned());
+        let subscribe = ToNode::Subscribe {
+            channel: line.channel,
+            space,
+            selection: selection.clone(),
+            beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
+            cursors: fitting(cursors),
+            opening: instep_wire::Opening { has_samples: !unplaced.is_empty(), groups, ..terms },
+        };
+        // The cursors of most types are the same.
+        line.send_frame(core, subscribe.pack());
+        let mut subscription = Subscription {
+            line,
+            inbox: Inbox::default(),
+            selection,
+            is_paused: false,
+            has_sent_samples: false,
+            first_token: token,
+            token,
+        };
+        if !unplaced.is_empty() {
+            subscription.send_samples(core, space, unplaced);
+        }
+        let mut opening = Self { subscription, claims, sent_at: Now::ZERO, sent_to: 0 };
+        opening.await_start(core);
+        opening
+    }
+
+    /// Answers a node that has found these `groups` to differ.
+    pub fn send_cursors(&mut self, core: &mut Core, trees: &Trees, position: &Position, groups: &Differing) {
+        let cursors =
+            position.all_cursors(core, trees).into_iter().filter(|(ty, _)| !ty.is_members() && groups.has(ty));
+        self.claims.retain(|ty, _| !groups.has(ty));
+        let line = &mut self.subscription.line;
+        line.send_frame(core, ToNode::Cursors { channel: line.channel, cursors: fitting(cursors) }.pack());
+        self.await_start(core);
+    }
+
+    /// Says false once the node has had its time to begin the stream.
+    pub fn keep_waiting(&mut self, core: &mut Core, trees: &Trees) -> bool {
+        if !self.subscription.inbox.is_empty() || !core.clock.due(self.start_by(core)) {
+            self.subscription.select(core, followed(trees, core), || trees.was_index_complete());
+            return true;
+        }
+        // The list of thousands of types is long on its way over a thin link.
+        let is_arriving =
+            core.links.open.get(&self.subscription.line.conn).is_some_and(|link| link.fragments.is_midway());
+        if is_arriving {
+            self.await_start(core);
+        }
+        is_arriving
+    }
+
+    /// When a stream that has not begun is given up. The subscription may still be behind offers on a thin link.
+    fn start_by(&self, core: &Core) -> Now {
+        let link = core.links.open.get(&self.subscription.line.conn);
+        self.sent_at.max(link.map_or(Now::ZERO, |link| link.due_at(self.sent_to)))
+            + START_PATIENCE
+            + 2 * core.links.lag()
+    }
+
+    /// Gives the node its time, from when all that has been sent so far has reached it.
+    fn await_start(&mut self, core: &mut Core) {
+        self.sent_to = core.links.open.get(&self.subscription.line.conn).map_or(0, |link| link.place());
+        self.sent_at = core.clock.now;
+        core.clock.wake(self.start_by(core));
+    }
+}

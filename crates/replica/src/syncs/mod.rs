@@ -1,0 +1,385 @@
+//! Whatever waits for a read barrier: calls of `sync`, the `barriers` of `fetch` and `pin`, and the `echoes` of saved changes.
+
+mod aftermath;
+mod barriers;
+mod echoes;
+mod last_step;
+mod owed;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::TypeName;
+use instep_wire::{Now, Withheld};
+
+pub use self::barriers::{Barrier, Passage};
+use self::{
+    aftermath::Aftermath,
+    barriers::Barriers,
+    echoes::Echoes,
+    last_step::{LastStep, Look},
+    owed::Owed,
+};
+use crate::{
+    Error, Event, Result, SyncToken,
+    core::{Core, Level},
+    outbox::{Lane, Local, Seq},
+    stream::Stream,
+    trees::Trees,
+};
+
+const WAITERS: usize = 4096;
+/// The pause between two looks at what a sync is owed.
+const OWED_PAUSE: Duration = Duration::from_millis(100);
+
+/// How a space's downloads are going.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Supply<'a> {
+    /// All the content that has come so far.
+    pub fetched_bytes: u64,
+    /// What the node has said that it keeps back, because of a pause.
+    pub withheld: Option<&'a Withheld>,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    /// The token of the barrier that it needs, once that is asked for.
+    barrier: Option<u64>,
+    /// Its own earlier writes are numbered below this.
+    writes: Seq,
+    owed: BTreeMap<TypeName, Owed>,
+    looked_at: Now,
+    content_told: bool,
+    /// Whether its own writes have been seen to be saved.
+    has_saved: bool,
+    /// Whether it has had all that it was owed, and lacks only the rest of what has come since.
+    is_closing: bool,
+    denied: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Syncs {
+    waiters: BTreeMap<SyncToken, Waiter>,
+    /// Those whose end is told if the open commit succeeds.
+    ending: BTreeMap<SyncToken, Waiter>,
+    last: u64,
+    last_step: LastStep,
+    /// The token of the last subscription. A barrier stands for all earlier ones, on any node.
+    opening_token: u64,
+    /// Whether the feed should be moved on, to writes that have been saved since its barrier.
+    is_hurried: bool,
+    aftermath: Aftermath,
+    barriers: Barriers,
+    echoes: Echoes,
+}
+
+/// # For the application
+impl Syncs {
+    pub fn begin(&mut self, core: &mut Core, local: &Local) -> Result<SyncToken> {
+        if self.waiters.len() >= WAITERS {
+            return Err(Error::TooLarge(format!("at most {WAITERS} syncs of a space can wait at once")));
+        }
+        self.last += 1;
+        let waiter = Waiter {
+            barrier: None,
+            writes: local.outbox().next_seq(Lane::Local),
+            owed: BTreeMap::new(),
+            looked_at: core.clock.now,
+            content_told: false,
+            is_closing: false,
+            has_saved: local.outbox().changes.is_empty(),
+            denied: false,
+        };
+        self.waiters.insert(SyncToken(self.last), waiter);
+        core.clock.again();
+        Ok(SyncToken(self.last))
+    }
+
+    pub fn cancel(&mut self, token: SyncToken) {
+        self.waiters.remove(&token);
+    }
+
+    /// While a sync `is_watched`, nothing is applied past its end.
+    pub fn watch(&mut self, token: SyncToken, is_watched: bool) {
+        if is_watched {
+            self.aftermath.watched.insert(token);
+        } else {
+            self.aftermath.watched.remove(&token);
+        }
+    }
+
+    /// While the device `is_closing`, only a further sync moves it past the end of one.
+    pub fn end_on_sync(&mut self, is_closing: bool) {
+        self.aftermath.is_final = is_closing;
+    }
+
+    /// A barrier for single objects, which the next turn asks for.
+    pub fn ask_barrier(&mut self, core: &mut Core, stream: &Stream) -> Barrier {
+        core.clock.again();
+        self.barriers.ask(stream.next_token(), core.clock.now)
+    }
+
+    /// How far an object is with such a barrier. Its type is known if the device has it.
+    pub fn passage(&self, core: &Core, stream: &Stream, barrier: Barrier, ty: Option<&TypeName>) -> Passage {
+        self.barriers.passage(core, stream, (barrier, ty), self.is_out_of_reach(core, stream))
+    }
+
+    /// Tells those who wait for one when it is worth looking again. Call it with nothing uncommitted.
+    pub fn report_barriers(&mut self, core: &mut Core, local: &Local, stream: &Stream) {
+        if self.barriers.have_moved(core, stream, self.is_out_of_reach(core, stream)) {
+            core.tell(Event::Barrier { space: local.id() });
+        }
+    }
+
+    fn is_out_of_reach(&self, core: &Core, stream: &Stream) -> bool {
+        stream.is_shut_out()
+            || stream.route().has_tried_all() && !stream.is_subscribed()
+            || core.room.level() == Level::Nothing
+            || self.aftermath.is_held() && self.aftermath.is_final
+    }
+}
+
+/// # For the space
+impl Syncs {
+    pub fn are_waiting(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    /// Whether the feed's pause has outlasted a short try.
+    pub fn hold_the_feed(&self) -> bool {
+        self.last_step.is_long()
+    }
+
+    /// Whether nothing may be applied, because a sync has just ended.
+    pub fn hold_the_inbox(&self) -> bool {
+        self.aftermath.is_held()
+    }
+
+    /// Takes in a subscription, whose own barrier serves all that waits. Saved changes are offered again, and so come back here.
+    pub fn note_subscribed(&mut self, token: u64) {
+        assert!(token > self.opening_token, "each subscription has a barrier of its own");
+        self.opening_token = token;
+        for waiter in self.waiters.values_mut() {
+            waiter.barrier.get_or_insert(token);
+            waiter.denied = false;
+        }
+        self.echoes = Echoes::default();
+        self.is_hurried = false;
+    }
+
+    /// Takes in that the subscription was refused. That answer may be older than a call which came after it was sent, so
+    /// such a call has the device ask again.
+    pub fn deny(&mut self) {
+        for waiter in self.waiters.values_mut() {
+            waiter.barrier = waiter.barrier.filter(|barrier| *barrier <= self.opening_token);
+            waiter.denied = waiter.barrier.is_some();
+        }
+    }
+
+    pub fn commit(&mut self) {
+        self.ending.clear();
+    }
+
+    /// Follows a commit that has failed. The syncs wait again for its `untold` events, and for the content that it had.
+    pub fn roll_back(&mut self, untold: &[Event]) {
+        self.waiters.append(&mut self.ending);
+        for event in untold {
+            if let Event::ContentSynced { token, .. } = event {
+                self.waiters.entry(*token).and_modify(|waiter| waiter.content_told = false);
+            }
+        }
+        for waiter in self.waiters.values_mut() {
+            waiter.owed.clear();
+            waiter.is_closing = false;
+        }
+    }
+
+    /// Has waiting syncs wait for a type's content again, because more of it is wanted or some was lost.
+    pub fn owe_again(&mut self, ty: &TypeName) {
+        for waiter in self.waiters.values_mut() {
+            waiter.owed.remove(ty);
+            waiter.is_closing = false;
+        }
+    }
+
+    /// Takes over the changes that have just been saved, until the index covers them.
+    pub fn expect_echoes(&mut self, local: &mut Local, stream: &Stream, now: Now) {
+        let saved = local.take_newly_saved();
+        if stream.conn().is_some() {
+            self.echoes.expect(saved, now);
+        }
+    }
+
+    /// Asks for the barriers that are needed, and ends the syncs that can end with the open commit.
+    pub fn advance(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        stream: &mut Stream,
+        supply: Supply<'_>,
+    ) -> Result<()> {
+        self.release_inbox(core, local);
+        if let Some(covered) =
+            stream.following().and_then(|it| self.echoes.take_covered(it, local.outbox(), &mut core.clock))
+        {
+            local.cover(covered);
+            local.refresh_overlays(core, true)?;
+        }
+        stream.heed_demands(local);
+        self.expect_echoes(local, stream, core.clock.now);
+        self.steer_last_step(core, local.trees(), stream, supply);
+        self.ask_for_barrier(core, local, stream);
+        for token in Vec::from_iter(self.waiters.keys().copied()) {
+            let Some(mut waiter) = self.waiters.remove(&token) else { continue };
+            let done = self.advance_waiter(core, local, stream, (token, &mut waiter));
+            let place = if matches!(done, Ok(true)) { &mut self.ending } else { &mut self.waiters };
+            place.insert(token, waiter);
+            done?;
+        }
+        Ok(())
+    }
+
+    /// Lets the inbox go on after a sync's end, once that is durable and its callers have seen it.
+    fn release_inbox(&mut self, core: &mut Core, local: &Local) {
+        if self.aftermath.is_held()
+            && self.aftermath.watched.iter().all(|token| self.waiters.contains_key(token))
+            && !core.is_telling(|event| matches!(event, Event::Synced { space, .. } if *space == local.id()))
+        {
+            self.aftermath.release(!self.waiters.is_empty(), &mut core.clock);
+        }
+    }
+
+    /// Decides whether the feed is paused, for the syncs that have had what they were owed.
+    fn steer_last_step(&mut self, core: &mut Core, trees: &Trees, stream: &Stream, supply: Supply<'_>) {
+        let Self { waiters, last_step, .. } = self;
+        if !waiters.values().any(|waiter| waiter.is_closing) {
+            *last_step = LastStep::default();
+            return;
+        }
+        let now = Look { at: core.clock.now, fetched_bytes: supply.fetched_bytes };
+        let backlog = || trees.downloads().stash().payload_bytes();
+        let Some(pause) = &mut last_step.pause else { return last_step.watch_backlog(now, backlog, &mut core.clock) };
+        let Some(following) = stream.following().filter(|it| pause.barrier.is_some_and(|token| it.covers(token)))
+        else {
+            return;
+        };
+        let is_in_the_way = supply.withheld.is_some_and(|withheld| is_in_the_way(withheld, trees));
+        if !following.is_level() {
+            // A comparison, or a change of node or of a relay's owner, has moved a type on.
+            pause.barrier = None;
+        } else if last_step.judge_pause(now, (is_in_the_way, core.links.lag()), backlog, &mut core.clock) {
+            // What is pending now is owed, and the next try comes once that is here.
+            for waiter in waiters.values_mut().filter(|waiter| waiter.is_closing) {
+                waiter.owed.clear();
+            }
+        }
+    }
+
+    fn ask_for_barrier(&mut self, core: &mut Core, local: &Local, stream: &mut Stream) {
+        let is_called = self.waiters.values().any(|waiter| waiter.barrier.is_none());
+        if !stream.is_subscribed() {
+            if is_called && stream.conn().is_none() && stream.is_denied() {
+                stream.ask_again();
+                core.clock.wake(stream.route().outage.until);
+            }
+            return;
+        }
+        let is_paused = self.last_step.pause.is_some();
+        stream.set_paused(core, is_paused);
+        // Every barrier moves the cut, and with it adds content. So during a pause all others wait their turn.
+        if self.last_step.pause.as_ref().is_some_and(|pause| pause.barrier.is_some()) {
+            return;
+        }
+        let has_beat = stream.following().is_some_and(|following| following.beat().is_some());
+        let is_covering = has_beat && self.echoes.are_overdue(local.outbox(), &mut core.clock);
+        let is_wanted = is_called || self.barriers.need(stream.next_token());
+        if !std::mem::take(&mut self.is_hurried) && !is_wanted && !is_covering && !is_paused {
+            return;
+        }
+        let token = stream.ask_barrier(core);
+        for waiter in self.waiters.values_mut() {
+            waiter.barrier.get_or_insert(token);
+        }
+        if let Some(pause) = &mut self.last_step.pause {
+            pause.barrier = Some(token);
+        }
+        if is_covering {
+            self.echoes.await_barrier(token);
+        }
+    }
+
+    /// Tells what has become true for one sync, and says whether it is over.
+    fn advance_waiter(
+        &mut self,
+        core: &mut Core,
+        local: &Local,
+        stream: &Stream,
+        (token, waiter): (SyncToken, &mut Waiter),
+    ) -> Result<bool> {
+        let (space, trees, outbox) = (local.id(), local.trees(), local.outbox());
+        let writes_saved = outbox.unsaved.first().is_none_or(|seq| *seq >= waiter.writes);
+        if waiter.denied && writes_saved {
+            core.txn.tell_durably(Event::SyncDenied { space, token, reason: trees.why_denied() });
+            return Ok(true);
+        }
+        if writes_saved && !std::mem::replace(&mut waiter.has_saved, true) {
+            // The feed does not echo a write during its first round, or one of a type that it has yet to name.
+            let is_echoed = stream.following().is_some_and(|following| {
+                following.beat().is_some() && outbox.types.keys().all(|ty| following.types().contains_key(ty))
+            });
+            self.is_hurried |= stream.conn().is_some() && !is_echoed;
+            core.clock.again();
+        }
+        let (Some(following), Some(barrier)) = (stream.following(), waiter.barrier) else { return Ok(false) };
+        // A stream begins by naming all types that its own barrier could cover. A later one is known in full at its beat.
+        let has_beat = following.beat().is_some_and(|beat| beat.covered >= barrier);
+        if core.store.needs_scrub() || !has_beat && barrier > following.first_token() {
+            return Ok(false);
+        }
+        let may_look = core.clock.now >= waiter.looked_at + OWED_PAUSE;
+        if may_look {
+            waiter.looked_at = core.clock.now;
+        }
+        let (mut content, mut all) = (writes_saved, following.covers(barrier));
+        for (ty, followed) in following.types() {
+            let owed = waiter.owed.entry(ty.clone()).or_default();
+            let is_current = followed.has_matched() && (has_beat || followed.token() >= barrier || ty.is_members());
+            if is_current && trees.pending(core, ty) == 0 {
+                *owed = Owed::Nothing;
+            } else if is_current && !matches!(owed, Owed::Nothing) {
+                core.clock.wake(waiter.looked_at + OWED_PAUSE);
+                if may_look {
+                    owed.strike_off(core, trees, ty, followed.coming())?;
+                }
+            }
+            all &= matches!(owed, Owed::Nothing);
+            content &= matches!(owed, Owed::Nothing) || !trees.selects(ty);
+        }
+        if content && !std::mem::replace(&mut waiter.content_told, true) {
+            core.txn.tell_durably(Event::ContentSynced { space, token });
+        }
+        if !content || !all || outbox.changes.range(..waiter.writes).next().is_some() {
+            return Ok(false);
+        }
+        // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.
+        let is_whole = following.is_level() && following.types().keys().all(|ty| trees.pending(core, ty) == 0);
+        if !is_whole {
+            waiter.is_closing = true;
+            if self.last_step.pause.is_none() {
+                self.last_step.begin();
+                core.clock.again();
+            }
+            return Ok(false);
+        }
+        core.clock.again();
+        self.aftermath.begin();
+        core.txn.tell_durably(Event::Synced { space, token });
+        Ok(true)
+    }
+}
+
+/// Whether a pause keeps back more than large payloads that would wait behind others of their types anyway.
+fn is_in_the_way(withheld: &Withheld, trees: &Trees) -> bool {
+    let is_idle = |ty| trees.downloads().stash().downloading(ty) == 0;
+    withheld.has_skipped && trees.pins().len() > 0
+        || withheld.bulk_types.as_ref().is_none_or(|types| types.iter().any(is_idle))
+}

@@ -1,0 +1,229 @@
+//! The content that is on its way: changes that wait in the `stash`, their large payloads, and what the application wants first.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use instep_model::{Change, Payload, SpaceId, TreeId, TypeName};
+use instep_wire::{Channel, ConnId, PayloadKey};
+
+use super::stash::{DOWNLOADS, Stash};
+use crate::core::Core;
+
+/// The most trees that go ahead of the others.
+const WANTED: usize = 1024;
+
+/// What has changed in the content that is to be fetched.
+#[derive(Debug)]
+pub(crate) enum Demand {
+    /// A tree has turned out pending. It `is_busy` if so many of its changes wait that its pull should not.
+    Pending { ty: TypeName, tree: TreeId, is_busy: bool, is_wanted: bool },
+    /// The application waits for a tree.
+    Wanted { ty: TypeName, tree: TreeId },
+    /// A tree waits for a large payload, and needs no pull meanwhile.
+    Downloading { ty: TypeName, tree: TreeId },
+    /// An answer has a change that cannot be stored now, so what follows it is of no use yet.
+    Unstored { ty: TypeName, tree: TreeId, lacks_parent: bool },
+    /// Nothing that was to be fetched for a tree is needed.
+    Settled { ty: TypeName, tree: TreeId },
+    /// Any tree of the type may have become pending, or stopped being so.
+    Unknown { ty: TypeName },
+}
+
+impl Demand {
+    pub fn ty(&self) -> &TypeName {
+        let (Self::Pending { ty, .. }
+        | Self::Wanted { ty, .. }
+        | Self::Downloading { ty, .. }
+        | Self::Unstored { ty, .. }
+        | Self::Settled { ty, .. }
+        | Self::Unknown { ty }) = self;
+        ty
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Downloads {
+    space: SpaceId,
+    stash: Stash,
+    /// Pending trees that the application is waiting for.
+    wanted: BTreeMap<TreeId, TypeName>,
+    /// The last subscription that has begun. Payloads are asked of its node for as long as it lasts.
+    source: Option<(ConnId, Channel)>,
+    demands: VecDeque<Demand>,
+}
+
+impl Downloads {
+    pub(super) fn new(space: SpaceId, stash_bytes: usize) -> Self {
+        Self { space, stash: Stash::new(stash_bytes), wanted: BTreeMap::new(), source: None, demands: VecDeque::new() }
+    }
+
+    pub fn stash(&self) -> &Stash {
+        &self.stash
+    }
+
+    pub fn wanted(&self) -> &BTreeMap<TreeId, TypeName> {
+        &self.wanted
+    }
+
+    pub fn next_demand(&mut self) -> Option<Demand> {
+        self.demands.pop_front()
+    }
+
+    /// Asks the node of a subscription that has just begun for all that is waited for.
+    pub fn fetch_from(&mut self, core: &mut Core, conn: ConnId, channel: Channel) {
+        self.source = Some((conn, channel));
+        for key in Vec::from_iter(self.stash.payloads().cloned()) {
+            self.download(core, &key);
+        }
+        self.hurry_wanted(core);
+    }
+
+    /// Moves a pending tree to the front of the queue.
+    pub fn want(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        if self.wanted.len() >= WANTED {
+            self.wanted.pop_last();
+        }
+        self.wanted.insert(tree, ty.clone());
+        self.hurry(core, ty.clone(), tree);
+    }
+
+    /// Takes in that a node has lacked a payload. A restored cluster may have lost its change, so in the end its tree is
+    /// pulled again.
+    pub fn note_miss(&mut self, core: &mut Core, key: &PayloadKey) {
+        if self.stash.note_miss(key) {
+            self.forget(core, &key.ty, key.tree);
+            self.note_pending(&key.ty, key.tree);
+            core.clock.again();
+        }
+    }
+
+    /// Forgets all changes that wait.
+    pub fn drop_all(&mut self, core: &mut Core) {
+        self.drop_stashed(core, |_, _| true);
+    }
+
+    pub fn note_pending(&mut self, ty: &TypeName, tree: TreeId) {
+        if !self.stash.is_downloading(tree) {
+            let (is_busy, is_wanted) = (self.stash.is_busy(tree), self.wanted.contains_key(&tree));
+            self.demands.push_back(Demand::Pending { ty: ty.clone(), tree, is_busy, is_wanted });
+        }
+    }
+
+    /// Forgets what was to be fetched for a tree that is present. A payload on its way still comes.
+    pub(super) fn note_present(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        self.wanted.remove(&tree);
+        if self.stash.is_downloading(tree) {
+            self.demands.push_back(Demand::Settled { ty: ty.clone(), tree });
+        } else {
+            self.forget(core, ty, tree);
+        }
+    }
+
+    /// Forgets all that was to be fetched for a tree that is gone, or is no longer kept.
+    pub(super) fn note_gone(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        self.wanted.remove(&tree);
+        self.forget(core, ty, tree);
+    }
+
+    pub(super) fn note_unstored(&mut self, ty: &TypeName, tree: TreeId, needs_parents: bool) {
+        // A parent that waits for its payload is not missing.
+        let lacks_parent = needs_parents && !self.stash.is_downloading(tree);
+        self.demands.push_back(Demand::Unstored { ty: ty.clone(), tree, lacks_parent });
+    }
+
+    pub(super) fn note_stored(&mut self, change: &Change) {
+        self.stash.note_stored(change);
+    }
+
+    /// Has a type's pending trees looked for afresh.
+    pub(super) fn note_unknown(&mut self, ty: &TypeName) {
+        self.demands.push_back(Demand::Unknown { ty: ty.clone() });
+    }
+
+    /// Follows a change in which trees of a type are kept.
+    pub(super) fn reconsider(&mut self, core: &mut Core, ty: &TypeName, is_kept: impl Fn(TreeId) -> bool) {
+        self.drop_stashed(core, |other, tree| other == ty && !is_kept(tree));
+        self.wanted.retain(|tree, other| other != ty || is_kept(*tree));
+        self.note_unknown(ty);
+        self.hurry_wanted(core);
+    }
+
+    /// Keeps a change that lacks only its large payload, and fetches that.
+    pub(super) fn await_payload(&mut self, core: &mut Core, change: Change, key: &PayloadKey) {
+        if self.stash.keep(&key.ty, change, Some(key)) {
+            self.demands.push_back(Demand::Downloading { ty: key.ty.clone(), tree: key.tree });
+            self.download(core, key);
+        }
+    }
+
+    /// Keeps a change that lacks a parent. If its tree waits for a payload, its own is fetched too, so that a history does
+    /// not take a round trip for each.
+    pub(super) fn await_parents(&mut self, core: &mut Core, ty: &TypeName, change: Change) {
+        let key = match change.payload {
+            Payload::Large { len, hash } => {
+                Some(PayloadKey { space: self.space, ty: ty.clone(), tree: change.tree(), hash, len })
+            }
+            Payload::Inline(_) => None,
+        };
+        let is_kept = self.stash.keep(ty, change, None);
+        let Some(key) = key.filter(|key| is_kept && self.stash.is_within_reach(key)) else { return };
+        // The payloads that trees are waiting for now must find room.
+        if core.fetcher.is_wanted(&key) || core.fetcher.len() < DOWNLOADS && !core.files.has(&key) {
+            self.stash.add_payload(key.clone());
+            self.download(core, &key);
+        }
+    }
+
+    /// Takes out a tree's changes, parents first, and the payloads that they wait for, which go on coming.
+    pub(super) fn take_waiting(&mut self, tree: TreeId) -> (Vec<Change>, Vec<PayloadKey>) {
+        let (changes, payloads) = self.stash.take(tree);
+        // Changes came parents first from the feed and from a pull, but the two may be mixed.
+        let order = instep_model::parents_first(changes.iter().map(|change| (change.id(), &change.parents)));
+        let mut changes = Vec::from_iter(changes.into_iter().map(Some));
+        (order.into_iter().filter_map(|at| changes[at].take()).collect(), payloads)
+    }
+
+    pub(super) fn cancel_unless_awaited(&self, core: &mut Core, payloads: &[PayloadKey]) {
+        for key in payloads.iter().filter(|key| !self.stash.payloads_of(key.tree).contains(key)) {
+            core.fetcher.cancel(key);
+        }
+    }
+
+    pub(super) fn drop_stashed(&mut self, core: &mut Core, which: impl Fn(&TypeName, TreeId) -> bool) {
+        let dropped = self.stash.trees().filter(|(ty, tree)| which(ty, *tree));
+        for (ty, tree) in Vec::from_iter(dropped.map(|(ty, tree)| (ty.clone(), tree))) {
+            self.forget(core, &ty, tree);
+        }
+    }
+
+    fn forget(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        self.demands.push_back(Demand::Settled { ty: ty.clone(), tree });
+        for key in self.stash.take(tree).1 {
+            core.fetcher.cancel(&key);
+        }
+    }
+
+    fn hurry_wanted(&mut self, core: &mut Core) {
+        for (tree, ty) in self.wanted.clone() {
+            self.hurry(core, ty, tree);
+        }
+    }
+
+    fn hurry(&mut self, core: &mut Core, ty: TypeName, tree: TreeId) {
+        let payloads = self.stash.payloads_of(tree).to_vec();
+        for key in &payloads {
+            self.download(core, key);
+        }
+        self.demands.push_back(Demand::Wanted { ty, tree });
+        core.clock.again();
+    }
+
+    fn download(&mut self, core: &mut Core, key: &PayloadKey) {
+        // An inbox may outlast its connection. The next subscription then asks.
+        let is_open = |(conn, channel): &_| core.space_of(*channel).is_some() && core.links.open.contains_key(conn);
+        if let Some((conn, _)) = self.source.filter(is_open)
+            && !core.fetcher.want(key, conn, self.wanted.contains_key(&key.tree))
+        {
+            self.stash.take(key.tree);
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! What the cluster has shown of one space: each tree's stub, the content of those that are kept, and which those are.
+//!
+//! | file | job |
+//! |---|---|
+//! | `heads` | the one function that moves heads, and what an item from a node does to its tree |
+//! | `content` | which changes are stored; `downloads` and `stash` have those that have to wait |
+//! | `selection` | which trees are kept: the selected types and the `pins`; `remains` frees the rest |
+//! | `changed_log` | the stored log of changed objects |
+//! | `trust` | whether the index can be believed after damage |
+//!
+//! It knows nothing of the outbox or of the stream. Whatever they need to hear of is queued as a [`Gain`] for the first, and
+//! as a [`Demand`] for the second.
+
+mod changed_log;
+mod content;
+mod downloads;
+mod heads;
+mod likely;
+mod pins;
+mod remains;
+mod selection;
+mod stash;
+mod trust;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use instep_model::{ChangeId, Heads, Members, Root, SpaceId, TreeId, TypeName};
+use instep_store::{Found, Stub};
+use instep_wire::{PayloadKey, Record, TreeRef};
+
+pub(crate) use self::{
+    changed_log::{ChangedLog, Extent},
+    content::Source,
+    downloads::{Demand, Downloads},
+    heads::{Item, Move},
+};
+use self::{likely::LikelyTypes, pins::Pins, remains::Remains, trust::Trust};
+use crate::{
+    Error, Event, Result,
+    core::Core,
+    meta::{self, Joined, Table, undamaged},
+};
+
+/// Something that has happened to a tree in the open commit, and that may bear on the changes laid over it.
+#[derive(Debug)]
+pub(crate) enum Gain {
+    /// The index has a tree that it lacked. Its root is given if this device made it.
+    Tree { tree: TreeId, own_root: Option<Box<Root>> },
+    /// A tree's entry has changed, and has these known heads. It has none if it is gone.
+    Entry { tree: TreeId, known: Heads },
+    /// A tree's held content has a further change.
+    Stored { tree: TreeId, change: ChangeId },
+    /// A tree's known heads cover a change and its parents, although its content does not show that.
+    Shown { tree: TreeId, change: ChangeId, parents: Heads },
+}
+
+#[derive(Debug)]
+pub(crate) struct Trees {
+    space: SpaceId,
+    joined: Joined,
+    pins: Pins,
+    remains: Remains,
+    members: Members,
+    stored_name: Option<String>,
+    trust: Trust,
+    downloads: Downloads,
+    likely_types: LikelyTypes,
+    changed_log: ChangedLog,
+    /// The objects that the open commit changes.
+    changed: BTreeMap<TypeName, Vec<TreeId>>,
+    gains: VecDeque<Gain>,
+}
+
+impl Trees {
+    pub fn new(core: &Core, space: SpaceId, joined: Joined) -> Self {
+        Self {
+            space,
+            joined,
+            pins: Pins::default(),
+            remains: Remains::default(),
+            members: Members::new(space, core.config.map.admin),
+            stored_name: None,
+            trust: Trust::default(),
+            downloads: Downloads::new(space, core.config.stash_bytes),
+            likely_types: LikelyTypes::default(),
+            changed_log: ChangedLog::open(core, space),
+            changed: BTreeMap::new(),
+            gains: VecDeque::new(),
+        }
+    }
+
+    /// Reads from the store all that memory mirrors.
+    pub fn load(&mut self, core: &Core) -> Result<()> {
+        let (store, space) = (&core.store, self.space);
+        if let Some(value) = undamaged(Table::Spaces.get(store, space, &[]))? {
+            self.joined = meta::decode(&value)?;
+        }
+        self.trust.load(store, space)?;
+        self.stored_name = undamaged(Table::Names.get(store, space, &[]).and_then(|name| meta::decode(&name)))?;
+        self.remains = Remains::load(store, space)?;
+        self.pins.load(store, space)?;
+        let members = TypeName::members();
+        if let Some(stub) = undamaged(store.stub(space, &members, self.members.tree()))?.flatten() {
+            for record in self.held_records(core, &members, &stub)? {
+                self.members.apply(&record.change);
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets what went with a commit that has failed, and the changes that wait. [`Trees::load`] restores the rest.
+    pub fn roll_back(&mut self, core: &mut Core) {
+        self.changed.clear();
+        self.gains.clear();
+        self.downloads.drop_all(core);
+    }
+
+    /// Adds to the open commit what follows from the objects that it changes. Call it last.
+    pub fn finish_commit(&mut self, core: &mut Core) -> Result<()> {
+        assert!(self.gains.is_empty(), "the outbox has yet to hear of {:?}", self.gains);
+        // A folder of 0.7.0 lacks it, and on a full disk that can wait.
+        if let Some(name) = self.members.name().filter(|_| self.stored_name.is_none() && !core.is_blocked()) {
+            Table::Names.put(&mut core.store, self.space, &[], &name)?;
+            self.stored_name = Some(name.to_owned());
+        }
+        for (ty, objects) in std::mem::take(&mut self.changed) {
+            self.log_changed(core, &ty, &objects)?;
+            core.txn.tell(Event::Changed { space: self.space, ty, objects });
+        }
+        Ok(())
+    }
+
+    /// Notes that the open commit changes what an object shows.
+    pub fn note_changed(&mut self, ty: &TypeName, tree: TreeId) {
+        match self.changed.get_mut(ty) {
+            Some(trees) if trees.last() == Some(&tree) => {}
+            Some(trees) => trees.push(tree),
+            None => drop(self.changed.insert(ty.clone(), vec![tree])),
+        }
+    }
+
+    /// Logs in the open commit those of a type's `objects` that are kept.
+    pub fn log_changed(&self, core: &mut Core, ty: &TypeName, objects: &[TreeId]) -> Result<()> {
+        if !self.changed_log.may_exist() || !self.keeps_any(ty) {
+            return Ok(());
+        }
+        self.changed_log.add_objects(&mut core.store, ty, objects.iter().copied().filter(|id| self.wants(ty, *id)))
+    }
+
+    /// The extent of the log of changed objects, and the stamp at its end. The log is kept from the first call on.
+    pub fn ensure_changed_log(&mut self, core: &mut Core) -> Result<(Extent, u64)> {
+        self.changed_log.ensure(core)
+    }
+
+    pub fn next_gain(&mut self) -> Option<Gain> {
+        self.gains.pop_front()
+    }
+
+    pub fn space(&self) -> SpaceId {
+        self.space
+    }
+
+    pub fn changed_log(&self) -> ChangedLog {
+        self.changed_log
+    }
+
+    pub fn downloads(&self) -> &Downloads {
+        &self.downloads
+    }
+
+    pub fn downloads_mut(&mut self) -> &mut Downloads {
+        &mut self.downloads
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    /// The space's name, if the device has ever had its membership.
+    pub fn name(&self) -> Option<&str> {
+        self.members.name().or(self.stored_name.as_deref())
+    }
+
+    /// A node tells a stranger nothing about a space, but only a member can have been given its name.
+    pub fn why_denied(&self) -> String {
+        match self.members.name() {
+            Some(_) => "this device is not a member any more: it has been revoked, unless the space was deleted".into(),
+            None => "this device is not a member of the space, or there is no such space".into(),
+        }
+    }
+
+    /// Whether the membership tree is held up to its known heads.
+    pub fn has_members(&self, core: &Core) -> bool {
+        core.store.summary(self.space, &TypeName::members()).present > 0
+    }
+
+    /// The stub of a tree of this type. One that is damaged counts as absent.
+    pub fn look_up(&self, core: &Core, ty: &TypeName, tree: TreeRef) -> Result<Option<Stub>> {
+        Ok(match tree {
+            TreeRef::Id(id) => undamaged(core.store.stub(self.space, ty, id))?.flatten(),
+            TreeRef::Prefix(prefix) => match undamaged(core.store.find_prefix(self.space, ty, prefix))? {
+                Some(Found::One(stub)) => Some(stub),
+                _ => None,
+            },
+        })
+    }
+
+    /// The type and stub of a tree that is known by its id alone.
+    pub fn find(&self, core: &Core, tree: TreeId) -> Result<(TypeName, Stub)> {
+        self.check_index(core)?;
+        let mut likely = self.likely_types.lock();
+        let others = || core.store.types(self.space).map(|(ty, _)| ty).filter(|ty| !likely.iter().any(|it| it == *ty));
+        let is_selected = |ty: &&TypeName| self.selects(ty) && !ty.is_members();
+        let mut found = None;
+        for ty in likely.iter().chain(others().filter(is_selected)).chain(others().filter(|ty| !is_selected(ty))) {
+            // Only the root says that the tree has this type.
+            if let Some(stub) = core.store.stub(self.space, ty, tree)?
+                && core.store.root(self.space, ty, tree)?.is_some()
+            {
+                found = Some((ty.clone(), stub));
+                break;
+            }
+        }
+        match found {
+            Some((ty, stub)) => {
+                likely.note_found(&ty);
+                Ok((ty, stub))
+            }
+            None if self.is_index_complete(core) => Err(Error::NotFound("object")),
+            None => Err(Error::NotHeld("the object is not here, and the index is not complete yet")),
+        }
+    }
+
+    /// A tree's held history as records, parents first. Empty if it cannot be read.
+    pub fn held_records(&self, core: &Core, ty: &TypeName, stub: &Stub) -> Result<Vec<Record>> {
+        if stub.held.heads.is_empty() {
+            return Ok(Vec::new());
+        }
+        let root = undamaged(core.store.root(self.space, ty, stub.id))?.flatten();
+        let history =
+            undamaged(core.store.history(self.space, ty, stub.id, &stub.held).collect::<Result<Vec<_>, _>>())?;
+        let Some((root, history)) = root.zip(history) else { return Ok(Vec::new()) };
+        let changes = history.into_iter().rev().map(|stored| stored.change);
+        Ok(changes
+            .map(|change| Record { ty: ty.clone(), nonce: change.is_first().then_some(root.nonce), change })
+            .collect())
+    }
+
+    /// The stub of the payload's tree, if the held content has a change with that payload.
+    pub fn holder_of(&self, core: &Core, key: &PayloadKey) -> Result<Option<Stub>> {
+        let Some(stub) = self.look_up(core, &key.ty, TreeRef::Id(key.tree))? else { return Ok(None) };
+        let records = self.held_records(core, &key.ty, &stub)?;
+        Ok(records.iter().any(|record| record.large_payload(self.space).as_ref() == Some(key)).then_some(stub))
+    }
+}

@@ -1,0 +1,119 @@
+//! The trees that are kept whatever the selection, and how many of each type's are here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{SpaceId, TreeId, TypeName};
+use instep_store::{Stub, device::Store};
+
+use crate::{
+    Commit, Result,
+    meta::{self, Table, undamaged},
+};
+
+#[derive(Debug)]
+pub(crate) struct Pin {
+    pub ty: TypeName,
+    /// `None` while the index lacks the tree.
+    pub present: Option<bool>,
+}
+
+#[derive(Debug, Default)]
+struct OfType {
+    trees: BTreeSet<TreeId>,
+    pending: BTreeSet<TreeId>,
+    present: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pins {
+    pins: BTreeMap<TreeId, Pin>,
+    types: BTreeMap<TypeName, OfType>,
+    /// The latest pins, which may not be durable yet, with their commits.
+    latest: Vec<(TreeId, Commit)>,
+}
+
+static NONE: BTreeSet<TreeId> = BTreeSet::new();
+
+impl Pins {
+    pub(super) fn load(&mut self, store: &Store, space: SpaceId) -> Result<()> {
+        let mut pins = Self::default();
+        for entry in Table::Pins.scan(store, space) {
+            let (name, value) = entry?;
+            let (Ok(tree), Ok(ty)) = (name.try_into().map(TreeId), meta::decode(&value)) else { continue };
+            let stub = undamaged(store.stub(space, &ty, tree))?.flatten();
+            pins.add(tree, ty, stub.as_ref());
+        }
+        self.pins = pins.pins;
+        self.types = pins.types;
+        Ok(())
+    }
+
+    /// Notes the `commit` that has pinned a tree. Those up to `durable` need no note any more.
+    pub(super) fn note_commit(&mut self, tree: TreeId, commit: Commit, durable: Commit) {
+        self.latest.retain(|(_, commit)| *commit > durable);
+        self.latest.push((tree, commit));
+    }
+
+    /// Whether the tree has a pin that is later than the `durable` commit.
+    pub fn is_unconfirmed(&self, tree: TreeId, durable: Commit) -> bool {
+        self.has(tree) && self.latest.iter().any(|&(pinned, commit)| pinned == tree && commit > durable)
+    }
+
+    pub(super) fn add(&mut self, tree: TreeId, ty: TypeName, stub: Option<&Stub>) {
+        self.types.entry(ty.clone()).or_default().trees.insert(tree);
+        self.pins.insert(tree, Pin { ty, present: None });
+        self.note(tree, stub);
+    }
+
+    pub(super) fn remove(&mut self, tree: TreeId) {
+        self.note(tree, None);
+        if let Some(of_type) = self.pins.remove(&tree).and_then(|pin| self.types.get_mut(&pin.ty)) {
+            of_type.trees.remove(&tree);
+        }
+    }
+
+    /// Takes note of a tree's stub, if the tree is pinned.
+    pub(super) fn note(&mut self, tree: TreeId, stub: Option<&Stub>) {
+        let Some(pin) = self.pins.get_mut(&tree) else { return };
+        let Some(of_type) = self.types.get_mut(&pin.ty) else { return };
+        of_type.present -= u64::from(pin.present == Some(true));
+        pin.present = stub.map(Stub::is_present);
+        of_type.present += u64::from(pin.present == Some(true));
+        match pin.present {
+            Some(false) => of_type.pending.insert(tree),
+            _ => of_type.pending.remove(&tree),
+        };
+    }
+
+    pub fn len(&self) -> usize {
+        self.pins.len()
+    }
+
+    pub fn get(&self, tree: TreeId) -> Option<&Pin> {
+        self.pins.get(&tree)
+    }
+
+    pub fn has(&self, tree: TreeId) -> bool {
+        self.pins.contains_key(&tree)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&TreeId, &Pin)> {
+        self.pins.iter()
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+        self.pins.keys().copied()
+    }
+
+    pub fn of_type(&self, ty: &TypeName) -> &BTreeSet<TreeId> {
+        self.types.get(ty).map_or(&NONE, |of_type| &of_type.trees)
+    }
+
+    pub fn pending(&self, ty: &TypeName) -> &BTreeSet<TreeId> {
+        self.types.get(ty).map_or(&NONE, |of_type| &of_type.pending)
+    }
+
+    pub fn present(&self, ty: &TypeName) -> u64 {
+        self.types.get(ty).map_or(0, |of_type| of_type.present)
+    }
+}

@@ -1,0 +1,216 @@
+//! Which trees are kept: those of the selected types, and the pinned ones. All other code asks here.
+//!
+//! Each change is one commit of its own, and memory follows once that has succeeded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{Heads, Selection, TreeId, TypeName};
+use instep_store::{Stub, Tip};
+use instep_wire::{PayloadKey, Record};
+
+use super::{Pins, Remains, Trees};
+use crate::{
+    Commit, Error, Event, Result, State,
+    core::Core,
+    meta::{Joined, Table, undamaged},
+};
+
+const PINS: usize = 65_536;
+/// It is written to the content file and to both copies of the commit, within half of the reserve.
+const PINNED_IN_RESERVE_BYTES: u64 = 128 << 10;
+
+/// What a tree that is no longer kept leaves on the disk.
+#[derive(Debug)]
+pub(crate) struct Unpinned {
+    pub payloads: Vec<PayloadKey>,
+    /// Whether it may have others. Only a search finds those of changes that are damaged, or not yet stored.
+    pub may_have_more: bool,
+}
+
+impl Trees {
+    pub fn selection(&self) -> &Selection {
+        &self.joined.selection
+    }
+
+    pub fn pins(&self) -> &Pins {
+        &self.pins
+    }
+
+    /// Whether the content of all of a type's trees is kept.
+    pub fn selects(&self, ty: &TypeName) -> bool {
+        self.joined.selection.contains(ty)
+    }
+
+    /// Whether that of any may be.
+    pub fn keeps_any(&self, ty: &TypeName) -> bool {
+        self.selects(ty) || !self.pins.of_type(ty).is_empty()
+    }
+
+    /// Whether the tree's content is kept.
+    pub fn wants(&self, ty: &TypeName, tree: TreeId) -> bool {
+        self.selects(ty) || self.pins.has(tree)
+    }
+
+    pub fn state_of(&self, ty: &TypeName, tree: TreeId, heads: &Heads, held: &Heads) -> State {
+        match self.wants(ty, tree) {
+            false => State::Skipped,
+            true if heads == held => State::Present,
+            true => State::Pending,
+        }
+    }
+
+    /// How many of a type's trees in the index are pending.
+    pub fn pending(&self, core: &Core, ty: &TypeName) -> u64 {
+        if !self.selects(ty) {
+            return self.pins.pending(ty).len() as u64;
+        }
+        let summary = core.store.summary(self.space, ty);
+        summary.trees.saturating_sub(summary.present)
+    }
+
+    /// Changes the selection, and gives the types for which that makes a difference. Call [`Trees::reconsider`] for each.
+    /// The trees that are `queued` in the outbox may not be in the index.
+    pub fn select(
+        &mut self,
+        core: &mut Core,
+        selection: Selection,
+        queued: &BTreeMap<&TypeName, &BTreeSet<TreeId>>,
+    ) -> Result<(Commit, BTreeSet<TypeName>)> {
+        // An app may join at each start, which must work on a full disk.
+        if selection == self.joined.selection {
+            return Ok((core.hurry(), BTreeSet::new()));
+        }
+        let types = core.store.types(self.space).map(|(ty, _)| ty).chain(queued.keys().copied());
+        let moved = BTreeSet::from_iter(types.filter(|ty| self.selects(ty) != selection.contains(ty)).cloned());
+        let joined = Joined { selection, ..self.joined };
+        let dropped = Vec::from_iter(moved.iter().filter(|ty| !joined.selection.contains(ty)));
+        let pinned =
+            Vec::from_iter(dropped.iter().flat_map(|ty| self.pins.of_type(ty).iter().map(|tree| (*ty, *tree))));
+        let store = |core: &mut Core, keeps_pinned: bool| {
+            core.txn.write_at_once();
+            for ty in &dropped {
+                let kept = self.pins.of_type(ty).iter().copied().filter(|_| keeps_pinned);
+                core.store.narrow(self.space, ty, &Vec::from_iter(kept))?;
+            }
+            for ty in moved.iter().filter(|ty| self.remains.has(ty)) {
+                Remains::store(&mut core.store, self.space, ty, None)?;
+            }
+            for ty in &moved {
+                self.changed_log.add_type(&mut core.store, ty)?;
+                // Those that the index lacks may be refused before that note is read.
+                let queued = queued.get(ty).into_iter().flat_map(|trees| trees.iter().copied());
+                self.changed_log.add_objects(&mut core.store, ty, queued)?;
+            }
+            Table::Spaces.put(&mut core.store, self.space, &[], &joined)
+        };
+        // The last of the reserve is only for a step that frees more, and must not go on a try that cannot fit in it.
+        let outcome = if !dropped.is_empty() && self.fit_in_reserve(core, &pinned) {
+            core.transact_freeing(|core| store(core, true))
+        } else {
+            core.transact(|core| store(core, true)).map(|(commit, ())| commit)
+        };
+        let commit = match outcome {
+            // Pinned content is written anew before anything is freed. Without room for that, it is fetched again.
+            Err(Error::StorageFull) if !pinned.is_empty() => {
+                let commit = core.transact_freeing(|core| store(core, false))?;
+                for (ty, tree) in pinned {
+                    self.pins.note(tree, core.store.stub(self.space, ty, tree).ok().flatten().as_ref());
+                }
+                commit
+            }
+            outcome => outcome?,
+        };
+        self.joined = joined;
+        for ty in &moved {
+            self.remains.set(ty, None);
+        }
+        Ok((commit, moved))
+    }
+
+    /// Follows a change in whether a type is selected.
+    pub fn reconsider(&mut self, core: &mut Core, ty: &TypeName) {
+        let (is_selected, pinned) = (self.selects(ty), self.pins.of_type(ty));
+        self.downloads.reconsider(core, ty, |tree| is_selected || pinned.contains(&tree));
+    }
+
+    /// Whether the held content of `trees` can be written anew on a full disk. What cannot be read is not kept.
+    fn fit_in_reserve(&self, core: &Core, trees: &[(&TypeName, TreeId)]) -> bool {
+        let mut bytes = 0;
+        trees.iter().all(|&(ty, tree)| {
+            let Ok(Some(stub)) = core.store.stub(self.space, ty, tree) else { return true };
+            core.store.history(self.space, ty, tree, &stub.held).map_while(|stored| stored.ok()).all(|stored| {
+                bytes += stored.end.saturating_sub(stored.offset);
+                bytes <= PINNED_IN_RESERVE_BYTES
+            })
+        })
+    }
+
+    /// Pins a tree that is not pinned. It has no `stub` if it is only in the outbox.
+    pub fn pin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Commit> {
+        assert!(!self.pins.has(tree), "a tree is pinned once");
+        if self.pins.len() >= PINS {
+            return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
+        }
+        let (commit, ()) = core.transact(|core| {
+            core.txn.tell_durably(Event::Changed { space: self.space, ty: ty.clone(), objects: vec![tree] });
+            self.changed_log.add_objects(&mut core.store, ty, [tree])?;
+            Table::Pins.put(&mut core.store, self.space, &tree.0, ty)
+        })?;
+        self.pins.add(tree, ty.clone(), stub);
+        self.pins.note_commit(tree, commit, Commit(core.store.synced()));
+        if stub.is_some_and(|stub| !stub.is_present()) {
+            self.downloads.want(core, ty, tree);
+        }
+        Ok(commit)
+    }
+
+    /// Unpins a pinned tree. If its type is skipped, its content goes.
+    pub fn unpin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) -> Result<(Commit, Option<Unpinned>)> {
+        let is_skipped = !self.selects(ty);
+        let stub = undamaged(core.store.stub(self.space, ty, tree))?.flatten();
+        let held = stub.filter(|stub| is_skipped && stub.held.last.is_some());
+        let mut remains = self.remains.of(ty);
+        let mut left = Unpinned { payloads: Vec::new(), may_have_more: false };
+        for stored in held.iter().flat_map(|stub| core.store.history(self.space, ty, tree, &stub.held)) {
+            let Some(stored) = undamaged(stored)? else {
+                left.may_have_more = true;
+                break;
+            };
+            remains.bytes += stored.end.saturating_sub(stored.offset);
+            left.payloads
+                .extend(Record { ty: ty.clone(), nonce: None, change: stored.change }.large_payload(self.space));
+        }
+        let commit = core.transact_freeing(|core| {
+            if let Some(stub) = &held {
+                // The known heads stay as they are.
+                core.store.update(self.space, ty, &Stub { held: Tip::default(), ..stub.clone() })?;
+                Remains::store(&mut core.store, self.space, ty, Some(remains))?;
+            }
+            self.changed_log.add_objects(&mut core.store, ty, [tree])?;
+            Table::Pins.remove(&mut core.store, self.space, &tree.0)
+        })?;
+        self.pins.remove(tree);
+        if held.is_some() {
+            self.remains.set(ty, Some(remains));
+        }
+        if is_skipped {
+            left.may_have_more |= self.downloads.stash().trees_of(ty).any(|other| other == tree);
+            self.downloads.note_gone(core, ty, tree);
+        }
+        Ok((commit, is_skipped.then_some(left)))
+    }
+
+    /// Whether unpinned trees may have left content that is worth freeing.
+    pub fn has_remains(&self) -> bool {
+        !self.remains.is_idle()
+    }
+
+    /// Frees a slice of that, if it is due. Gives the pinned trees whose content has moved for it.
+    pub fn free_remains(&mut self, core: &mut Core) -> Option<Vec<TreeId>> {
+        let (ty, moved) = self.remains.free(core, self.space, (&self.joined.selection, &self.pins))?;
+        for &tree in &moved {
+            self.pins.note(tree, core.store.stub(self.space, &ty, tree).ok().flatten().as_ref());
+        }
+        Some(moved)
+    }
+}
