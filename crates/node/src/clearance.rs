@@ -25,7 +25,7 @@ pub(crate) struct Clearance<'a> {
 
 impl<'a> Clearance<'a> {
     pub fn of(peers: &'a Peers, shared: &Shared, space: SpaceId) -> Option<Self> {
-        let (me, place) = (shared.me(), shared.peek_place(space));
+        let (me, place) = (shared.ledger.me(), shared.ledger.place(space));
         // Around a seal, a start can end on acknowledgements under a map that is not yet safe to save under.
         let may_answer = match place.is_gained_by(me) || place.has_moved() && !peers.has_entered_whole {
             true => peers.is_clear(shared, &place),

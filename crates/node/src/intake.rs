@@ -13,6 +13,7 @@
 //! This file has the wait for the round. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
 //! `run` and `verdicts`.
 
+mod answers;
 mod deciding;
 mod gathering;
 mod isolation;
@@ -23,20 +24,21 @@ mod uploads;
 mod verdicts;
 mod vouching;
 
+use crate::ledger::Ledger;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
+use answers::Answers;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use room::Doubts;
 use uploads::Uploads;
-use verdicts::{Decided, Ruling, answer, rebuff, turn_away};
-pub(crate) use verdicts::{rebuff_all, recall};
+use verdicts::{Decided, Ruling};
 use vouching::Vouched;
 
 use crate::{
@@ -80,6 +82,7 @@ struct Load {
 
 #[derive(Default)]
 pub(crate) struct Intake {
+    pub answers: Answers,
     gathering: Gathering,
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
@@ -103,8 +106,8 @@ pub(crate) struct Intake {
 impl Intake {
     pub fn offer(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, offer: Offer) {
         let Offer { space, standing, signed, forged, bytes } = offer;
-        shared.counters.offered += (signed.records.len() + forged.records.len()) as u64;
-        rebuff_all(shared, conn, space, &forged, Rebuff::Invalid);
+        self.answers.offered += (signed.records.len() + forged.records.len()) as u64;
+        self.answers.rebuff_all(conn, space, &forged, Rebuff::Invalid);
         if signed.records.iter().any(|record| record.ty.is_members())
             && let Ok(members) = shared.log.members(space)
         {
@@ -117,9 +120,8 @@ impl Intake {
     /// Takes a part of a long batch, which is offered once all are here.
     pub fn offer_part(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, sender: DeviceId, part: Part) {
         let Part { space, standing, batch, .. } = part;
-        shared.counters.offered +=
-            part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
-        let gathered = if is_owner_or_tells(shared, conn, space) {
+        self.answers.offered += part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
+        let gathered = if is_owner_or_tells(&shared.ledger, &mut self.answers, conn, space) {
             let is_member = shared.log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
             self.gathering.add(sender, is_member, part, shared.now)
         } else {
@@ -128,9 +130,11 @@ impl Intake {
         let why = match gathered {
             // The parts are kept, and the device comes back to them if this node is soon in touch again.
             Gathered::Some(..) if self.isolation.is_lasting(shared, peers, space, None) => Rebuff::Unavailable,
-            Gathered::Some(changes, bytes) => return shared.replies.gathered(conn, space, batch, (changes, bytes)),
+            Gathered::Some(changes, bytes) => {
+                return self.answers.replies.gathered(conn, space, batch, (changes, bytes));
+            }
             Gathered::All(all) => {
-                shared.replies.gathered(conn, space, batch, (batch.changes, 0));
+                self.answers.replies.gathered(conn, space, batch, (batch.changes, 0));
                 // Its records have their room already.
                 return self.enqueue(
                     shared,
@@ -144,14 +148,14 @@ impl Intake {
             Gathered::Saved => match Clearance::of(peers, shared, space) {
                 Some(cleared) => {
                     let ruling = Ruling { last: batch.last, changes: batch.changes, verdict: Verdict::Saved };
-                    return answer(shared, cleared, conn, vec![ruling]);
+                    return self.answers.answer(cleared, conn, vec![ruling]);
                 }
                 None => Rebuff::Unavailable,
             },
             Gathered::Invalid => Rebuff::Invalid,
             Gathered::NoRoom => Rebuff::Unavailable,
         };
-        rebuff(shared, conn, space, [(batch.last, batch.changes)], why);
+        self.answers.rebuff(conn, space, [(batch.last, batch.changes)], why);
     }
 
     /// Has an offer wait for its round, if there is room for its `cost`.
@@ -167,10 +171,10 @@ impl Intake {
         let load = self.loads.entry(conn).or_insert(Load { sender, waiting_bytes: 0 });
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
-        if !is_owner_or_tells(shared, conn, space) {
-            return rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable);
+        if !is_owner_or_tells(&shared.ledger, &mut self.answers, conn, space) {
+            return self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable);
         } else if !has_room {
-            return rebuff_all(shared, conn, space, &offered, Rebuff::Crowded);
+            return self.answers.rebuff_all(conn, space, &offered, Rebuff::Crowded);
         }
         load.waiting_bytes += cost;
         self.total.waiting_bytes += cost;
@@ -185,10 +189,10 @@ impl Intake {
     }
 
     /// Logs the offers whose round has passed, and turns away those that have waited in vain.
-    pub fn admit(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads) {
-        let (allowance, is_backlogged) = (shared.allowance, shared.log.store.is_backlogged());
+    pub fn admit(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, allowance: usize) {
+        let is_backlogged = shared.log.store.is_backlogged();
         let passed_round = |space: &SpaceId| {
-            let place = shared.place(*space);
+            let place = shared.ledger.place(*space);
             if is_backlogged { 0 } else { peers.passed_round(shared, &place) }
         };
         self.admitted = 0;
@@ -218,25 +222,25 @@ impl Intake {
                     }
                     None => {
                         self.isolation.note_rebuffed(shared, peers, space, &offered);
-                        rebuff_all(shared, conn, space, &offered, Rebuff::Unavailable)
+                        self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable)
                     }
                 }
             }
             look_ahead(shared, space, queue, share);
-            shared.busy |= budget == 0 && !queue.is_empty();
+            shared.ready.busy |= budget == 0 && !queue.is_empty();
         }
         waiting.retain(|_, queue| !queue.is_empty());
         self.waiting = waiting;
         for name in std::mem::take(&mut self.uploads.new) {
             self.begin_upload(shared, peers, payloads, name);
         }
-        turn_away(shared, std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
+        self.answers.turn_away(std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
         let dropped = std::mem::take(&mut self.uploads.dropped);
         dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
     }
 
     fn has_waited_in_vain(&self, shared: &mut Shared, peers: &Peers, space: SpaceId, since: Now) -> bool {
-        let place = shared.place(space);
+        let place = shared.ledger.place(space);
         let patience = match peers.has_quorum(shared, &place) {
             _ if self.paused => Duration::ZERO,
             true => LONGEST_WAIT,
@@ -268,7 +272,7 @@ fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>
         }
         left = left.saturating_sub(offered.records.len());
         if foresight.is_wanting(&shared.log.store) {
-            *foresight = shared.scouts.send(&shared.log.store, space, &offered.records);
+            *foresight = shared.log.look_ahead(space, &offered.records);
         }
     }
 }
@@ -289,10 +293,10 @@ fn last_id(batch: &[Record]) -> ChangeId {
 }
 
 /// Whether this node owns the space. If not, it sends the device its map.
-fn is_owner_or_tells(shared: &mut Shared, conn: ConnId, space: SpaceId) -> bool {
-    let is_owner = shared.place(space).is_owner(shared.me());
+fn is_owner_or_tells(ledger: &Ledger, answers: &mut Answers, conn: ConnId, space: SpaceId) -> bool {
+    let is_owner = ledger.place(space).is_owner(ledger.me());
     if !is_owner {
-        shared.replies.map(conn, shared.ledger.layout.map.clone());
+        answers.replies.map(conn, ledger.layout.map.clone());
     }
     is_owner
 }

@@ -1,5 +1,7 @@
 //! Which map is in force, how far a change of map has come, and what that means for each space.
 
+use std::cell::RefCell;
+
 use foldhash::HashMap;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS, SpaceId};
 use serde::{Deserialize, Serialize};
@@ -181,26 +183,37 @@ impl Placement {
     }
 }
 
-/// Placements already worked out, since each takes a hash per node. Emptied when the layout changes.
+/// Placements already worked out, since each takes a hash per node. It is a cache for one layout, so a clone is empty,
+/// and all are equal.
 #[derive(Debug, Default)]
-pub(crate) struct Placements(HashMap<SpaceId, Placement>);
+pub(crate) struct Placements(RefCell<HashMap<SpaceId, Placement>>);
 
 impl Placements {
     /// Devices can name any space, so the cache needs a limit.
     const LIMIT: usize = 1 << 16;
 
-    pub fn of(&mut self, layout: &Layout, space: SpaceId) -> Placement {
-        if self.0.len() >= Self::LIMIT {
-            self.0.clear();
+    pub fn of(&self, layout: &Layout, space: SpaceId) -> Placement {
+        let mut known = self.0.borrow_mut();
+        if known.len() >= Self::LIMIT {
+            known.clear();
         }
-        *self.0.entry(space).or_insert_with(|| layout.place(&space))
-    }
-
-    /// The same, without remembering the result.
-    pub fn peek(&self, layout: &Layout, space: SpaceId) -> Placement {
-        self.0.get(&space).copied().unwrap_or_else(|| layout.place(&space))
+        *known.entry(space).or_insert_with(|| layout.place(&space))
     }
 }
+
+impl Clone for Placements {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for Placements {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Placements {}
 
 #[test]
 fn a_change_that_is_said_to_move_one_owner_at_most_does_so_in_every_arrangement_of_zones() {

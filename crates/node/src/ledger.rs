@@ -3,6 +3,7 @@
 //! It only ever describes the fsynced part of the log, so it can be written at any time, and mostly lazily. There are
 //! two copies, overwritten in place, so that neither a torn write nor a full disk can leave the node without one.
 
+mod closing;
 mod earlier;
 mod sections;
 
@@ -22,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     agreement::Agreement,
-    layout::{Lane, Layout, Placements},
+    layout::{Lane, Layout, Placement, Placements},
     peers::{Floors, Pledges},
     restore::{LossId, Losses},
 };
@@ -45,6 +46,9 @@ pub(crate) struct Ledger {
     pub id: DeviceId,
     pub index: NodeIndex,
     pub layout: Layout,
+    /// It is not stored. Whoever changes the layout empties it.
+    #[serde(skip)]
+    pub places: Placements,
     /// False while the layout is only a guess from a cluster file, which does not tell the phase.
     pub confirmed: bool,
     pub agreement: Agreement,
@@ -108,6 +112,7 @@ impl Ledger {
             index,
             confirmed: layout.map.version == 1,
             layout,
+            places: Placements::default(),
             agreement: Agreement::default(),
             boots: Boots::default(),
             unmet_boots: 0,
@@ -135,6 +140,28 @@ impl Ledger {
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
         }
+    }
+
+    pub fn me(&self) -> NodeIndex {
+        self.index
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.boots.current()
+    }
+
+    /// An offset in the own log, as other nodes and devices name it.
+    pub fn position(&self, offset: Offset) -> Position {
+        Position { node: self.index, boot: self.boot(), offset }
+    }
+
+    /// The offset in the log as it is now that a position of any boot stands for.
+    pub fn resolve(&self, position: &Position, log_end: Offset) -> Option<Offset> {
+        self.boots.resolve(position, log_end).filter(|_| position.node == self.index)
+    }
+
+    pub fn place(&self, space: SpaceId) -> Placement {
+        self.places.of(&self.layout, space)
     }
 
     /// The other nodes of the layout.
@@ -169,13 +196,13 @@ impl Ledger {
     }
 
     /// Whether such a record is one that the node keeps.
-    pub fn is_live(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
-        places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
+    pub fn is_live(&self, space: SpaceId, end: Offset) -> bool {
+        self.place(space).is_holder(self.index) && !self.is_dropped(space, end)
     }
 
     /// Whether it is of a space that has moved away, and has not been dropped yet.
-    pub fn is_left_behind(&self, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
-        !places.of(&self.layout, space).is_holder(self.index) && !self.is_dropped(space, end)
+    pub fn is_left_behind(&self, space: SpaceId, end: Offset) -> bool {
+        !self.place(space).is_holder(self.index) && !self.is_dropped(space, end)
     }
 
     /// Begins the boot of a start. A peer takes a boot that it remembers, and the node does not, for a loss. So in a crash

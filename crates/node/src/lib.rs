@@ -12,7 +12,7 @@ mod audit;
 mod clearance;
 mod copying;
 mod crew;
-mod damage;
+
 mod disk_watch;
 mod driver;
 mod foresight;

@@ -3,6 +3,7 @@
 //! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
 //! [`instep_wire::added`] says how a released message gains a field.
 
+use crate::ledger::Ledger;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -146,6 +147,16 @@ pub(crate) struct View {
     pub lineage: Option<BTreeSet<restore::LossId>>,
     pub layout: Layout,
     pub confirmed: bool,
+}
+
+impl View {
+    pub fn of(ledger: &Ledger) -> Self {
+        Self {
+            lineage: ledger.lineage.as_ref().or(ledger.losses.ancestry(ledger.index)).cloned(),
+            layout: ledger.layout.clone(),
+            confirmed: ledger.confirmed,
+        }
+    }
 }
 
 instep_wire::extensible!(View);

@@ -18,6 +18,8 @@ mod stocktaking;
 mod third_copies;
 mod witness;
 
+use crate::Config;
+use crate::clearance::Replies;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::ErrorKind,
@@ -106,7 +108,7 @@ pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
 pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<PayloadKey>> {
     let record = shared.log.store.read_log(start).next().transpose()?;
     if record.as_ref().is_some_and(|record| record.entry == Entry::Damaged) {
-        shared.suspect(start..start + 1, Urgency::AtOnce);
+        shared.log.suspect(start..start + 1, Urgency::AtOnce);
         return Err(instep_store::Error::Damaged("a record fails its checksum"));
     }
     let key = record.and_then(|record| large_payload(&record.entry)).map(|(key, _)| key);
@@ -140,12 +142,12 @@ fn naming(shared: &Shared, key: &PayloadKey, most: usize) -> (Naming, usize) {
 }
 
 impl Payloads {
-    pub fn new(files: Files, shared: &Shared) -> Self {
+    pub fn new(files: Files, config: &Config, shared: &Shared) -> Self {
         Self {
             fetcher: Fetcher::new(files.clone()),
             files,
             roll: Roll::open(shared),
-            patrol: Patrol::default(),
+            patrol: Patrol::new(config.scrub_trees_per_s),
             stocktaking: Some(Stocktaking::begin(shared)),
             third_copies: ThirdCopies::default(),
             orphans: Orphans::default(),
@@ -186,7 +188,7 @@ impl Payloads {
     }
 
     fn is_newly_missing(&self, shared: &mut Shared, key: &PayloadKey, start: Offset) -> bool {
-        shared.place(key.space).is_holder(shared.me())
+        shared.ledger.place(key.space).is_holder(shared.ledger.me())
             && self.lacks.finding(key.space, start).is_none()
             && self.files.holds(key) != Some(true)
     }
@@ -195,7 +197,7 @@ impl Payloads {
     pub fn look_for(&mut self, shared: &mut Shared, key: &PayloadKey, start: Offset) {
         if self.roll.unknown_from().is_none_or(|from| start < from) && self.is_newly_missing(shared, key, start) {
             tracing::warn!(tree = %key.tree, "a large payload has gone from the disk; looking for all the others");
-            shared.counters.repaired_trees += 1;
+            shared.ready.counters.repaired_trees += 1;
             self.roll.doubt_all();
         }
     }
@@ -267,7 +269,7 @@ impl Payloads {
         if self.fetcher.waits_for_room(&key) {
             shared.ready.send(conn, &Message::NoRoomFor(key));
         } else if self.holds.len() < HOLDS
-            && shared.place(key.space).is_owner(shared.me())
+            && shared.ledger.place(key.space).is_owner(shared.ledger.me())
             && self.fetcher.want(&key, conn, true)
             && self.holds.entry(key.clone()).or_default().insert(conn)
         {
@@ -278,7 +280,7 @@ impl Payloads {
 
     /// Takes a peer's `Uploading`.
     pub fn follow(&mut self, shared: &mut Shared, conn: ConnId, key: &PayloadKey) {
-        if shared.place(key.space).is_owner(shared.me()) {
+        if shared.ledger.place(key.space).is_owner(shared.ledger.me()) {
             self.fetcher.follow(key, conn);
         }
     }
@@ -286,7 +288,7 @@ impl Payloads {
     /// Tells the co-owners of the slow uploads from devices that have moved on.
     fn share_uploads(&mut self, shared: &mut Shared, peers: &Peers) {
         for key in self.fetcher.take_progress(|key| !self.missing.contains_key(key) && !self.holds.contains_key(key)) {
-            for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+            for shipper in peers.sinks(shared.ledger.me(), &shared.ledger.place(key.space)) {
                 shared.ready.send(shipper.conn, &Message::Uploading(key.clone()));
             }
         }
@@ -314,7 +316,7 @@ impl Payloads {
 
     /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
     pub fn enter_stage(&mut self, shared: &Shared) {
-        let is_kept = |space| shared.peek_place(space).is_holder(shared.me());
+        let is_kept = |space| shared.ledger.place(space).is_holder(shared.ledger.me());
         self.lacks.start_over(is_kept);
         self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
         self.missing.values_mut().for_each(|it| (it.search, it.search_at) = (Search::default(), shared.now));
@@ -346,7 +348,7 @@ impl Payloads {
         self.witness.forget(key);
         self.failures.note_stored(key);
         Self::tell_of_arrival(shared, peers, key);
-        let (me, place) = (shared.me(), shared.place(key.space));
+        let (me, place) = (shared.ledger.me(), shared.ledger.place(key.space));
         let may_hear = |conn: &ConnId| {
             peers.sources(me, &place).any(|it| it.conn() == Some(*conn) && peers.works_with(it.peer, &place))
         };
@@ -383,15 +385,15 @@ impl Payloads {
     }
 
     /// Shares uploads, looks for what is missing, and takes up more of that if there is room. Call it once the turn's new
-    /// records have been [needed](Payloads::need).
-    pub fn find_missing(&mut self, shared: &mut Shared, peers: &Peers) {
+    /// records have been [needed](Payloads::need). If the node `doubts_all`, any payload of the log may be missing.
+    pub fn find_missing(&mut self, shared: &mut Shared, peers: &Peers, doubts_all: bool) {
         self.share_uploads(shared, peers);
         let damaged = self.files.take_damaged();
         if let Some(key) = damaged.first() {
             tracing::warn!(count = damaged.len(), tree = %key.tree, "large payloads are damaged, and will be fetched again");
-            shared.counters.repaired_trees += damaged.len() as u64;
+            shared.ready.counters.repaired_trees += damaged.len() as u64;
         }
-        if std::mem::take(&mut shared.doubts_payloads) || !damaged.is_empty() {
+        if doubts_all || !damaged.is_empty() {
             self.roll.doubt_all();
         }
         for (key, start) in self.roll.advance(shared, &self.files) {
@@ -403,12 +405,24 @@ impl Payloads {
         for _ in 0..TAKEN_UP {
             let Some(record) = self.untried.pop_front_if(|_| self.missing.len() < MISSING) else { break };
             self.take_up(shared, peers, record);
-            shared.busy = true;
+            shared.ready.busy = true;
         }
     }
 
-    /// Tries again what has made no headway, and asks the `devices` for what is lost.
-    pub fn on_beat(&mut self, shared: &mut Shared, peers: &Peers, devices: &BTreeMap<ConnId, DeviceId>) {
+    /// Asks the `devices` for what is lost.
+    pub fn appeal(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Peers,
+        devices: &BTreeMap<ConnId, DeviceId>,
+        replies: &mut Replies,
+    ) {
+        self.appeals.muster(shared, peers, &self.lacks, devices);
+        self.appeals.advance(shared, peers, &self.lacks, devices, replies);
+    }
+
+    /// Tries again what has made no headway.
+    pub fn on_beat(&mut self, shared: &mut Shared, peers: &Peers) {
         let has_room = |missing: &BTreeMap<_, _>| missing.len() < MISSING;
         for (key, start) in self.patrol.advance(shared, &self.roll, &self.files, |key| self.missing.contains_key(key)) {
             self.look_for(shared, &key, start);
@@ -438,7 +452,7 @@ impl Payloads {
             |key: &&PayloadKey| self.fetcher.is_idle(key) || self.witness.testifies(key, &shared.ledger.layout);
         let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
         idle.iter().for_each(|key| self.search(shared, peers, key));
-        self.appeals.advance(shared, peers, &self.lacks, devices);
+
         self.note_losses(shared, true);
         self.failures.forget_old(shared.now);
         let known = self.roll.unknown_from().into_iter().fold(shared.ledger.saved, Offset::min);
@@ -500,7 +514,7 @@ fn ask_holders(
     key: &PayloadKey,
     is_urgent: bool,
 ) -> Option<ConnId> {
-    let mut conns: Vec<_> = peers.holders(&shared.place(key.space)).collect();
+    let mut conns: Vec<_> = peers.holders(&shared.ledger.place(key.space)).collect();
     // Payloads are spread over the sources by their hashes.
     let first = usize::from(key.hash.0[0]) % conns.len().max(1);
     conns.rotate_left(first);

@@ -1,5 +1,6 @@
 //! Telling operators how the node is, and taking their proposals for a new map.
 
+use crate::restore::offered_loss;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -42,7 +43,7 @@ impl Report<'_> {
     /// Whether the node serves a space, and holds the note of a co-owner there. Checks expect it to have all that is saved.
     pub fn holds_note(&self, space: SpaceId) -> bool {
         let Saver { shared, peers, .. } = self.saver;
-        let place = shared.peek_place(space);
+        let place = shared.ledger.place(space);
         let is_here = |(pledger, third): &(_, _)| place.is_owner(*pledger) && place.is_owner(*third);
         peers.is_clear(shared, &place) && shared.ledger.pledges.notes.iter().any(is_here)
     }
@@ -62,7 +63,7 @@ impl Report<'_> {
                 storage_full: follower.pong.as_ref().is_some_and(|pong| pong.cannot_write),
             }
         };
-        let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));
+        let places = shared.log.spaces().into_iter().map(|space| shared.ledger.place(space));
         let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
         let (peers, owned) = (&self.saver.peers, || places.iter().filter(|place| place.is_owner(ledger.index)));
         let serves_all = owned().all(|place| {
@@ -92,7 +93,8 @@ impl Report<'_> {
         // A node that has reported itself recovered is not found recovering again after a restart.
         let durable = if shared.ready.is_held() { self.saver.persister.durable() } else { ledger };
         let is_lossy = ledger.lossy || durable.lossy;
-        let handing_over = self.saver.handover.spaces_left(shared) as u64;
+        let answers = &self.saver.intake.answers;
+        let handing_over = self.saver.handover.spaces_left(shared, self.saver.salvage.salvaged()) as u64;
         let owes_only_votes = !ledger.layout.is_sealed()
             && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
         Status {
@@ -104,7 +106,7 @@ impl Report<'_> {
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
-            recovering: !ledger.owed.is_empty() || is_lossy || shared.doubts_its_log(),
+            recovering: !ledger.owed.is_empty() || is_lossy || shared.log.is_in_doubt(),
             awaited: self.saver.peers.standing.awaited.clone(),
             waits: waits.into_iter().map(for_room).collect(),
             only_holders: self.saver.payloads.only_holders(shared, peers).into_iter().collect(),
@@ -119,9 +121,9 @@ impl Report<'_> {
             transition: self.saver.transition_status().filter(|_| !ledger.is_removed()),
             proposals: ledger.agreement.proposals.values().cloned().collect(),
             removed: ledger.is_removed(),
-            offers_backup: shared.offered_loss().is_some(),
+            offers_backup: offered_loss(ledger, self.saver.salvage.has_any_log(&shared.log)).is_some(),
             spaces: places.len() as u64,
-            closed_spaces: places.iter().filter(|place| shared.is_closed(place.space)).count() as u64,
+            closed_spaces: places.iter().filter(|place| shared.ledger.is_closed(place.space)).count() as u64,
             closure: ledger.losses.closure().clone(),
             has_loss: ledger.losses.own.or(durable.losses.own).is_some(),
             handing_over,
@@ -134,12 +136,12 @@ impl Report<'_> {
             catching_up: feed.catching_up as u64,
             fetching: feed.widening as u64,
             log_bytes: shared.log.end(),
-            disk_bytes: shared.disk_bytes,
+            disk_bytes: self.saver.disk_bytes,
             unsaved: shared.log.unsaved_count(),
             missing_payloads: self.saver.payloads.missing_count(),
             lost_payloads: places.iter().map(|place| self.saver.payloads.lost_count(place.space)).sum(),
             damaged_trees: ledger.stranded.values().sum(),
-            lacks_bbr: shared.config.lacks_bbr,
+            lacks_bbr: self.saver.config.lacks_bbr,
             set_apart_bytes: self.saver.salvage.log_bytes(),
             peers: kept().map(peer).collect(),
             counters: Counters {
@@ -148,7 +150,11 @@ impl Report<'_> {
                 trees_served: feed.totals.trees_served,
                 fetches_deferred: feed.totals.deferred,
                 mended_blocks: self.saver.shared.log.store.mended_blocks(),
-                ..shared.counters
+                offered: answers.offered,
+                saved: answers.saved,
+                refused: answers.refused,
+                deferred: answers.deferred,
+                ..shared.ready.counters
             },
         }
     }
@@ -167,7 +173,7 @@ impl Report<'_> {
     }
 
     fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
-        let (shared, place) = (&self.saver.shared, self.saver.shared.peek_place(space));
+        let (shared, place) = (&self.saver.shared, self.saver.shared.ledger.place(space));
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
         let (lost_payloads, lost_mark) = (self.saver.payloads.lost_count(space), self.saver.payloads.lost_mark(space));
         if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
@@ -182,17 +188,17 @@ impl Report<'_> {
                 lack: Some(Lack::Content),
                 lost_payloads,
                 lost_mark,
-                closed: shared.is_closed(space),
+                closed: shared.ledger.is_closed(space),
             });
         }
         let types = self.saver.shared.log.store.types(space).filter(|(ty, _)| !ty.is_members());
-        (shared.log.has_saved(space) && place.is_holder(shared.me())).then(|| SpaceStatus {
+        (shared.log.has_saved(space) && place.is_holder(shared.ledger.me())).then(|| SpaceStatus {
             space,
             name: shared.log.name(space),
             devices,
             digest: self.saver.shared.log.store.space_digest(space),
             objects: types.map(|(_, summary)| summary.trees).sum(),
-            closed: shared.is_closed(space),
+            closed: shared.ledger.is_closed(space),
             serving: self.saver.peers.is_clear(shared, &place),
             lack: self.lack(&place),
             lost_payloads,
@@ -219,7 +225,7 @@ impl Report<'_> {
 impl Saver {
     /// Takes the size of the node's folder, which the driver measures.
     pub fn set_disk_bytes(&mut self, bytes: u64) {
-        self.shared.disk_bytes = bytes;
+        self.disk_bytes = bytes;
     }
 
     pub(crate) fn answer_operator(&mut self, feed: &Feed, id: DeviceId, request: &[u8]) -> Bytes {

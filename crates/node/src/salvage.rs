@@ -5,6 +5,8 @@
 //! not whole before it has made one with all that its peers had. Each further pass tries what did not fit, since a peer
 //! or a device may have brought its parents, and until the node is whole also what could not be read.
 
+use crate::ledger::Ledger;
+use crate::restore::returning;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
@@ -19,7 +21,7 @@ use instep_wire::{Now, Record};
 
 use crate::{
     layout::Lane,
-    log::{Plan, record_of},
+    log::{Log, Plan, record_of},
     peers::{LINKS_UP, Peers},
     share::{STARTING_TURN_CHANGES, TURN_CHANGES},
     shared::Shared,
@@ -48,6 +50,7 @@ pub(crate) enum Salvaged {
 }
 
 pub(crate) struct Salvage {
+    salvaged: Salvaged,
     logs: Vec<Arc<SetApart>>,
     /// What the next pass has to read.
     left: Leftovers,
@@ -115,11 +118,20 @@ impl Salvage {
         let spans = logs.iter().map(|log| Span { log: log.clone(), range: 0..log.end }).collect();
         for log in &logs {
             tracing::error!(log.dir, "a log was damaged beyond its parity and is set apart; recovering from the peers");
-            shared.counters.damaged_log_bytes += log.end;
+            shared.ready.counters.damaged_log_bytes += log.end;
         }
-        shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
+        let salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
         let left = Leftovers { spans, ..Leftovers::default() };
-        Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
+        Ok(Self { logs, salvaged, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
+    }
+
+    pub fn salvaged(&self) -> Salvaged {
+        self.salvaged
+    }
+
+    /// Whether the node has any records, in its log or in one that it has set apart.
+    pub fn has_any_log(&self, log: &Log) -> bool {
+        log.end() > 0 || self.salvaged != Salvaged::All
     }
 
     /// The logs that are set apart.
@@ -133,7 +145,7 @@ impl Salvage {
     }
 
     /// Takes a turn's share of the work. Call it between the peers' changes and the fsync.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers) {
         if self.logs.is_empty() {
             return shared.ledger.stranded.clear();
         }
@@ -145,31 +157,35 @@ impl Salvage {
             self.discard_spent_logs(shared, peers);
             self.pass = self.is_due(shared, peers).then(|| Pass {
                 began_at: shared.log.end(),
-                salvaged: shared.counters.salvaged,
+                salvaged: shared.ready.counters.salvaged,
                 reading: Reading::Idle(std::mem::take(&mut self.left).spans),
                 ready: VecDeque::new(),
             });
         }
         let Some(pass) = self.pass.take_if(|pass| pass.advance(shared, peers, &mut self.left)) else { return };
-        if shared.counters.salvaged > pass.salvaged {
-            shared.note_addition();
+        if shared.ready.counters.salvaged > pass.salvaged {
+            shared.ledger.note_addition(shared.now);
         }
         let Leftovers { bytes: left_bytes, unreadable_bytes, .. } = self.left;
         let since = self.retries.map_or(shared.now, |(since, _)| since);
         self.retries =
             Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
         self.logged_to = shared.log.end();
-        shared.note_stranded(&self.left.stranded);
-        if shared.salvaged == Salvaged::NotYet {
+        note_stranded(shared, &self.left.stranded);
+        if self.salvaged == Salvaged::NotYet {
             if unreadable_bytes > 0 && peers.may_have_lost_data() {
                 if shared.now < since + PATIENCE {
                     return;
                 }
                 tracing::error!(unreadable_bytes, "a peer may have lost data too; what only these two had may be gone");
             }
-            tracing::info!(changes = shared.counters.salvaged, left_bytes, "salvaged from the log that was set apart");
+            tracing::info!(
+                changes = shared.ready.counters.salvaged,
+                left_bytes,
+                "salvaged from the log that was set apart"
+            );
         }
-        shared.salvaged = if self.left.spans.is_empty() { Salvaged::All } else { Salvaged::AsOf(pass.began_at) };
+        self.salvaged = if self.left.spans.is_empty() { Salvaged::All } else { Salvaged::AsOf(pass.began_at) };
     }
 
     /// The first pass waits for the peers to say what can be copied: for all of them a moment, and for one without end.
@@ -197,28 +213,26 @@ impl Salvage {
     }
 }
 
-impl Shared {
-    /// Takes the outcome of a whole pass over the old logs. It decides whether they are kept, so it has to outlast a restart.
-    pub fn note_stranded(&mut self, found: &Stranded) {
-        let mut stranded = self.ledger.stranded.clone();
-        stranded.extend(found.iter().map(|(space, trees)| (*space, trees.len() as u64)));
-        stranded.retain(|_, trees| *trees > 0);
-        if stranded != self.ledger.stranded {
-            self.ledger.stranded = stranded;
-            self.ready.persist_ledger();
-        }
+/// Takes the outcome of a whole pass over the old logs. It decides whether they are kept, so it has to outlast a restart.
+pub(crate) fn note_stranded(shared: &mut Shared, found: &Stranded) {
+    let mut stranded = shared.ledger.stranded.clone();
+    stranded.extend(found.iter().map(|(space, trees)| (*space, trees.len() as u64)));
+    stranded.retain(|_, trees| *trees > 0);
+    if stranded != shared.ledger.stranded {
+        shared.ledger.stranded = stranded;
+        shared.ready.persist_ledger();
     }
+}
 
-    /// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
-    /// has been given up since must stay so. All else is left to the handover.
-    pub fn salvages(&self, space: SpaceId) -> bool {
-        self.peek_place(space).is_owner(self.me()) && !self.ledger.is_dropped(space, 1)
-    }
+/// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
+/// has been given up since must stay so. All else is left to the handover.
+pub(crate) fn salvages(ledger: &Ledger, space: SpaceId) -> bool {
+    ledger.place(space).is_owner(ledger.me()) && !ledger.is_dropped(space, 1)
 }
 
 impl Pass {
     /// Returns whether the pass is over.
-    fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, left: &mut Leftovers) -> bool {
+    fn advance(&mut self, shared: &mut Shared, peers: &Peers, left: &mut Leftovers) -> bool {
         if self.ready.is_empty()
             && let Reading::Job(ticket) = &self.reading
             && let Some((units, unread)) = ticket.take()
@@ -238,8 +252,9 @@ impl Pass {
             && let Some(unit) = self.ready.front()
         {
             // Only while the node reads does any acknowledgement count. Later the peers may be waiting for this pass.
-            let is_reading = |changes: &Changes| peers.is_reading(shared.me(), &shared.peek_place(changes.space));
-            if shared.has_too_much_unsaved() && unit.changes.as_ref().is_some_and(is_reading)
+            let is_reading =
+                |changes: &Changes| peers.is_reading(shared.ledger.me(), &shared.ledger.place(changes.space));
+            if shared.log.has_too_much_unsaved() && unit.changes.as_ref().is_some_and(is_reading)
                 || shared.log.store.is_backlogged()
             {
                 break;
@@ -258,7 +273,7 @@ impl Pass {
             }
             budget = budget.saturating_sub(unit.changes.as_ref().map_or(1, |changes| changes.records.len()));
             self.ready.pop_front();
-            shared.busy = true;
+            shared.ready.busy = true;
         }
         self.ready.is_empty() && matches!(self.reading, Reading::Idle(_))
     }
@@ -266,9 +281,9 @@ impl Pass {
 
 impl Changes {
     /// Logs those that the node lacks, if they fit. Returns whether any has to be tried again.
-    fn take(&self, shared: &mut Shared, peers: &mut Peers, span: &Span, stranded: &mut Stranded) -> Result<bool> {
-        let (place, me) = (shared.place(self.space), shared.me());
-        if !shared.salvages(self.space) {
+    fn take(&self, shared: &mut Shared, peers: &Peers, span: &Span, stranded: &mut Stranded) -> Result<bool> {
+        let (place, me) = (shared.ledger.place(self.space), shared.ledger.me());
+        if !salvages(&shared.ledger, self.space) {
             // The node may yet come to own the space, or the handover need them.
             let may_own = place.is_holder(me) && !shared.ledger.is_dropped(self.space, 1);
             let is_stranded = shared.ledger.stranded.contains_key(&self.space);
@@ -276,15 +291,15 @@ impl Changes {
         }
         for Record { change, .. } in self.records.iter().filter(|record| record.ty.is_members()) {
             // Only once the co-owners have been read does it show whether the cluster has lost the space.
-            if shared.is_new_creation(self.space, change)? {
+            if returning::is_new_creation(shared, self.space, change)? {
                 if !peers.is_whole(me, &place) {
                     return Ok(true);
                 } else if shared.ledger.losses.has_ever_closed() {
-                    shared.close_returning_space(self.space)?;
+                    returning::close_returning_space(shared, self.space)?;
                 }
             }
         }
-        if log_all(shared, peers, self.space, &self.records, self.cut != Ties::default())? {
+        if log_all(shared, self.space, &self.records, self.cut != Ties::default())? {
             stranded.entry(self.space).or_default();
             return Ok(false);
         }
@@ -304,7 +319,7 @@ impl Changes {
         // No owner has all of this saved batch. Its pieces are better than nothing, and the peers may have the others.
         let (trees, mut is_stranded) = (stranded.entry(self.space).or_default(), false);
         for record in &self.records {
-            if !log_all(shared, peers, self.space, std::slice::from_ref(record), false)? {
+            if !log_all(shared, self.space, std::slice::from_ref(record), false)? {
                 trees.insert(record.change.tree());
                 is_stranded = true;
             }
@@ -315,15 +330,13 @@ impl Changes {
 
 /// Logs those of `records` that are new as one batch, unless a parent is missing or they `are_cut` from a longer one.
 /// Returns whether the node now has them all.
-fn log_all(shared: &mut Shared, peers: &mut Peers, space: SpaceId, records: &[Record], are_cut: bool) -> Result<bool> {
+fn log_all(shared: &mut Shared, space: SpaceId, records: &[Record], are_cut: bool) -> Result<bool> {
     let Plan::Fits(new) = shared.log.plan(space, records, &[])? else { return Ok(false) };
     if are_cut {
         return Ok(new.is_empty());
     }
-    shared.log.append_batch(space, &new, None, |record, start| {
-        peers.absorbed.payloads.extend(record.large_payload(space).map(|key| (key, start)));
-    })?;
-    shared.counters.salvaged += new.len() as u64;
+    shared.log.take_in_batch(space, &new, None)?;
+    shared.ready.counters.salvaged += new.len() as u64;
     Ok(true)
 }
 

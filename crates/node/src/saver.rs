@@ -1,5 +1,6 @@
 //! The saving side's inputs and outputs, and the routing of each message to the part that handles it.
 
+use crate::clearance::{Clearance, Rebuff};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -15,22 +16,22 @@ use instep_wire::{Capabilities, ConnId, Now, PayloadMessage, Record, ToNode};
 use crate::{
     Config, DialId, Error, Incoming, Output,
     audit::{self, Audit},
-    clearance::{Clearance, Rebuff},
+    clearance::Replies,
     copying::{self, Giving, Taking},
     disk_watch::{DiskWatch, Health},
     incoming::Frame,
-    intake::{self, Intake},
+    intake::Intake,
     layout::Lane,
     message::{Follow, Inventory, Message},
     payloads::Payloads,
     peers::{Dial, LaneOf, Peers, STALL_REQUEST},
     persister::Persister,
-    restore::{Closure, Former, Handover},
+    restore::{Birthmark, Closure, Former, Handover},
     salvage::Salvage,
     serving::Serving,
     sessions::Barriers,
     shared::Shared,
-    start,
+    start::{self, Opened},
     turn::Timers,
     upkeep::Scrub,
 };
@@ -41,6 +42,12 @@ const LONG_HOLD: Duration = Duration::from_millis(750);
 /// All of a node but its [`Feed`]: it saves changes, and keeps the store. It is `Send`.
 pub struct Saver {
     pub(crate) shared: Shared,
+    pub(crate) config: Config,
+    pub(crate) birthmark: Birthmark,
+    /// The size of the node's folder, as the driver has last measured it.
+    pub(crate) disk_bytes: u64,
+    /// Messages for devices, other than the answers to their offers.
+    pub(crate) replies: Replies,
     pub(crate) persister: Persister,
     pub(crate) peers: Peers,
     pub(crate) intake: Intake,
@@ -75,25 +82,24 @@ impl Saver {
     /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
-        let (mut shared, persister) = start::open(&disk, config, seed, now)?;
-        let files =
-            Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(shared.config.reserve_bytes);
+        let Opened { mut shared, persister, birthmark } = start::open(&disk, &config, seed, now)?;
+        let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(config.reserve_bytes);
         // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
         files.sync_folders();
-        let feed = Feed::new(shared.config.feed.clone(), shared.ledger.layout.map.clone());
+        let feed = Feed::new(config.feed.clone(), shared.ledger.layout.map.clone());
         let saver = Self {
-            peers: Peers::new(&shared),
+            peers: Peers::new(&config, &shared),
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
-            payloads: Payloads::new(files.clone(), &shared),
+            payloads: Payloads::new(files.clone(), &config, &shared),
             salvage: Salvage::new(&mut shared)?,
             handover: Handover::default(),
             former: Former::default(),
             enforced: Closure::default(),
-            giving: Giving::new(files.clone()),
+            giving: Giving::new(files.clone(), config.copy_bytes_per_s),
             taking: Taking::new(disk.clone(), files),
-            scrub: Scrub::new(&shared),
+            scrub: Scrub::new(&config, &shared),
             audit: Audit::default(),
             timers: Timers::new(&shared),
             disk_watch: DiskWatch::new(disk, now),
@@ -103,8 +109,12 @@ impl Saver {
             stirred: true,
             is_draining: false,
             stopped: false,
+            disk_bytes: 0,
+            replies: Replies::default(),
             shared,
             persister,
+            birthmark,
+            config,
         };
         Ok((saver, feed))
     }
@@ -154,7 +164,7 @@ impl Saver {
 
     /// Whether one more device may connect, if need be in the place of the longest-standing stranger.
     fn make_room(&mut self) -> bool {
-        while self.devices.len() >= self.shared.config.max_devices {
+        while self.devices.len() >= self.config.max_devices {
             let Some(conn) = self.strangers.pop_first() else { return false };
             self.shared.ready.close(conn);
             self.forget_device(conn);
@@ -185,8 +195,8 @@ impl Saver {
             match incoming.0 {
                 Frame::Heartbeat => true,
                 Frame::Peer(Message::Twin { boot, is_at_address }, _) => {
-                    if boot == self.shared.boot() {
-                        self.shared.fatal = Some(if is_at_address { Error::Superseded } else { Error::Twin });
+                    if boot == self.shared.ledger.boot() {
+                        self.shared.ready.fatal = Some(if is_at_address { Error::Superseded } else { Error::Twin });
                     }
                     true
                 }
@@ -215,21 +225,21 @@ impl Saver {
         self.stirred |= !matches!(frame, Frame::Heartbeat);
         match frame {
             Frame::Heartbeat => {}
-            Frame::Offer(offer) if self.shared.is_closed_to(id, offer.space) => {
-                intake::rebuff_all(&mut self.shared, conn, offer.space, &offer.signed, Rebuff::Unavailable);
+            Frame::Offer(offer) if self.shared.ledger.is_closed_to(id, offer.space) => {
+                self.intake.answers.rebuff_all(conn, offer.space, &offer.signed, Rebuff::Unavailable);
             }
-            Frame::Part(part) if self.shared.is_closed_to(id, part.space) => {
-                self.shared.replies.rebuff(conn, part.space, [part.batch.last], Rebuff::Unavailable);
+            Frame::Part(part) if self.shared.ledger.is_closed_to(id, part.space) => {
+                self.intake.answers.replies.rebuff(conn, part.space, [part.batch.last], Rebuff::Unavailable);
             }
             Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
             Frame::Part(part) => self.intake.offer_part(&mut self.shared, &mut self.peers, conn, id, part),
             Frame::Device(ToNode::Recall { space, request, changes }) => {
-                if !self.shared.is_closed_to(id, space)
+                if !self.shared.ledger.is_closed_to(id, space)
                     && let Some(cleared) = Clearance::of(&self.peers, &self.shared, space)
                 {
-                    intake::recall(&mut self.shared, cleared, conn, &changes);
+                    self.intake.recall(&self.shared.log, cleared, conn, &changes);
                 }
-                self.shared.replies.recalled(conn, space, request);
+                self.intake.answers.replies.recalled(conn, space, request);
             }
             Frame::Device(ToNode::Admin(request)) => {
                 self.serving.requests.push((conn, id, request));
@@ -305,7 +315,8 @@ impl Saver {
             }
             Message::Agreement(agreement) => self.hear(agreement),
             Message::Losses(losses) => {
-                peers.hear_losses(shared, lane.0, &losses);
+                let has_log = self.salvage.has_any_log(&shared.log);
+                peers.hear_losses(shared, lane.0, &losses, has_log);
                 self.enforce_closure();
             }
             Message::Barred(boots) => peers.hear_of_barred(shared, &boots),
@@ -331,9 +342,9 @@ impl Saver {
             Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
             Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
             Message::History { request: STALL_REQUEST, more, .. } => {
-                follower.history(shared, records.pop(), more, &mut peers.absorbed);
+                follower.history(shared, records.pop(), more);
             }
-            Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, peers, conn, records.pop()),
+            Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, conn, records.pop()),
             Message::Audit(note) => self.audit.hear(shared, conn, lane.0, note),
             Message::Relay(note) => self.tell(Notice::FromNode(lane.0, note)),
             message => return follower.arrived(message, records),
@@ -349,11 +360,11 @@ impl Saver {
                 peers.witness(shared, lane, synced);
             }
             Message::Ping { number, synced, absorbed } => {
-                peers.pinged(shared, lane, number, absorbed);
+                peers.pinged(shared, lane, number, absorbed, self.salvage.salvaged());
                 peers.witness(shared, lane, synced);
             }
             Message::Held(_) if !peers.shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
-            Message::Held(key) if !peers.works_with(lane.0, &shared.place(key.space)) => {}
+            Message::Held(key) if !peers.works_with(lane.0, &shared.ledger.place(key.space)) => {}
             Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
             Message::Fits { batch, has_room } => {
                 self.intake.hear_of_room(shared, peers, &mut self.payloads, conn, batch, has_room)
@@ -429,11 +440,11 @@ impl Saver {
     /// When to call [`Saver::tick`] at the latest. It may be now.
     pub fn next_wake(&self) -> Now {
         let now = self.shared.now;
-        if self.stirred || self.shared.ready.has_work() || self.shared.fatal.is_some() {
+        if self.stirred || self.shared.ready.has_work() || self.shared.ready.fatal.is_some() {
             return now;
         } else if self.shared.ready.is_held() {
             return self.timers.next_look().max(now);
-        } else if self.shared.busy {
+        } else if self.shared.ready.busy {
             return now;
         }
         let others = [
@@ -459,7 +470,7 @@ impl Saver {
 
     /// Whether it has given [`Output::Fatal`], or is about to. The feed must stop too.
     pub fn has_stopped(&self) -> bool {
-        self.stopped || self.shared.fatal.is_some()
+        self.stopped || self.shared.ready.fatal.is_some()
     }
 
     /// Whether a round is waiting for its time. An offer that comes before [`Saver::next_wake`] would only join it, so it
@@ -495,7 +506,7 @@ impl Saver {
         if std::mem::take(&mut self.stirred) && !self.shared.ready.is_held() && !self.has_stopped() {
             self.turn();
         }
-        if let Some(error) = self.shared.fatal.take() {
+        if let Some(error) = self.shared.ready.fatal.take() {
             self.stopped = true;
             return Some(Output::Fatal(error));
         }

@@ -9,7 +9,7 @@ use instep_model::{SpaceId, TreeId, TypeName};
 use instep_store::{DurableLog, Entry, Offset, Store, Tip};
 use instep_wire::Now;
 
-use crate::{damage::is_damage, log::record_of};
+use crate::{log::damage::is_damage, log::record_of};
 
 /// A place is damaged once it has failed in every round for this long, and in this many rounds.
 const DOUBT: Duration = Duration::from_secs(1);

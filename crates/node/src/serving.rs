@@ -76,7 +76,7 @@ impl Saver {
                 feed.hear(Notice::Send(conn, ToDevice::Admin(reply).into()), now);
             } else {
                 // It goes with the next turn, which does not come if the ledger cannot be written.
-                self.shared.replies.admin(conn, reply);
+                self.replies.admin(conn, reply);
                 self.stirred = true;
             }
         }
@@ -117,12 +117,12 @@ impl Saver {
 
     /// Turns away the devices and offers of the spaces that the node has ceased to own.
     pub(crate) fn layout_changed(&mut self) {
-        let has_left = |shared: &Shared, space| !shared.peek_place(space).is_owner(shared.me());
-        self.intake.withdraw(&mut self.shared, has_left);
-        self.barriers.forget(|space| has_left(&self.shared, *space));
-        let left = self.serving.recorder.spaces().filter(|space| has_left(&self.shared, *space)).map(|space| {
-            let place = self.shared.peek_place(space);
-            (space, place.owners().to_vec(), !place.is_holder(self.shared.me()))
+        let has_left = |space| !self.shared.ledger.place(space).is_owner(self.shared.ledger.me());
+        self.intake.withdraw(has_left);
+        self.barriers.forget(|space| has_left(*space));
+        let left = self.serving.recorder.spaces().filter(|space| has_left(*space)).map(|space| {
+            let place = self.shared.ledger.place(space);
+            (space, place.owners().to_vec(), !place.is_holder(self.shared.ledger.me()))
         });
         self.tell(Notice::Left(left.collect()));
         self.tell(Notice::Visit);

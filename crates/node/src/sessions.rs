@@ -60,7 +60,7 @@ impl Barriers {
             if all { self.spaces.keys().copied().collect() } else { self.awaited.iter().copied().collect() };
         let mut news = false;
         for space in spaces {
-            let (Some(barrier), place) = (self.spaces.get_mut(&space), shared.place(space)) else { continue };
+            let (Some(barrier), place) = (self.spaces.get_mut(&space), shared.ledger.place(space)) else { continue };
             let round = peers.passed_round(shared, &place);
             if round > barrier.saving.back().map_or(barrier.passed, |(round, _)| *round) {
                 barrier.saving.truncate(SAVING - 1);
@@ -135,7 +135,7 @@ impl Source for Served<'_> {
     }
 
     fn me(&self) -> instep_model::NodeIndex {
-        self.shared.me()
+        self.shared.ledger.me()
     }
 
     fn recorder(&mut self) -> &mut Recorder {
@@ -143,11 +143,11 @@ impl Source for Served<'_> {
     }
 
     fn is_closed_to(&mut self, space: SpaceId, device: &DeviceId) -> bool {
-        self.shared.is_closed_to(*device, space)
+        self.shared.ledger.is_closed_to(*device, space)
     }
 
     fn barrier(&mut self, space: SpaceId) -> u64 {
-        let (place, me) = (self.shared.place(space), self.shared.me());
+        let (place, me) = (self.shared.ledger.place(space), self.shared.ledger.me());
         let round = self.peers.begin_round(me, &place);
         *self.stirred = true;
         if place.is_owner(me) {
@@ -161,8 +161,8 @@ impl Source for Served<'_> {
     }
 
     fn standing(&mut self, space: SpaceId, round: Option<u64>) -> Standing {
-        let (place, now) = (self.shared.place(space), self.shared.now);
-        if !place.is_owner(self.shared.me()) {
+        let (place, now) = (self.shared.ledger.place(space), self.shared.now);
+        if !place.is_owner(self.shared.ledger.me()) {
             return Standing::Ended(End::Redirect(place.owners().to_vec()));
         }
         let unavailable = Standing::Ended(End::Unavailable);
@@ -203,7 +203,7 @@ impl Source for Served<'_> {
     }
 
     fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        self.shared.resolve(&cursor.position(self.shared.me())?)
+        self.shared.ledger.resolve(&cursor.position(self.shared.ledger.me())?, self.shared.log.end())
     }
 
     fn boots(&self) -> Vec<(BootId, Offset)> {

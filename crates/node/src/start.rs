@@ -7,26 +7,32 @@ use instep_store::{Damage, Entry, Record, Store};
 use instep_wire::Now;
 
 use crate::{
-    Config, Counters, Error, damage,
+    Config, Error,
     imprint::Imprint,
-    layout::{Layout, Placements},
+    layout::Layout,
     ledger::{Ledger, LedgerFile},
+    log::damage,
     log::{Log, replay::is_index_of_this_log},
     persister::Persister,
     restore::{Birthmark, LossId},
-    salvage::Salvaged,
     shared::Shared,
 };
 
+pub(crate) struct Opened {
+    pub shared: Shared,
+    pub persister: Persister,
+    pub birthmark: Birthmark,
+}
+
 /// Opens the store and the ledger, and begins a new boot. If the log turns out to be damaged, it begins without that.
-pub(crate) fn open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Shared, Persister), Error> {
-    match try_open(disk, config.clone(), seed, now) {
+pub(crate) fn open(disk: &Arc<dyn Disk>, config: &Config, seed: u64, now: Now) -> Result<Opened, Error> {
+    match try_open(disk, config, seed, now) {
         Err(Error::Damaged) => try_open(disk, config, seed, now),
         other => other,
     }
 }
 
-fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Shared, Persister), Error> {
+fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64, now: Now) -> Result<Opened, Error> {
     config.map.check_known().map_err(|error| Error::Map(error.into()))?;
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
@@ -107,34 +113,17 @@ fn try_open(disk: &Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result
         ledger.losses.note_upgrade();
     }
 
-    let mut shared = Shared {
-        now,
-        log: Log::new(store, config.map.admin, config.shipment_bytes),
-        config,
-        ledger,
-        birthmark,
-        places: Placements::default(),
-        scouts: Default::default(),
-        counters: Counters::default(),
-        disk_bytes: 0,
-        ready: Default::default(),
-        replies: Default::default(),
-        busy: true,
-        second_look: Default::default(),
-        set_apart_by: None,
-        salvaged: Salvaged::All,
-        doubts_payloads: false,
-        allowance: 0,
-        fatal: None,
-    };
+    let log = Log::new(store, config.map.admin, config.shipment_bytes, config.unsaved_bytes);
+    let mut shared = Shared { now, log, ledger, ready: Default::default() };
+    shared.ready.busy = true;
     let damaged = shared.log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
     ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
-    shared.birthmark.renew(shared.boot());
+    birthmark.renew(shared.ledger.boot());
     catch_up_index(&mut shared, &mut ledger_file, damaged || is_index_foreign)?;
     Imprint::of(&shared.ledger, &ledger_file).write(&shared.ledger, &mut shared.log.store);
     let persister = Persister::new(ledger_file, &shared.ledger);
-    Ok((shared, persister))
+    Ok(Opened { shared, persister, birthmark })
 }
 
 /// A node stops if it cannot write its ledger, so that must work on a full disk too.
@@ -155,10 +144,9 @@ fn find_leftovers(store: &Store, ledger: &mut Ledger) {
     if !ledger.layout.may_have_former_owners() {
         return;
     }
-    let mut places = Placements::default();
     for Record { entry, end, .. } in store.read_log(0).map_while(Result::ok) {
         if let Entry::Change(logged, _) = entry
-            && ledger.is_left_behind(&mut places, logged.space, end)
+            && ledger.is_left_behind(logged.space, end)
         {
             ledger.keep_leftovers(logged.space, store.log_end());
         }
@@ -179,7 +167,7 @@ pub(crate) fn catch_up_index(shared: &mut Shared, ledger_file: &mut LedgerFile, 
 }
 
 fn replay(shared: &mut Shared, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
-    let Shared { log, ledger, places, .. } = shared;
+    let Shared { log, ledger, .. } = shared;
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
         log.blocking_steps += 1;
@@ -194,8 +182,8 @@ fn replay(shared: &mut Shared, ledger_file: &mut LedgerFile, anew: bool) -> Resu
     }
     let (mut replay, mut left, mut noted) = (log.begin_replay(ledger.saved)?, BTreeSet::new(), 0);
     while log.read_part(&mut replay, |space, end| {
-        left.extend(ledger.is_left_behind(places, space, end).then_some(space));
-        ledger.is_live(places, space, end)
+        left.extend(ledger.is_left_behind(space, end).then_some(space));
+        ledger.is_live(space, end)
     })? {
         // Once the index is past the spaces that have moved away, nothing else shows the handover that they are here.
         if left.len() > noted {

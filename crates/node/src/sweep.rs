@@ -1,5 +1,6 @@
 //! Reading the log in order, in jobs: its end to give it parity, and all of it, once in each cycle, to find damage early.
 
+use crate::Config;
 use std::time::Duration;
 
 use instep_disk::Ticket;
@@ -21,6 +22,9 @@ const LEAST_BYTES: u64 = 4 << 20;
 const NOTED_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Sweeps {
+    parity_after: Option<Duration>,
+    /// How long the scrub may take to read all of the log, unless it is turned off.
+    scrub_cycle: Option<Duration>,
     /// The job that is out, and whether it is the scrub's.
     job: Option<(Ticket<Result<Swept>>, bool)>,
     /// How far the log has parity, where the job that adds to it starts, and when.
@@ -37,12 +41,14 @@ pub(crate) struct Sweeps {
 }
 
 impl Sweeps {
-    pub fn new(shared: &Shared) -> Self {
+    pub fn new(config: &Config, shared: &Shared) -> Self {
         let (store, first) = (&shared.log.store, shared.now + STEP);
         let stored = store.meta(SCRUBBED).ok().flatten().and_then(|bytes| bytes.try_into().ok());
         let scrub_from = stored.map(u64::from_le_bytes).filter(|from| *from < store.log_synced()).unwrap_or(0);
         let (covered, cover_from) = store.parity_at_opening();
         Self {
+            parity_after: config.parity_after,
+            scrub_cycle: (config.scrub_trees_per_s > 0).then_some(config.scrub_cycle),
             job: None,
             covered,
             cover_from,
@@ -97,25 +103,24 @@ impl Sweeps {
     }
 
     fn begin(&mut self, shared: &mut Shared, may_scrub: bool) {
-        let (config, synced, now) = (&shared.config, shared.log.synced(), shared.now);
-        let cover_after = config.parity_after.filter(|_| self.covered < synced && now >= self.cover_at);
-        let is_scrub_due =
-            may_scrub && !shared.doubts_its_log() && config.scrub_trees_per_s > 0 && now >= self.scrub_at;
+        let (synced, now) = (shared.log.synced(), shared.now);
+        let cover_after = self.parity_after.filter(|_| self.covered < synced && now >= self.cover_at);
+        let scrub_cycle = self.scrub_cycle.filter(|_| may_scrub && !shared.log.is_in_doubt() && now >= self.scrub_at);
         // Whichever has waited longer goes first.
-        let (range, is_scrub) = match cover_after {
-            Some(after) if !is_scrub_due || self.cover_at <= self.scrub_at => {
+        let (range, is_scrub) = match (cover_after, scrub_cycle) {
+            (Some(after), _) if scrub_cycle.is_none() || self.cover_at <= self.scrub_at => {
                 // A copy brings a log far faster than jobs with pauses between them could cover it.
                 self.cover_at = if synced - self.covered > MOST_BYTES { now } else { now + after };
                 (self.cover_from..self.covered + MOST_BYTES, false)
             }
-            _ if is_scrub_due => {
-                let share = synced as f64 * STEP.div_duration_f64(config.scrub_cycle);
+            (_, Some(cycle)) => {
+                let share = synced as f64 * STEP.div_duration_f64(cycle);
                 self.scrub_at = now + STEP;
                 (self.scrub_from..self.reported + (share as u64).clamp(LEAST_BYTES, MOST_BYTES), true)
             }
             _ => return,
         };
-        let Some((job, ticket)) = shared.log.store.sweep_job(range, config.parity_after.is_some()) else { return };
+        let Some((job, ticket)) = shared.log.store.sweep_job(range, self.parity_after.is_some()) else { return };
         self.job = Some((ticket, is_scrub));
         shared.ready.start(job);
     }
@@ -124,7 +129,7 @@ impl Sweeps {
         let Swept { next, resume, damaged, mut payloads, is_at_end, .. } = swept;
         payloads.retain(|offset| *offset >= self.reported);
         if let Some(first) = damaged.first() {
-            shared.suspect(first.start..next, Urgency::CanWait);
+            shared.log.suspect(first.start..next, Urgency::CanWait);
             (self.scrub_from, self.reported) = (first.start, self.reported.max(first.start));
             payloads.retain(|offset| *offset < first.start);
             return payloads;

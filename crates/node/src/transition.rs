@@ -3,6 +3,7 @@
 //! Only the choice needs a majority. Each later step is safe whenever any one node takes it, and spreads from there,
 //! since two nodes exchange logs only at the same stage. The waits here are for availability, not for safety.
 
+use crate::layout::Placements;
 use std::{collections::BTreeSet, time::Duration};
 
 use instep_disk::Job;
@@ -94,7 +95,7 @@ impl Saver {
             && self.peers.standing.awaited.iter().all(|peer| voters.node(*peer).is_none());
         let mut news = may_vote && ledger.agreement.vote(me, voters);
         // The vote may have ended a step, so that the next is due.
-        self.shared.busy |= news;
+        self.shared.ready.busy |= news;
         if !self.shared.ledger.settled && self.has_finished_step() {
             news |= self.note_if_new();
             let ledger = &mut self.shared.ledger;
@@ -225,7 +226,7 @@ impl Saver {
                 let may_seal = may_go_on && [&map, next].iter().all(|it| it.nodes.iter().filter(is_unfit).count() <= 1);
                 may_seal.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
             }
-            Phase::Sealed { .. } if map.node(self.shared.me()).is_none() => None,
+            Phase::Sealed { .. } if map.node(self.shared.ledger.me()).is_none() => None,
             Phase::Sealed { .. } => may_go_on.then(|| Layout::steady(map, waiting.is_empty())),
         }
     }
@@ -233,7 +234,7 @@ impl Saver {
     /// Moves to a later layout, durably. No link outlives this, so nothing more is vouched for under the earlier one.
     fn adopt(&mut self, layout: Layout) {
         self.close_links();
-        let (me, log_end) = (self.shared.me(), self.shared.log.end());
+        let (me, log_end) = (self.shared.ledger.me(), self.shared.log.end());
         let shared = &mut self.shared;
         let ledger = &mut shared.ledger;
         let departs = layout.index_of(&ledger.id).is_none() && !ledger.is_removed();
@@ -244,6 +245,7 @@ impl Saver {
             ledger.lineage = ledger.losses.ancestry(me).cloned();
         }
         let before = std::mem::replace(&mut ledger.layout, layout);
+        ledger.places = Placements::default();
         let layout = &ledger.layout;
         tracing::info!(map = layout.map.version, lane = ?layout.extra_lane(), "entering a new stage of the map");
 
@@ -313,7 +315,7 @@ impl Saver {
         if !in_step || !dropped.is_empty() {
             ledger.boots.renew(log_end);
         }
-        shared.places = Default::default();
+
         shared.ready.persist_ledger();
 
         // What is known of a space that has come as a copy does not outlast the stage.
@@ -328,24 +330,24 @@ impl Saver {
         }
         // With new co-owners it may have to read again, and meanwhile indexes what may not be saved.
         let is_unclear = |space: &SpaceId| {
-            self.shared.peek_place(*space).is_owner(me) && Clearance::of(&self.peers, &self.shared, *space).is_none()
+            self.shared.ledger.place(*space).is_owner(me) && Clearance::of(&self.peers, &self.shared, *space).is_none()
         };
         let unclear: Vec<_> = self.shared.log.spaces().into_iter().filter(is_unclear).collect();
         self.end_sessions(dropped.iter().copied().chain(unclear));
         dropped.into_iter().for_each(|space| self.drop_space(space));
-        self.shared.busy = true;
+        self.shared.ready.busy = true;
     }
 
     /// Frees a space's index entries and large payloads. Its records stay in the log, dead.
     pub(crate) fn drop_space(&mut self, space: SpaceId) {
-        if self.shared.fatal.is_some() {
+        if self.shared.ready.fatal.is_some() {
             return;
         }
         self.shared.log.discard(space);
         let store = &mut self.shared.log.store;
         if let Err(error) = store.remove_space(space).and_then(|()| store.commit()) {
             // The next start tries again, before it takes in anything of the space.
-            self.shared.fatal = Some(error.into());
+            self.shared.ready.fatal = Some(error.into());
         } else if !self.shared.ledger.leftovers.contains_key(&space)
             && !self.shared.ledger.stranded.contains_key(&space)
         {

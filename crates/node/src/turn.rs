@@ -11,13 +11,14 @@ use instep_payload::Output as Fetch;
 use instep_wire::{ConnId, Now, PayloadKey};
 
 use crate::{
-    Error, Saver, audit, damage,
+    Error, Saver, audit,
     disk_watch::{Health, PAYLOAD_PATIENCE},
     imprint::Imprint,
     layout::Lane,
     log::Revealed,
+    log::damage,
     message::Message,
-    peers::HEARTBEAT,
+    peers::{HEARTBEAT, LINKS_UP},
     share,
     shared::Shared,
     start,
@@ -98,8 +99,9 @@ fn is_due(at: &mut Now, now: Now, period: Duration) -> bool {
 impl Saver {
     pub(crate) fn turn(&mut self) {
         let now = self.shared.now;
-        self.shared.allowance = share::allowance(now.saturating_sub(self.timers.turned_at));
-        (self.shared.busy, self.timers.turned_at) = (false, now);
+        let allowance = share::allowance(now.saturating_sub(self.timers.turned_at));
+        self.shared.ready.busy = false;
+        self.timers.turned_at = now;
         let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
         self.collect_jobs();
         self.peers.keep_time(&mut self.shared);
@@ -112,19 +114,19 @@ impl Saver {
             }
         }
 
-        self.peers.take_in(&mut self.shared, self.intake.admitted);
-        self.salvage.advance(&mut self.shared, &mut self.peers);
+        self.peers.take_in(&mut self.shared, allowance, self.intake.admitted);
+        self.salvage.advance(&mut self.shared, &self.peers);
         self.audit.advance(&mut self.shared, &mut self.peers);
         self.stop_serving_remnants();
-        self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads);
+        self.intake.admit(&mut self.shared, &self.peers, &mut self.payloads, allowance);
         self.enforce_closure();
         if let Some(error) = self.shared.log.take_tear() {
-            self.shared.fatal = Some(error.into());
+            self.shared.ready.fatal = Some(error.into());
             return;
         }
         self.sync_log();
         self.peers.send_out(&mut self.shared, self.barriers.are_awaited());
-        self.reveal();
+        self.reveal(allowance);
         self.intake.conclude(&mut self.shared, &self.peers);
 
         self.move_copies(beat);
@@ -137,13 +139,13 @@ impl Saver {
             }
         }
         self.look_after_store();
-        self.peers.review(&mut self.shared, &self.payloads, beat);
+        self.peers.review(&mut self.shared, &self.payloads, self.salvage.salvaged(), beat);
         self.advance_transition();
         self.pass_on_hearsay();
         self.watch_losses();
 
         let passed = self.barriers.advance(&mut self.shared, &self.peers, beat);
-        for (conn, message) in self.shared.replies.take() {
+        for (conn, message) in self.intake.answers.replies.take().into_iter().chain(self.replies.take()) {
             self.tell(Notice::Send(conn, message.into()));
         }
         if passed || beat {
@@ -153,7 +155,7 @@ impl Saver {
     }
 
     fn start_jobs(&mut self) {
-        while let Some(job) = self.shared.log.store.next_job().or_else(|| self.shared.scouts.next_job()) {
+        while let Some(job) = self.shared.log.next_job() {
             self.shared.ready.start(job);
         }
     }
@@ -165,7 +167,7 @@ impl Saver {
         let (log, now) = (&mut self.shared.log, self.shared.now);
         match log.store.take_job_error() {
             Some(instep_store::Error::Io(error)) if error.kind() == GONE => {
-                self.shared.fatal = Some(Error::Gone(error))
+                self.shared.ready.fatal = Some(Error::Gone(error))
             }
             Some(error) => {
                 self.timers.disk_error = error.to_string();
@@ -190,9 +192,9 @@ impl Saver {
     }
 
     fn collect_writes(&mut self) {
-        let Shared { log, ready, fatal, .. } = &mut self.shared;
+        let Shared { log, ready, .. } = &mut self.shared;
         if let Err(error) = self.persister.collect(&mut log.store, ready) {
-            *fatal = Some(error);
+            ready.fatal = Some(error);
         }
     }
 
@@ -223,39 +225,39 @@ impl Saver {
                 self.fall_silent();
             }
             Ok(_) => self.shared.ready.start_all(self.disk_watch.probe(now)),
-            Err(error) => self.shared.fatal = Some(Error::Gone(error)),
+            Err(error) => self.shared.ready.fatal = Some(Error::Gone(error)),
         }
     }
 
     /// The group commit: one fsync at a time, for all that any space has logged since the last began.
     fn sync_log(&mut self) {
-        let move_mark = self.shared.birthmark.mover(self.shared.boot(), self.shared.log.members_edited_to);
+        let move_mark = self.birthmark.mover(self.shared.ledger.boot(), self.shared.log.members_edited_to);
         if self.timers.log_trouble.is_none_or(|(retry_at, _)| self.shared.now >= retry_at)
             && let Some(job) = self.shared.log.store.log_sync_job_then(move_mark)
         {
-            self.shared.counters.log_syncs += 1;
+            self.shared.ready.counters.log_syncs += 1;
             self.shared.ready.start(self.disk_watch.time_log(job, self.shared.now));
         }
     }
 
     /// Makes the changes that have become saved visible.
-    fn reveal(&mut self) {
-        let Shared { log, ledger, places, now, allowance, .. } = &mut self.shared;
+    fn reveal(&mut self, allowance: usize) {
+        let Shared { log, ledger, now, .. } = &mut self.shared;
         if self.timers.index_trouble.is_some_and(|retry_at| *now < retry_at) {
             return;
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
-        let frontier = |space| self.peers.frontier(ledger.index, synced, &places.of(&ledger.layout, space));
+        let frontier = |space| self.peers.frontier(ledger.index, synced, &ledger.place(space));
         self.serving.recorder.is_far_behind = self.peers.is_far_behind();
         let announced = |space, changes: vec_deque::Iter<'_, _>| {
             shown.insert(space);
             self.giving.note(changes);
         };
-        let revealed = log.reveal(frontier, (end, 2 * *allowance), announced, &mut self.serving.recorder);
+        let revealed = log.reveal(frontier, (end, 2 * allowance), announced, &mut self.serving.recorder);
         match revealed {
             Ok(Revealed { count, more }) => {
-                self.shared.counters.visible += count as u64;
-                self.shared.busy |= more;
+                self.shared.ready.counters.visible += count as u64;
+                self.shared.ready.busy |= more;
                 self.timers.index_trouble = None;
                 self.audit.note_changed(shown);
             }
@@ -273,7 +275,7 @@ impl Saver {
     /// Ends the sessions of the spaces whose index is about to get a part of a saved batch. New ones begin with a barrier,
     /// and no `Pong` counts before it has brought the rest.
     fn stop_serving_remnants(&mut self) {
-        let mut spaces = BTreeSet::from_iter(std::mem::take(&mut self.peers.absorbed.remnants));
+        let mut spaces = BTreeSet::from_iter(std::mem::take(&mut self.shared.log.arrivals.remnants));
         spaces.retain(|space| self.source().renew_barrier(*space));
         if !spaces.is_empty() {
             self.end_sessions(spaces);
@@ -303,18 +305,19 @@ impl Saver {
 
     fn move_payloads(&mut self) {
         let Self { shared, peers, payloads, intake, .. } = self;
-        for (key, start) in std::mem::take(&mut peers.absorbed.payloads) {
+        for (key, start) in std::mem::take(&mut shared.log.arrivals.payloads) {
             payloads.need(shared, peers, key, start);
         }
         peers.shippers.values_mut().for_each(|shipper| shipper.parts.serve(shared, shipper.conn, &payloads.files));
-        payloads.find_missing(shared, peers);
+        let doubts_all = std::mem::take(&mut peers.doubts_payloads);
+        payloads.find_missing(shared, peers, doubts_all);
         for key in std::mem::take(&mut payloads.put_aside).iter().filter(|key| !intake.is_uploading(key)) {
             payloads.release(key);
         }
         while let Some(output) = payloads.fetcher.poll(shared.now) {
             match output {
                 Fetch::Send { conn, message } if self.devices.contains_key(&conn) => {
-                    shared.replies.ask_for_payload(conn, message);
+                    self.replies.ask_for_payload(conn, message);
                 }
                 Fetch::Send { conn, message } => shared.ready.send(conn, &Message::Payload(message)),
                 Fetch::Job(job) if instep_payload::is_fsync(&job) => {
@@ -327,7 +330,7 @@ impl Saver {
                 }
                 Fetch::Setback(key, setback) => {
                     payloads.set_back(shared, peers, &key, &setback);
-                    intake.set_back(shared, &key, &setback);
+                    intake.set_back(&key, &setback);
                     if !intake.is_uploading(&key) {
                         payloads.release(&key);
                     }
@@ -347,17 +350,19 @@ impl Saver {
 
     fn on_beat(&mut self) {
         let Self { shared, peers, intake, timers, .. } = self;
-        timers.is_set_apart_due = shared.is_set_apart_due(peers);
+        timers.is_set_apart_due =
+            shared.log.set_apart_by.is_some_and(|latest| shared.now >= latest || peers.may_stop(shared));
         intake.keep_time(shared, peers, &self.payloads);
         peers.note_disk(timers.is_disk_failing(), shared.now);
         if timers.is_disk_failing() {
             self.payloads.fetcher.clear_remains();
             self.payloads.files.release_reserve();
         }
-        self.payloads.on_beat(shared, peers, &self.devices);
+        self.payloads.on_beat(shared, peers);
+        self.payloads.appeal(shared, peers, &self.devices, &mut self.replies);
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.
         let paused = intake.paused;
-        intake.withdraw(shared, |shared, space| paused || !peers.has_sink(shared, &shared.peek_place(space)));
+        intake.withdraw(|space| paused || !peers.has_sink(shared, &shared.ledger.place(space)));
         self.serving.is_sweep_due |= is_due(&mut timers.sweep_at, shared.now, SWEEP);
         if is_due(&mut timers.audit_at, shared.now, audit::PERIOD) {
             self.audit.end_period(shared, peers);
@@ -388,8 +393,12 @@ impl Saver {
     /// Scrubs, and acts on whatever damage that or any read has met.
     fn look_after_store(&mut self) {
         self.scrub.step(&mut self.shared, &mut self.payloads);
+        // A start beside an absent peer needs a pledge, so that may come first.
+        let patience = self.config.pledge_after + 2 * LINKS_UP;
         // Building the index writes files on this thread.
-        if !self.shared.ready.is_held() && self.shared.take_damage() {
+        if !self.shared.ready.is_held()
+            && self.shared.log.take_damage(&mut self.shared.ready, patience, self.shared.now)
+        {
             self.rebuild_index();
         }
     }
@@ -402,14 +411,14 @@ impl Saver {
         match start::catch_up_index(&mut self.shared, self.persister.file(), true) {
             // The new index has no imprint of the ledger yet.
             Ok(()) => self.shared.ready.try_persist_ledger(),
-            Err(error) => self.shared.fatal = Some(error),
+            Err(error) => self.shared.ready.fatal = Some(error),
         }
         self.peers.restart(&self.shared);
     }
 
     /// Ends every session, and takes back every verdict that waits.
     pub(crate) fn turn_devices_away(&mut self) {
-        self.intake.withdraw(&mut self.shared, |_, _| true);
+        self.intake.withdraw(|_| true);
         self.barriers.forget(|_| true);
         self.end_sessions(self.shared.log.spaces());
     }

@@ -1,5 +1,6 @@
 //! Finding damage, by a paced scrub of the index, the log and the payloads.
 
+use crate::Config;
 use std::{collections::VecDeque, time::Duration};
 
 use instep_disk::{Job, Ticket};
@@ -24,6 +25,7 @@ const STEP_RECORDS: usize = 256;
 
 /// The paced check of all that is stored.
 pub(crate) struct Scrub {
+    trees_per_s: usize,
     store_at: Now,
     /// The last step failed, so the next one waits even in a hurry.
     failed: bool,
@@ -36,13 +38,14 @@ pub(crate) struct Scrub {
 }
 
 impl Scrub {
-    pub fn new(shared: &Shared) -> Self {
+    pub fn new(config: &Config, shared: &Shared) -> Self {
         let first = shared.now + STEP;
         Self {
+            trees_per_s: config.scrub_trees_per_s,
             store_at: first,
             failed: false,
             payloads_at: first,
-            sweeps: Sweeps::new(shared),
+            sweeps: Sweeps::new(config, shared),
             unchecked: VecDeque::new(),
             next_chunk: 0,
             checking: None,
@@ -51,20 +54,20 @@ impl Scrub {
 
     /// Checks more, if it is time. What it finds comes out of the store and the payload files as damage.
     pub fn step(&mut self, shared: &mut Shared, payloads: &mut Payloads) {
-        let pace = shared.config.scrub_trees_per_s.div_ceil(Duration::from_secs(1).div_duration_f32(STEP) as usize);
+        let pace = self.trees_per_s.div_ceil(Duration::from_secs(1).div_duration_f32(STEP) as usize);
         let hurried = shared.log.store.needs_scrub();
         if hurried && !self.failed || (hurried || pace > 0) && shared.now >= self.store_at {
             let ended = shared.log.store.scrub(if hurried { HURRIED_TREES } else { pace });
             self.failed = ended.is_err();
             self.store_at = shared.now + if matches!(ended, Ok(true)) && !hurried { REST } else { STEP };
             match ended {
-                Ok(has_ended) => shared.counters.scrub_passes += u64::from(has_ended),
+                Ok(has_ended) => shared.ready.counters.scrub_passes += u64::from(has_ended),
                 Err(error) => {
                     tracing::debug!(%error, "the scrub has to wait");
                     shared.log.store.rollback();
                 }
             }
-            shared.busy |= hurried && !self.failed;
+            shared.ready.busy |= hurried && !self.failed;
         }
         let payloads_found = self.sweeps.step(shared, self.unchecked.is_empty());
         self.unchecked.extend(payloads_found);

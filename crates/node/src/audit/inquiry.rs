@@ -75,7 +75,7 @@ impl Inquiry {
         match (self.awaited.take()?, note) {
             (Awaited::Types, Note::Types(types)) => {
                 let differing = types.into_iter().filter(|(ty, _, digest)| *digest != store.digest(space, ty));
-                let salt = shared.boot().0 ^ shared.now.as_millis() as u64;
+                let salt = shared.ledger.boot().0 ^ shared.now.as_millis() as u64;
                 self.types = differing.map(|(ty, trees, _)| (ty, Comparison::new(trees, PASS, salt))).collect();
             }
             (Awaited::Answer(id), Note::Answer(Some(answer))) => {
@@ -92,10 +92,10 @@ impl Inquiry {
     }
 
     /// Logs a part of the last tree's history. Returns whether that was the last part, of a tree that did lack some.
-    pub fn fetched(&mut self, shared: &mut Shared, peers: &mut Peers, records: Option<Vec<Record>>) -> Option<bool> {
+    pub fn fetched(&mut self, shared: &mut Shared, records: Option<Vec<Record>>) -> Option<bool> {
         let (Awaited::History, Some(fetch)) = (self.awaited.take()?, &mut self.fetch) else { return None };
         let (is_some, log_end) = (records.as_ref().is_some_and(|records| !records.is_empty()), shared.log.end());
-        let can_go_on = is_some && fetch.backfill.take(shared, records, &mut peers.absorbed);
+        let can_go_on = is_some && fetch.backfill.take(shared, records);
         fetch.has_logged |= shared.log.end() > log_end;
         let may_lack = self.may_lack_last_tree(shared);
         if can_go_on && may_lack {
@@ -144,8 +144,8 @@ impl Inquiry {
     }
 
     fn has_passed_round(&mut self, shared: &Shared, peers: &mut Peers) -> bool {
-        let place = shared.peek_place(self.space);
-        let round = *self.round.get_or_insert_with(|| peers.begin_round(shared.me(), &place));
+        let place = shared.ledger.place(self.space);
+        let round = *self.round.get_or_insert_with(|| peers.begin_round(shared.ledger.me(), &place));
         let pong = peers.followers.get(&(self.peer, Lane::Kept)).and_then(|follower| follower.pong.as_ref());
         pong.is_some_and(|pong| pong.number >= round && pong.counts(self.peer, &place))
     }

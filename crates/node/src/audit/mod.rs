@@ -82,9 +82,9 @@ impl Audit {
         }
         for shipper in peers.shippers.values() {
             let all = self.greeted.insert(shipper.conn).then(|| shared.log.spaces());
-            let (me, follower) = (shared.me(), shipper.need.follower);
+            let (me, follower) = (shared.ledger.me(), shipper.need.follower);
             let is_due = |space: &&SpaceId| {
-                is_quiet(&self.changed, space) && shared.peek_place(**space).lane(follower, me) == Some(Lane::Kept)
+                is_quiet(&self.changed, space) && shared.ledger.place(**space).lane(follower, me) == Some(Lane::Kept)
             };
             let due = all.as_ref().unwrap_or(&earlier).iter().filter(is_due);
             let digests: Vec<_> = due.map(|space| (*space, shared.log.store.space_digest(*space))).collect();
@@ -121,11 +121,11 @@ impl Audit {
     }
 
     /// Takes the history that an inquiry asked for.
-    pub fn history(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, records: Option<Vec<Record>>) {
+    pub fn history(&mut self, shared: &mut Shared, conn: ConnId, records: Option<Vec<Record>>) {
         let mut mended = false;
-        self.step(shared.now, Some(conn), |inquiry| inquiry.fetched(shared, peers, records).map(|it| mended = it));
+        self.step(shared.now, Some(conn), |inquiry| inquiry.fetched(shared, records).map(|it| mended = it));
         self.short_trees += u64::from(mended);
-        shared.counters.repaired_trees += u64::from(mended);
+        shared.ready.counters.repaired_trees += u64::from(mended);
     }
 
     /// Asks the next question, unless an answer is awaited.
@@ -138,7 +138,7 @@ impl Audit {
         let is_settled = |space: &SpaceId| {
             is_quiet(&self.changed, space)
                 && !shared.log.has_unsaved(*space)
-                && peers.is_clear(shared, &shared.peek_place(*space))
+                && peers.is_clear(shared, &shared.ledger.place(*space))
         };
         // The one that has waited longest, so that those which are made again and again keep out no other.
         let due = self.told.iter().filter(|((.., space), (_, due))| *due <= shared.now && is_settled(space));

@@ -24,6 +24,8 @@ const PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 pub(crate) struct Giving {
     files: Files,
+    /// How fast each copy goes to a new owner.
+    bytes_per_s: u64,
     gifts: BTreeMap<(NodeIndex, Name), Gift>,
 }
 
@@ -39,13 +41,14 @@ struct Gift {
     may_proceed: bool,
     /// For a new owner, whose copy protects no data yet: when the next records may go.
     paced_until: Option<Now>,
+    bytes_per_s: u64,
     /// Set if the taker gets heads alone.
     offering: Option<Offering>,
 }
 
 impl Giving {
-    pub fn new(files: Files) -> Self {
-        Self { files, gifts: BTreeMap::new() }
+    pub fn new(files: Files, bytes_per_s: u64) -> Self {
+        Self { files, bytes_per_s, gifts: BTreeMap::new() }
     }
 
     /// Takes a peer's [`Note::Want`].
@@ -53,10 +56,10 @@ impl Giving {
         if want.received_bytes > 0 {
             return self.resume(shared, conn, peer, want);
         }
-        let (me, ledger) = (shared.me(), &shared.ledger);
+        let (me, ledger) = (shared.ledger.me(), &shared.ledger);
         let spaces = || want.spaces.iter().map(|(space, _)| *space);
         let can_give =
-            |space: SpaceId| shared.peek_place(space).lane(peer, me).is_some() && shared.log.has_saved(space);
+            |space: SpaceId| shared.ledger.place(space).lane(peer, me).is_some() && shared.log.has_saved(space);
         let is_current = ledger.confirmed && ledger.layout.stage() == want.stage;
         let Some(first) = spaces().next().filter(|_| is_current && spaces().all(can_give)) else {
             return fail(shared, conn);
@@ -64,10 +67,13 @@ impl Giving {
         let floors = spaces().map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0))).collect();
         let visible = spaces().map(|space| shared.log.visible_to(space)).fold(shared.log.synced(), u64::min);
         let with_payloads = want.spaces.iter().filter_map(|(space, is_wanted)| is_wanted.then_some(*space));
-        let export = shared.log.store.export(floors, visible, OF_STORE, shared.boot().0);
+        let export = shared.log.store.export(floors, visible, OF_STORE, shared.ledger.boot().0);
         let parcels = Parcels::new(self.files.clone(), with_payloads.collect());
-        let paced_until = (!shared.peek_place(first).is_owner(peer)).then_some(shared.now);
-        self.gifts.insert((peer, want.name), Gift { paced_until, ..Gift::new(conn, export, parcels, shared.now) });
+        let paced_until = (!shared.ledger.place(first).is_owner(peer)).then_some(shared.now);
+        self.gifts.insert(
+            (peer, want.name),
+            Gift { paced_until, bytes_per_s: self.bytes_per_s, ..Gift::new(conn, export, parcels, shared.now) },
+        );
     }
 
     /// Takes a peer's [`Note::WantHeads`].
@@ -75,7 +81,7 @@ impl Giving {
         if !shared.ledger.confirmed || shared.ledger.layout.stage() != want.stage {
             return fail(shared, conn);
         }
-        let since = want.since.and_then(|since| shared.resolve(&since)).unwrap_or(0);
+        let since = want.since.and_then(|since| shared.ledger.resolve(&since, shared.log.end())).unwrap_or(0);
         let export = shared.log.store.export_heads(since, OF_STORE);
         let gift = Gift::new(conn, export, Parcels::new(self.files.clone(), Default::default()), shared.now);
         self.gifts.insert((peer, want.name), Gift { offering: Some(Offering::new(peer)), ..gift });
@@ -174,6 +180,7 @@ impl Gift {
             window: Window::default(),
             may_proceed: false,
             paced_until: None,
+            bytes_per_s: u64::MAX,
             offering: None,
         }
     }
@@ -189,16 +196,17 @@ impl Gift {
         let (pace, mut jobs) = (Pace { job_bytes, reads_records: self.may_proceed }, Vec::new());
         // Sending makes room for further jobs.
         for _ in 0..2 {
-            shared.busy |= export.advance(&shared.log.store, |space| shared.log.visible_to(space), pace, &mut jobs)?;
+            shared.ready.busy |=
+                export.advance(&shared.log.store, |space| shared.log.visible_to(space), pace, &mut jobs)?;
             self.parcels.advance(export, job_bytes, &mut jobs);
             while self.window.has_room()
                 && let is_due = self.paced_until.is_none_or(|at| at <= shared.now)
                 && let Some(piece) = export.next_piece(is_due).or_else(|| self.parcels.pieces.pop_front_if(|_| is_due))
             {
-                let takes = Duration::from_secs_f64(piece.len() as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
+                let takes = Duration::from_secs_f64(piece.len() as f64 / self.bytes_per_s.max(1) as f64);
                 self.paced_until = self.paced_until.map(|at| at.max(shared.now.saturating_sub(HEARTBEAT)) + takes);
                 self.window.sent(piece.clone());
-                shared.counters.shipped_bytes += piece.len() as u64;
+                shared.ready.counters.shipped_bytes += piece.len() as u64;
                 shared.ready.send_frame(conn, piece);
             }
         }

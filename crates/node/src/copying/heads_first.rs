@@ -44,18 +44,19 @@ fn is_far(shared: &Shared, peers: &Peers, follower: &Follower) -> bool {
     let current_at =
         follower.pong.as_ref().map_or(link.began, |pong| peers.round_starts.of(pong.number).max(link.began));
     let is_long_ago = |time: Now| shared.now >= time + LONGEST_LAG;
-    left > shared.config.far_behind_bytes
+    left > peers.far_behind_bytes
         || left > 0 && is_long_ago(current_at)
         || peers.disk_failing_since().is_some_and(is_long_ago)
 }
 
 /// Whether a stream keeps the own log current in a space.
 fn has_near_source(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, peers, it))
+    peers.sources(shared.ledger.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, peers, it))
 }
 
 fn is_behind(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.me(), place).any(|it| is_far(shared, peers, it)) && !has_near_source(shared, peers, place)
+    peers.sources(shared.ledger.me(), place).any(|it| is_far(shared, peers, it))
+        && !has_near_source(shared, peers, place)
 }
 
 /// The giver's side: which spaces it has offered, and been asked for.
@@ -87,8 +88,8 @@ impl Offering {
             return true;
         }
         let is_current = |space: &SpaceId| {
-            let place = shared.peek_place(*space);
-            place.lane(self.taker, shared.me()) == Some(Lane::Kept)
+            let place = shared.ledger.place(*space);
+            place.lane(self.taker, shared.ledger.me()) == Some(Lane::Kept)
                 && shared.log.has_saved(*space)
                 && peers.is_clear(shared, &place)
                 && !is_behind(shared, peers, &place)
@@ -214,7 +215,7 @@ impl HeadsFirst {
     /// Leaves to the index the spaces in which it has caught up.
     fn hand_over(&mut self, shared: &Shared, peers: &Peers) {
         for (&space, asked) in &mut self.asked {
-            let place = shared.peek_place(space);
+            let place = shared.ledger.place(space);
             let is_near = has_near_source(shared, peers, &place);
             let is_over = asked.is_handed_over && !is_behind(shared, peers, &place);
             asked.caught_up_at = is_near.then(|| asked.caught_up_at.unwrap_or(shared.log.end()));
@@ -229,11 +230,11 @@ impl HeadsFirst {
             let has_own = peers.shippers.get(&(giver.peer, Lane::Kept)).is_some_and(|it| it.acked >= giver.own_end);
             let is_wanted = |space: &SpaceId| {
                 let is_withheld = |it: &Follower| it.withheld.contains(space);
-                let place = shared.peek_place(*space);
+                let place = shared.ledger.place(*space);
                 !self.asked.contains_key(space)
-                    && place.lane(shared.me(), giver.peer) == Some(Lane::Kept)
+                    && place.lane(shared.ledger.me(), giver.peer) == Some(Lane::Kept)
                     && is_behind(shared, peers, &place)
-                    && !peers.sources(shared.me(), &place).any(is_withheld)
+                    && !peers.sources(shared.ledger.me(), &place).any(is_withheld)
             };
             let spaces: Vec<_> =
                 giver.offered.iter().copied().filter(|_| has_own).filter(is_wanted).take(ASKED_AT_ONCE).collect();

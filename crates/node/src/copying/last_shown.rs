@@ -93,7 +93,7 @@ impl LastShown {
 
     fn let_go(&mut self, shared: &Shared, peers: &mut Peers, coming: impl Fn(SpaceId) -> bool) {
         self.spaces.retain(|&space, Ahead { proof, .. }| {
-            let (me, place) = (shared.me(), shared.peek_place(space));
+            let (me, place) = (shared.ledger.me(), shared.ledger.place(space));
             let has_brought = |source: &Follower, round| {
                 let is_vote = source.pong.as_ref().is_some_and(|pong| pong.counts(source.peer, &place));
                 is_vote && source.has_answered(round) && !source.withheld.contains(&space)

@@ -67,14 +67,14 @@ impl Sources {
             let Some(since) = wanted.idle_since.filter(|since| wanted.attempts == 0 || now >= *since + RETRY) else {
                 continue;
             };
-            let shippers = || peers.shippers_of(shared.me(), shared.peek_place(*space));
+            let shippers = || peers.shippers_of(shared.ledger.me(), shared.ledger.place(*space));
             let has_refused = |peer| wanted.listers.get(&peer) == Some(&true);
             let is_source = |peer: &NodeIndex| wanted.listers.get(peer) == Some(&false);
             let linked = || shippers().filter(|it| it.is_heard(now)).map(|follower| follower.peer);
             // Otherwise the old owner whose list comes first would give a new owner all its spaces.
             let is_unlisted = linked().next().is_some_and(|first| !wanted.listers.contains_key(&first))
                 || shippers().any(|it| !it.is_heard(now));
-            if is_unlisted && now < since + RETRY && !shared.peek_place(*space).is_owner(shared.me()) {
+            if is_unlisted && now < since + RETRY && !shared.ledger.place(*space).is_owner(shared.ledger.me()) {
                 continue;
             }
             let is_stuck = linked().next().is_some() && now >= since + LINKS_UP;

@@ -96,7 +96,7 @@ impl Taking {
     /// Wants the spaces of an inventory that the node has nothing of.
     pub fn listed(&mut self, shared: &Shared, peers: &mut Peers, lane: LaneOf, inventory: &Inventory) {
         for &(space, trees) in inventory.spaces.iter().filter(|(_, trees)| *trees > 0) {
-            let is_on_lane = shared.peek_place(space).lane(shared.me(), lane.0) == Some(lane.1);
+            let is_on_lane = shared.ledger.place(space).lane(shared.ledger.me(), lane.0) == Some(lane.1);
             if is_on_lane && shared.log.has_nothing_of(space) && !self.streamed.contains(&space) {
                 self.sources.listed(space, trees, lane.0, shared.now);
                 peers.withhold(shared, space);
@@ -111,7 +111,7 @@ impl Taking {
             return shared.ready.close(conn);
         };
         (transfer.conn, transfer.heard) = (Some(conn), shared.now);
-        let (name, stage) = ((shared.boot(), number), shared.ledger.layout.stage());
+        let (name, stage) = ((shared.ledger.boot(), number), shared.ledger.layout.stage());
         if let Some(since) = self.heads_first.since(number) {
             return shared.ready.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
         }
@@ -317,7 +317,8 @@ impl Taking {
         };
         let spaces = transfer.spaces.clone();
         assert!(spaces.iter().all(|space| shared.log.has_nothing_of(*space)), "every stream withholds a wanted space");
-        let installed = shared.log.install(built, &spaces).map_err(|error| shared.fatal = Some(error.into())).ok()?;
+        let installed =
+            shared.log.install(built, &spaces).map_err(|error| shared.ready.fatal = Some(error.into())).ok()?;
         let bytes = installed.extent.end - installed.extent.start;
         tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
         payloads.need_all(installed.payloads);
@@ -327,7 +328,7 @@ impl Taking {
         spaces.iter().for_each(|space| self.sources.remove(space));
         spaces.iter().for_each(|space| self.last_shown.forget(space));
         self.end(shared, number);
-        shared.busy = true;
+        shared.ready.busy = true;
         Some(spaces)
     }
 }

@@ -1,5 +1,6 @@
 //! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
 
+use crate::restore::returning;
 use instep_model::{Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
@@ -7,7 +8,7 @@ use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
 use super::{
     Intake, Load,
     run::Run,
-    verdicts::{Decided, Ruling, answer},
+    verdicts::{Decided, Ruling},
 };
 use crate::{
     clearance::{Clearance, Rebuff},
@@ -74,7 +75,7 @@ impl Intake {
         run.end(shared, false);
         run.records.shrink_to(2 * BATCH_BYTES);
         self.run_buffer = run.records;
-        answer(shared, cleared, conn, at_once);
+        self.answers.answer(cleared, conn, at_once);
         if !later.is_empty() {
             let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
@@ -109,7 +110,7 @@ impl Intake {
         let records = || new.iter().map(|(record, _)| *record).chain(orphan);
         let admin = shared.ledger.layout.map.admin;
         let sender = self.loads.get(&conn).map(|load| load.sender);
-        let (is_from_admin, is_closed) = (sender == Some(admin), shared.is_closed(space));
+        let (is_from_admin, is_closed) = (sender == Some(admin), shared.ledger.is_closed(space));
         // The space has been closed since this offer came. The admin's own edits help to check its members.
         if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
             return Ok(Outcome::Now(Verdict::Unavailable));
@@ -150,7 +151,7 @@ impl Intake {
             if sender.is_none() {
                 return Ok(Outcome::Now(Verdict::Unavailable));
             } else if !is_from_admin && !is_closed {
-                shared.close_returning_space(space)?;
+                returning::close_returning_space(shared, space)?;
             }
         }
         let types = records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);

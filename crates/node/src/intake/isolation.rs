@@ -94,6 +94,6 @@ impl Spell {
 
 /// Whether no co-owner is heard, or none hears this node.
 pub(super) fn is_alone(shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
-    let place = shared.peek_place(space);
+    let place = shared.ledger.place(space);
     peers.is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
 }

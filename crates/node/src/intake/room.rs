@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now};
 
-use super::{Intake, uploads::Name, verdicts::turn_away};
+use super::{Intake, uploads::Name};
 use crate::{clearance::Rebuff, message::Message, payloads::Payloads, peers::Peers, shared::Shared};
 
 /// The pause before a co-owner that has not said yes is asked again, and what each payload adds, since it looks for them all.
@@ -25,8 +25,8 @@ pub(super) struct Doubts(BTreeMap<NodeIndex, Now>);
 
 impl Doubts {
     pub fn note(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) {
-        let place = shared.peek_place(space);
-        let sender = peers.sinks(shared.me(), &place).find(|shipper| shipper.conn == link);
+        let place = shared.ledger.place(space);
+        let sender = peers.sinks(shared.ledger.me(), &place).find(|shipper| shipper.conn == link);
         self.0.extend(sender.map(|shipper| (shipper.need.follower, shared.now)));
     }
 
@@ -48,8 +48,8 @@ impl Intake {
     /// for a yes. A single payload is spared that round trip, unless all co-owners are in doubt.
     pub(super) fn begin_upload(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, name: Name) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
-        let place = shared.place(batch.space);
-        let mut sinks = peers.sinks(shared.me(), &place);
+        let place = shared.ledger.place(batch.space);
+        let mut sinks = peers.sinks(shared.ledger.me(), &place);
         if batch.has_one_payload() && sinks.any(|shipper| !self.doubts.0.contains_key(&shipper.need.follower)) {
             self.uploads.ask_for_more(payloads, name);
         }
@@ -59,7 +59,9 @@ impl Intake {
     pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Peers, name @ (device, last): Name) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
         let is_short = batch.has_one_payload() && batch.awaited.first().is_some_and(|key| key.len <= SHORT_BYTES);
-        for (link, peer) in peers.sinks(shared.me(), &shared.place(batch.space)).map(|it| (it.conn, it.need.follower)) {
+        for (link, peer) in
+            peers.sinks(shared.ledger.me(), &shared.ledger.place(batch.space)).map(|it| (it.conn, it.need.follower))
+        {
             let is_due = |room: &Room| room.is_enough != Some(true) && shared.now >= room.ask_at;
             if batch.room.get(&link).map_or(!is_short || self.doubts.0.contains_key(&peer), is_due) {
                 let keys = Vec::from_iter(batch.unheld().cloned());
@@ -87,15 +89,15 @@ impl Intake {
         }
         let earlier = batch.room.entry(link).or_default().is_enough.replace(is_enough);
         let has_sent_holds = earlier.unwrap_or(batch.has_one_payload());
-        let (place, awaited) = (shared.place(batch.space), batch.awaited.clone());
+        let (place, awaited) = (shared.ledger.place(batch.space), batch.awaited.clone());
         let has_none = |link| batch.room.get(&link).is_some_and(|room| room.is_enough == Some(false));
         if is_enough {
             let here = awaited.into_iter().filter(|key| !has_sent_holds && self.uploads.is_here(key));
             here.for_each(|key| shared.ready.send(link, &Message::Hold(key)));
             self.uploads.ask_for_more(payloads, name);
-        } else if peers.sinks(shared.me(), &place).all(|shipper| has_none(shipper.conn)) {
+        } else if peers.sinks(shared.ledger.me(), &place).all(|shipper| has_none(shipper.conn)) {
             batch.unheld().for_each(|key| payloads.fetcher.end_claim(key));
-            turn_away(shared, Vec::from_iter(self.uploads.remove(name)), Rebuff::NoRoom);
+            self.answers.turn_away(Vec::from_iter(self.uploads.remove(name)), Rebuff::NoRoom);
         } else {
             awaited.iter().for_each(|key| self.not_held(shared, peers, link, key));
         }

@@ -6,7 +6,7 @@ use instep_model::SpaceId;
 use instep_payload::Setback;
 use instep_wire::{ConnId, Offered, PayloadKey};
 
-use super::{Intake, isolation::is_alone, verdicts::turn_away};
+use super::{Intake, isolation::is_alone};
 use crate::{
     clearance::{Clearance, Rebuff},
     foresight::Foresight,
@@ -27,7 +27,7 @@ impl Intake {
     /// A payload is durable here. If changes wait for it, the co-owners that have room are asked for the second copy.
     pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         self.uploads.note_asked(key, shared.now).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
-        for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+        for shipper in peers.sinks(shared.ledger.me(), &shared.ledger.place(key.space)) {
             if self.uploads.fits(key, shipper.conn) == Some(true) {
                 shared.ready.send(shipper.conn, &Message::Hold(key.clone()));
             }
@@ -44,10 +44,10 @@ impl Intake {
         link: ConnId,
         key: &PayloadKey,
     ) {
-        let place = shared.place(key.space);
+        let place = shared.ledger.place(key.space);
         let may_log = peers.is_clear(shared, &place) && payloads.files.has(key);
         let Some(cleared) = Clearance::of(peers, shared, key.space).filter(|_| may_log) else {
-            return self.abandon(shared, key, |_| true);
+            return self.abandon(key, |_| true);
         };
         for parked in self.uploads.held(payloads, key, link, |link| stands(shared, peers, key.space, link)) {
             let (mut batch, second_copies) = (Offered::default(), parked.second_copies());
@@ -65,25 +65,25 @@ impl Intake {
 
     /// A co-owner has no room for the second copy. If none has, the device is told, and can go on with its other uploads.
     pub fn not_held(&mut self, shared: &mut Shared, peers: &Peers, link: ConnId, key: &PayloadKey) {
-        let place = shared.place(key.space);
+        let place = shared.ledger.place(key.space);
         self.doubts.note(shared, peers, key.space, link);
-        if self.uploads.note_no_room(key, link, peers.sinks(shared.me(), &place).map(|shipper| shipper.conn)) {
-            turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
+        if self.uploads.note_no_room(key, link, peers.sinks(shared.ledger.me(), &place).map(|shipper| shipper.conn)) {
+            self.answers.turn_away(self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
         }
     }
 
     /// Turns away the batches that wait for a payload and came on the chosen connections.
-    pub fn abandon(&mut self, shared: &mut Shared, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
-        turn_away(shared, self.uploads.abandon(key, chosen), Rebuff::Unavailable);
+    pub fn abandon(&mut self, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
+        self.answers.turn_away(self.uploads.abandon(key, chosen), Rebuff::Unavailable);
     }
 
     /// Turns away the batches whose payload cannot be had after this `setback`.
-    pub fn set_back(&mut self, shared: &mut Shared, key: &PayloadKey, setback: &Setback) {
+    pub fn set_back(&mut self, key: &PayloadKey, setback: &Setback) {
         match setback {
-            Setback::Missing(source) | Setback::Wrong(source) => self.abandon(shared, key, |conn| conn == *source),
-            Setback::Disk(error) if error.kind() != ErrorKind::StorageFull => self.abandon(shared, key, |_| true),
+            Setback::Missing(source) | Setback::Wrong(source) => self.abandon(key, |conn| conn == *source),
+            Setback::Disk(error) if error.kind() != ErrorKind::StorageFull => self.abandon(key, |_| true),
             Setback::Disk(_) | Setback::NoRoom => {
-                turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom)
+                self.answers.turn_away(self.uploads.abandon(key, |_| true), Rebuff::NoRoom)
             }
         }
     }
@@ -97,16 +97,16 @@ impl Intake {
         let stranded = self
             .uploads
             .abandon_in(|space, last| self.paused || self.isolation.is_lasting(shared, peers, space, Some(last)));
-        turn_away(shared, stranded, Rebuff::Unavailable);
+        self.answers.turn_away(stranded, Rebuff::Unavailable);
         self.uploads.unbegun().into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
         let is_overdue =
             |key: &PayloadKey, asked| shared.now >= asked + HOLD_AGAIN || is_alone(shared, peers, key.space);
         let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            let place = shared.place(key.space);
+            let place = shared.ledger.place(key.space);
             match peers.has_quorum(shared, &place) && !is_alone(shared, peers, key.space) && payloads.files.has(&key) {
                 true => self.fetched(shared, peers, &key),
-                false => self.abandon(shared, &key, |_| true),
+                false => self.abandon(&key, |_| true),
             }
         }
     }
@@ -114,5 +114,5 @@ impl Intake {
 
 /// Whether what a peer has said on a `link` still counts: it owns the space now, and cannot have started again since.
 pub(super) fn stands(shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) -> bool {
-    peers.sinks(shared.me(), &shared.peek_place(space)).any(|shipper| shipper.conn == link)
+    peers.sinks(shared.ledger.me(), &shared.ledger.place(space)).any(|shipper| shipper.conn == link)
 }

@@ -14,7 +14,7 @@ fn in_reach(peers: &Peers, place: &Placement) -> Holders {
 
 /// The co-owners there that are out of reach, and have not been given up.
 fn absentees(shared: &Shared, peers: &Peers, places: impl Iterator<Item = Placement>) -> BTreeSet<NodeIndex> {
-    let co_owners = places.flat_map(|place| place.co_owners(shared.me()));
+    let co_owners = places.flat_map(|place| place.co_owners(shared.ledger.me()));
     co_owners.filter(|peer| peers.link_to(*peer).is_none() && !peers.is_gone(shared, *peer)).collect()
 }
 
@@ -26,11 +26,12 @@ impl Payloads {
         };
         let is_changing = shared.ledger.layout.extra_lane().is_some();
         let holds_up = |(place, it): &(Placement, &Missing)| {
-            !peers.is_whole(shared.me(), place) || is_changing && !it.search.is_held_by_any(in_reach(peers, place))
+            !peers.is_whole(shared.ledger.me(), place)
+                || is_changing && !it.search.is_held_by_any(in_reach(peers, place))
         };
         let stuck =
             self.missing.iter().filter(|(key, it)| it.is_stuck && it.starts.iter().any(|at| is_owed(key.space, *at)));
-        let places = stuck.map(|(key, it)| (shared.peek_place(key.space), it)).filter(holds_up);
+        let places = stuck.map(|(key, it)| (shared.ledger.place(key.space), it)).filter(holds_up);
         absentees(shared, peers, places.map(|(place, _)| place))
     }
 
@@ -45,8 +46,9 @@ impl Payloads {
             };
             self.roll.unknown_from().is_some() || self.lacks.findings(place.space).any(may_be_away)
         };
-        let places = shared.log.spaces().into_iter().map(|space| shared.peek_place(space));
-        let mut found = absentees(shared, peers, places.filter(|it| it.old.contains(&shared.me()) && is_in_doubt(it)));
+        let places = shared.log.spaces().into_iter().map(|space| shared.ledger.place(space));
+        let mut found =
+            absentees(shared, peers, places.filter(|it| it.old.contains(&shared.ledger.me()) && is_in_doubt(it)));
         found.retain(|peer| shared.ledger.layout.target().node(*peer).is_some());
         found
     }
@@ -55,6 +57,6 @@ impl Payloads {
     pub fn relied_on(&self, shared: &Shared) -> BTreeSet<NodeIndex> {
         let is_relying = |space: &_| self.lacks.findings(*space).any(|it| matches!(it, Finding::Elsewhere(_)));
         let spaces = self.lacks.spaces().filter(is_relying);
-        spaces.flat_map(|space| shared.peek_place(space).co_owners(shared.me())).collect()
+        spaces.flat_map(|space| shared.ledger.place(space).co_owners(shared.ledger.me())).collect()
     }
 }

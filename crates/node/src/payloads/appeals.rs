@@ -13,7 +13,11 @@ use instep_store::Offset;
 use instep_wire::{ConnId, Now};
 
 use super::{lacks::Lacks, payload_at};
-use crate::{clearance::Clearance, peers::Peers, shared::Shared};
+use crate::{
+    clearance::{Clearance, Replies},
+    peers::Peers,
+    shared::Shared,
+};
 
 /// How many payloads one page names, and how many pages go out on one beat.
 const PAGE: usize = 16;
@@ -46,7 +50,7 @@ pub(super) struct Appeals {
 
 /// Names the list of lost payloads as of so many `losses`.
 fn list_name(shared: &Shared, losses: u64) -> u64 {
-    shared.boot().0.wrapping_add(losses)
+    shared.ledger.boot().0.wrapping_add(losses)
 }
 
 fn spaces_with_losses(lacks: &Lacks) -> impl Iterator<Item = SpaceId> {
@@ -55,11 +59,14 @@ fn spaces_with_losses(lacks: &Lacks) -> impl Iterator<Item = SpaceId> {
 
 impl Appeals {
     /// Sends the pages that are due.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
-        if shared.now >= self.muster_at {
-            self.muster_at = shared.now + MUSTER_EVERY;
-            self.muster(shared, peers, lacks, devices);
-        }
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Peers,
+        lacks: &Lacks,
+        devices: &BTreeMap<ConnId, DeviceId>,
+        replies: &mut Replies,
+    ) {
         let now = shared.now;
         let is_due =
             |it: &Appeal| it.asked.is_none() && now >= it.at && (it.next.is_some() || it.losses != Some(lacks.losses));
@@ -82,7 +89,7 @@ impl Appeals {
             let page = starts.into_iter().filter_map(|start| Some((start, payload_at(shared, start).ok()??)));
             let (asked, keys): (Vec<_>, Vec<_>) = page.unzip();
             let ends = appeal.losses.filter(|_| appeal.next.is_none()).map(|losses| list_name(shared, losses));
-            shared.replies.seek_payloads(cleared, conn, keys, ends);
+            replies.seek_payloads(cleared, conn, keys, ends);
             appeal.asked = Some(asked);
         }
     }
@@ -97,7 +104,11 @@ impl Appeals {
     }
 
     /// Keeps an appeal for each space that has lost a payload, and each of its members that is connected.
-    fn muster(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
+    pub fn muster(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
+        if shared.now < self.muster_at {
+            return;
+        }
+        self.muster_at = shared.now + MUSTER_EVERY;
         let mut before = std::mem::take(&mut self.appeals);
         let spaces = Vec::from_iter(spaces_with_losses(lacks));
         if spaces.is_empty() {
@@ -109,7 +120,7 @@ impl Appeals {
             let members = Clearance::of(peers, shared, space).and_then(|it| it.members(&mut shared.log).ok());
             let members = members.into_iter().flat_map(|members| members.saved.iter());
             for (id, conn) in Vec::from_iter(members.filter_map(|(id, _)| Some((id, *conns.get(&id)?)))) {
-                if !shared.is_closed_to(id, space) {
+                if !shared.ledger.is_closed_to(id, space) {
                     self.appeals.insert((space, conn), before.remove(&(space, conn)).unwrap_or_default());
                 }
             }

@@ -154,7 +154,7 @@ impl<'a> Lacking<'a> {
     }
 
     fn places(&self, shared: &Shared) -> impl Iterator<Item = Placement> {
-        self.lacks.spaces().map(|space| shared.peek_place(space))
+        self.lacks.spaces().map(|space| shared.ledger.place(space))
     }
 
     /// Whether the records before `end` have theirs, in the spaces shared with `pair`.
@@ -162,7 +162,7 @@ impl<'a> Lacking<'a> {
         let firsts = || {
             let mut firsts = BTreeMap::new();
             for place in self.places(shared) {
-                let owed = [place.old, place.new].map(|owners| self.lacks.owed(shared.me(), &place, owners));
+                let owed = [place.old, place.new].map(|owners| self.lacks.owed(shared.ledger.me(), &place, owners));
                 for (pair, start, _) in owed.into_iter().flatten() {
                     let first = firsts.entry(pair).or_insert(start);
                     *first = start.min(*first);
@@ -177,7 +177,7 @@ impl<'a> Lacking<'a> {
     /// Whether the unsaved records have theirs, in the spaces shared with `pair`.
     pub fn has_all_unsaved(&self, shared: &Shared, pair: Pair) -> bool {
         let unsaved = |place: Placement| {
-            let (pair, _, last) = self.lacks.owed(shared.me(), &place, place.owners())?;
+            let (pair, _, last) = self.lacks.owed(shared.ledger.me(), &place, place.owners())?;
             (last >= shared.log.visible_to(place.space)).then_some(pair)
         };
         !self.unsaved.get_or_init(|| self.places(shared).filter_map(unsaved).collect()).contains(&pair)
@@ -186,6 +186,6 @@ impl<'a> Lacking<'a> {
     /// Whether all records have theirs in the spaces that this node owns under the map that is being entered.
     pub fn has_all_under_next_map(&self, shared: &Shared) -> bool {
         self.unknown_from.is_none()
-            && self.places(shared).all(|place| self.lacks.owed(shared.me(), &place, place.new).is_none())
+            && self.places(shared).all(|place| self.lacks.owed(shared.ledger.me(), &place, place.new).is_none())
     }
 }

@@ -67,12 +67,12 @@ impl Orphans {
 impl Saver {
     /// Whether the node owns the space, and no record of it can be anywhere but in the three owners' logs.
     fn has_settled(&mut self, space: SpaceId) -> bool {
-        let (place, ledger) = (self.shared.peek_place(space), &self.shared.ledger);
+        let (place, ledger) = (self.shared.ledger.place(space), &self.shared.ledger);
         ledger.layout.extra_lane().is_none()
             && !ledger.lossy
             && self.salvage.log_bytes() == 0
             && self.peers.is_clear(&self.shared, &place)
-            && !self.shared.is_closed_to(DeviceId::default(), space)
+            && !self.shared.ledger.is_closed_to(DeviceId::default(), space)
     }
 
     /// Takes the next step, on a beat.
@@ -95,8 +95,8 @@ impl Saver {
                     self.give_up_orphans()
                 }
                 None if unanswered.is_empty() => {
-                    let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.peek_place(key.space));
-                    let round = places.map(|place| self.peers.begin_round(self.shared.me(), &place)).max();
+                    let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.ledger.place(key.space));
+                    let round = places.map(|place| self.peers.begin_round(self.shared.ledger.me(), &place)).max();
                     round.map_or(Step::Idle, |round| Step::Asking { links, unanswered, round: Some(round), until })
                 }
                 _ => Step::Asking { links, unanswered, round, until },
@@ -130,14 +130,14 @@ impl Saver {
         let Self { shared, peers, payloads, intake, .. } = self;
         let (suspects, until) = (&mut payloads.orphans.suspects, shared.now + PATIENCE);
         intake.take_used(suspects);
-        let co_owners = |key: &PayloadKey| shared.peek_place(key.space).co_owners(shared.me());
+        let co_owners = |key: &PayloadKey| shared.ledger.place(key.space).co_owners(shared.ledger.me());
         // A word that it is held must not follow the question.
         suspects
             .retain(|key| !payloads.holds.contains_key(key) && co_owners(key).all(|it| peers.link_to(it).is_some()));
         let links = suspects.iter().flat_map(co_owners).filter_map(|peer| Some((peer, peers.link_to(peer)?)));
         let links = BTreeMap::from_iter(links);
         for (peer, link) in &links {
-            let keys = suspects.iter().filter(|key| shared.peek_place(key.space).is_owner(*peer)).cloned().collect();
+            let keys = suspects.iter().filter(|key| shared.ledger.place(key.space).is_owner(*peer)).cloned().collect();
             shared.ready.send(*link, &Message::WhetherUsed { question: until, keys });
         }
         Step::Asking { unanswered: links.values().copied().collect(), links, round: None, until }
@@ -152,8 +152,8 @@ impl Saver {
                     && follower.pong.as_ref().is_some_and(|pong| pong.number >= round)
             })
         };
-        let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.peek_place(key.space));
-        places.flat_map(|place| place.co_owners(self.shared.me())).all(is_read)
+        let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.ledger.place(key.space));
+        places.flat_map(|place| place.co_owners(self.shared.ledger.me())).all(is_read)
     }
 
     fn give_up_orphans(&mut self) -> Step {

@@ -20,14 +20,19 @@ const STEP: Duration = Duration::from_secs(1);
 /// How many changes one step reads for such payloads. Any member can ask for ones that do not exist.
 const READS: usize = 256;
 
-#[derive(Default)]
 pub(super) struct Patrol {
+    /// How many files one step looks for.
+    step_files: usize,
     from: Offset,
     look: Option<Look>,
     step_at: Now,
 }
 
 impl Patrol {
+    pub fn new(files_per_s: usize) -> Self {
+        Self { step_files: files_per_s, from: 0, look: None, step_at: Now::ZERO }
+    }
+
     /// Takes the next step, if it is time, and gives the payloads that may have gone. Those that the node `is_fetching` have not.
     pub fn advance(
         &mut self,
@@ -45,7 +50,7 @@ impl Patrol {
             return Vec::new();
         }
         self.step_at = shared.now + STEP;
-        let page = roll.page(shared, std::mem::take(&mut self.from), shared.config.scrub_trees_per_s);
+        let page = roll.page(shared, std::mem::take(&mut self.from), self.step_files);
         self.look = page.filter(|page| !page.is_empty()).map(|page| page.look_for(shared, files));
         let (mut absent, mut left) = (Vec::new(), READS);
         let mut asked = files.take_absent().into_iter().filter(|key| !is_fetching(key));

@@ -14,20 +14,18 @@ use crate::shared::Shared;
 /// How many of a tree's changes are read to find the one that names a payload.
 const READS: usize = 256;
 
-impl Shared {
-    /// Whether its ledger has the note of `peer` in that space, and the map is at a stage at which notes count.
-    pub(super) fn has_note_of(&self, peer: NodeIndex, space: SpaceId) -> bool {
-        let place = self.peek_place(space);
-        let is_noted = |third| self.ledger.pledges.notes.contains(&(peer, third));
-        place.is_owner(peer) && place.co_owners(self.me()).any(is_noted) && !self.ledger.layout.is_sealed()
-    }
+/// Whether its ledger has the note of `peer` in that space, and the map is at a stage at which notes count.
+pub(super) fn has_note_of(shared: &Shared, peer: NodeIndex, space: SpaceId) -> bool {
+    let place = shared.ledger.place(space);
+    let is_noted = |third| shared.ledger.pledges.notes.contains(&(peer, third));
+    place.is_owner(peer) && place.co_owners(shared.ledger.me()).any(is_noted) && !shared.ledger.layout.is_sealed()
+}
 
-    /// Call it once some holder is known to have one of them. The node may go on without that for lack of room, and a note
-    /// given then does not show it lost.
-    pub(super) fn forget_lost_payloads(&mut self, space: SpaceId) {
-        if self.ledger.lost_payloads.remove(&space).is_some() {
-            self.ready.persist_ledger();
-        }
+/// Call it once some holder is known to have one of them. The node may go on without that for lack of room, and a note
+/// given then does not show it lost.
+pub(super) fn forget_lost_payloads(shared: &mut Shared, space: SpaceId) {
+    if shared.ledger.lost_payloads.remove(&space).is_some() {
+        shared.ready.persist_ledger();
     }
 }
 
@@ -63,7 +61,7 @@ impl Payloads {
             Naming::Nowhere | Naming::Unknown => false,
         };
         shared.ledger.lost_payloads.get(&key.space) == Some(&self.name_of_lacks(shared, key.space))
-            && shared.has_note_of(peer, key.space)
+            && has_note_of(shared, peer, key.space)
             && (self.is_missing(key) || is_lack())
     }
 }

@@ -146,7 +146,7 @@ impl Roll {
                 Ok(key) => found.extend(key.map(|key| (key, start))),
                 Err(_) => self.scan_from(start),
             }
-            shared.busy = true;
+            shared.ready.busy = true;
         }
         found.extend(self.scan(shared));
         found.retain(|(key, start)| !shared.ledger.is_dropped(key.space, start + 1));
@@ -157,12 +157,12 @@ impl Roll {
         let Some(from) = self.unscanned else { return Vec::new() };
         let mut records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
         if let Some(at) = records.iter().position(|record| record.entry == Entry::Damaged) {
-            shared.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
+            shared.log.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
             records.truncate(at);
         }
         let next = records.last().map_or(from, |record| record.end);
         self.unscanned = Some(next).filter(|next| *next < shared.log.end());
-        shared.busy |= self.unscanned.is_some() && next > from;
+        shared.ready.busy |= self.unscanned.is_some() && next > from;
         records.iter().filter_map(|record| large_payload(&record.entry)).collect()
     }
 
@@ -173,7 +173,7 @@ impl Roll {
             let Some(absent) = look.absent.take() else { return Vec::new() };
             let next = look.next.or(std::mem::take(&mut self.is_called_again).then_some(0));
             self.call = next.map(|from| Call { from, look: None });
-            shared.busy = true;
+            shared.ready.busy = true;
             return absent;
         }
         let from = *from;
@@ -199,7 +199,7 @@ impl Roll {
         let mut entries: Vec<Named> =
             entries.collect::<Option<_>>().filter(|_| stored_end(store).ok() == Some(self.end))?;
         let next = entries.last().filter(|_| entries.len() == count).map(|(_, start)| start + 1);
-        entries.retain(|(key, start)| shared.ledger.is_live(&mut shared.places, key.space, start + 1));
+        entries.retain(|(key, start)| shared.ledger.is_live(key.space, start + 1));
         Some(Page { entries, next })
     }
 

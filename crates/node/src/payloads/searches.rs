@@ -1,5 +1,6 @@
 //! Finding out where a payload is that does not come. What follows from the answers is [`instep_rules::Search`]'s to say.
 
+use super::recollection::{forget_lost_payloads, has_note_of};
 use std::time::Duration;
 
 use instep_model::NodeIndex;
@@ -18,7 +19,7 @@ impl Payloads {
     pub(super) fn search(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         let is_due = |it: &&mut super::Missing| !it.search.is_asking() && shared.now >= it.search_at;
         let Some(missing) = self.missing.get_mut(key).filter(is_due) else { return };
-        let place = shared.place(key.space);
+        let place = shared.ledger.place(key.space);
         let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, peers.link_to(peer)?))));
         missing.search.begin_round(holders(&place, |node| links.iter().any(|(peer, _)| *peer == node)));
         links.iter().for_each(|(_, conn)| shared.ready.send(*conn, &Message::WhetherHeld(key.clone())));
@@ -28,9 +29,9 @@ impl Payloads {
     /// The answer to an `asker`'s search, or `None` if the disk cannot tell.
     pub fn holding(&mut self, shared: &Shared, peers: &Peers, asker: NodeIndex, key: &PayloadKey) -> Option<Holding> {
         self.third_copies.keep(key);
-        let (layout, place) = (&shared.ledger.layout, shared.peek_place(key.space));
+        let (layout, place) = (&shared.ledger.layout, shared.ledger.place(key.space));
         // A note from its own disk counts only once the node is whole.
-        let holds_note = shared.has_note_of(asker, key.space) && peers.is_whole(shared.me(), &place);
+        let holds_note = has_note_of(shared, asker, key.space) && peers.is_whole(shared.ledger.me(), &place);
         Some(match (self.files.holds(key)?, self.witness.testifies(key, layout)) {
             (true, _) => Holding::Has,
             (false, false) => Holding::Lacks,
@@ -63,7 +64,7 @@ impl Payloads {
     ) {
         let is_proved = recalls_loss && self.recalls_loss(shared, peer, key);
         let Some(missing) = self.missing.get_mut(key).filter(|it| it.search.is_asking()) else { return };
-        let holder = holders(&shared.place(key.space), |node| node == peer);
+        let holder = holders(&shared.ledger.place(key.space), |node| node == peer);
         match holding {
             Some(Holding::Lacks | Holding::Lost) if is_proved => missing.search.hear(holder, Holding::LostForBoth),
             Some(holding) => missing.search.hear(holder, holding),
@@ -75,13 +76,15 @@ impl Payloads {
     /// Takes a `peer`'s word that it has got a payload.
     pub fn hear_of_arrival(&mut self, shared: &mut Shared, peer: NodeIndex, key: &PayloadKey) {
         if let Some(missing) = self.missing.get_mut(key) {
-            missing.search.hear_of_arrival(holders(&shared.place(key.space), |node| node == peer));
+            missing.search.hear_of_arrival(holders(&shared.ledger.place(key.space), |node| node == peer));
         }
     }
 
     /// Takes back any "no" that the other holders have had about a payload that is here now.
     pub(super) fn tell_of_arrival(shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
-        for shipper in shared.place(key.space).holders().filter_map(|peer| peers.shippers.get(&(peer, Lane::Kept))) {
+        for shipper in
+            shared.ledger.place(key.space).holders().filter_map(|peer| peers.shippers.get(&(peer, Lane::Kept)))
+        {
             shared.ready.send(shipper.conn, &Message::Arrived(key.clone()));
         }
     }
@@ -89,7 +92,7 @@ impl Payloads {
     /// The stream from a peer has ended.
     pub fn lose_holder(&mut self, shared: &mut Shared, peer: NodeIndex) {
         for (key, missing) in &mut self.missing {
-            missing.search.pass_over(holders(&shared.place(key.space), |node| node == peer));
+            missing.search.pass_over(holders(&shared.ledger.place(key.space), |node| node == peer));
         }
     }
 
@@ -97,9 +100,9 @@ impl Payloads {
     fn end_round(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
         let is_crowded = self.missing.len() > CROWD;
         let Some(missing) = self.missing.get_mut(key).filter(|it| !it.search.is_asking()) else { return };
-        let (place, lacks_room) = (shared.place(key.space), self.fetcher.lacks_room_for(key));
-        let others = holders(&place, |node| node != shared.me() && !peers.is_gone(shared, node));
-        let (layout, me) = (&shared.ledger.layout, holders(&place, |node| node == shared.me()));
+        let (place, lacks_room) = (shared.ledger.place(key.space), self.fetcher.lacks_room_for(key));
+        let others = holders(&place, |node| node != shared.ledger.me() && !peers.is_gone(shared, node));
+        let (layout, me) = (&shared.ledger.layout, holders(&place, |node| node == shared.ledger.me()));
         let is_witness = self.witness.testifies(key, layout);
         let owners = [place.old, place.owners()].map(|owners| holders(&place, |node| owners.contains(&node)));
         missing.search.count_witnesses(me, is_witness, owners.into_iter());
@@ -112,7 +115,7 @@ impl Payloads {
             self.witness.note_lost(key, layout);
         } else if missing.search.is_held_by_any(others) {
             self.witness.forget(key);
-            shared.forget_lost_payloads(key.space);
+            forget_lost_payloads(shared, key.space);
         }
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
         missing.search_at = shared.now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };

@@ -29,7 +29,7 @@ impl Stocktaking {
                 count,
                 "large payloads have gone from the disk since the last run, and will be fetched again"
             );
-            shared.counters.repaired_trees += count;
+            shared.ready.counters.repaired_trees += count;
         }
     }
 }

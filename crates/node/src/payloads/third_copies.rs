@@ -7,6 +7,7 @@
 //! question until it has acted on the answers. And a co-owner that has lost a payload since its answer may be told that
 //! this node has it, so any payload that a peer asks about stays.
 
+use super::recollection::forget_lost_payloads;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -84,8 +85,8 @@ impl Payloads {
 
     /// Whether a payload that is not here has two copies on the co-owners.
     pub(super) fn is_third_copy(&self, shared: &Shared, (space, start): (SpaceId, Offset)) -> bool {
-        let place = shared.peek_place(space);
-        let co_owners = holders(&place, |node| node != shared.me() && place.is_owner(node));
+        let place = shared.ledger.place(space);
+        let co_owners = holders(&place, |node| node != shared.ledger.me() && place.is_owner(node));
         matches!(self.lacks.finding(space, start), Some(finding @ Finding::Elsewhere(_)) if finding.excuses(co_owners))
     }
 
@@ -108,7 +109,7 @@ impl Payloads {
         }
         if spare_bytes.saturating_add(self.files.spare_bytes()) >= least_bytes {
             for key in pass.spare.keys() {
-                shared.forget_lost_payloads(key.space);
+                forget_lost_payloads(shared, key.space);
             }
             // No file goes while the ledger on the disk may still say that its payload is lost.
             if shared.ready.is_held() {
@@ -117,7 +118,7 @@ impl Payloads {
             }
             self.give_up(shared, pass.spare);
         }
-        self.third_copies.begin_at = shared.now + PAUSE + PAUSE_STEP * (u32::from(shared.me()) % 8);
+        self.third_copies.begin_at = shared.now + PAUSE + PAUSE_STEP * (u32::from(shared.ledger.me()) % 8);
         true
     }
 
@@ -129,7 +130,7 @@ impl Payloads {
         let is_needed = |space, start: &Offset| {
             matches!(self.lacks.finding(space, *start), Some(Finding::Elsewhere(_)))
                 && !self.is_third_copy(shared, (space, *start))
-                && shared.peek_place(space).co_owners(shared.me()).all(|peer| peers.link_to(peer).is_some())
+                && shared.ledger.place(space).co_owners(shared.ledger.me()).all(|peer| peers.link_to(peer).is_some())
         };
         let waiting = self.missing.iter().filter(|(key, _)| self.fetcher.lacks_room_for(key));
         let needed = waiting.filter(|(key, it)| it.starts.iter().any(|start| is_needed(key.space, start)));
@@ -139,9 +140,10 @@ impl Payloads {
     fn ask_what_is_kept(&self, shared: &mut Shared, peers: &Peers, pass: &mut Pass, from: Offset) {
         let page = self.roll.page(shared, from, PAGE).unwrap_or_default();
         let links_of = |key: &PayloadKey| {
-            let place = shared.peek_place(key.space);
-            let links: Option<BTreeSet<_>> = place.co_owners(shared.me()).map(|peer| peers.link_to(peer)).collect();
-            links.filter(|_| place.is_owner(shared.me()))
+            let place = shared.ledger.place(key.space);
+            let links: Option<BTreeSet<_>> =
+                place.co_owners(shared.ledger.me()).map(|peer| peers.link_to(peer)).collect();
+            links.filter(|_| place.is_owner(shared.ledger.me()))
         };
         let held = page.entries.into_iter().filter(|(key, start)| self.lacks.finding(key.space, *start).is_none());
         pass.asked = held.filter_map(|(key, start)| links_of(&key).map(|links| (key, (start, links)))).collect();
@@ -165,7 +167,7 @@ impl Payloads {
         for (key, start) in spare {
             self.fetcher.disown(&key);
             if self.files.lacks(&key) {
-                let co_owners = holders(&shared.peek_place(key.space), |node| node != shared.me());
+                let co_owners = holders(&shared.ledger.place(key.space), |node| node != shared.ledger.me());
                 self.lacks.set(key.space, start, Finding::Elsewhere(co_owners));
                 self.excused.push_back((key.space, start));
             }

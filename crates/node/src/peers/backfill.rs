@@ -4,7 +4,6 @@ use instep_model::Heads;
 use instep_store::Result;
 use instep_wire::{BootId, ConnId, Record};
 
-use super::follower::{Absorbed, log_record};
 use crate::{
     message::{Message, TreeName},
     shared::Shared,
@@ -30,14 +29,17 @@ impl Backfill {
     }
 
     /// Logs a part. Returns false if the peer could not read it, or if not all of it is here now.
-    pub fn take(&mut self, shared: &mut Shared, part: Option<Vec<Record>>, done: &mut Absorbed) -> bool {
+    pub fn take(&mut self, shared: &mut Shared, part: Option<Vec<Record>>) -> bool {
         let start = shared.log.end();
         let log = |record: &Record| {
-            let is_here = log_record(shared, self.tree.space, record, None, Some(BACKFILLED), done).unwrap_or(false);
+            let is_here =
+                shared.log.take_in(self.tree.space, record, None, Some(BACKFILLED)).is_ok_and(|it| !it.is_orphan());
             is_here.then(|| self.held.advance(&record.change)).is_some()
         };
         let is_all_here = part.is_some_and(|records| records.iter().all(log));
-        done.remnants.extend((shared.log.end() > start).then_some(self.tree.space));
+        if shared.log.end() > start {
+            shared.log.arrivals.remnants.push(self.tree.space);
+        }
         is_all_here
     }
 }

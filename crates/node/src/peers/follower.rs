@@ -7,7 +7,7 @@ use std::{
 
 use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_store::{Foreseen, Offset, Result};
-use instep_wire::{BootId, ConnId, Now, PayloadKey, Position, Record, limits};
+use instep_wire::{BootId, ConnId, Now, Position, Record, limits};
 
 use super::{
     Backfill, Rhythm,
@@ -125,10 +125,6 @@ struct Stall {
 /// What a turn did that concerns other parts.
 #[derive(Default)]
 pub(crate) struct Absorbed {
-    /// The large payloads of new changes, each with the start of its record.
-    pub payloads: Vec<(PayloadKey, Offset)>,
-    /// The spaces in which what may be a part of a batch has been logged without the rest.
-    pub remnants: Vec<SpaceId>,
     /// For each run that was taken in: the third owner of its space, and the node that shipped it.
     pub news: Vec<(NodeIndex, NodeIndex)>,
     /// Counts the changes that were looked up and found to be here.
@@ -272,13 +268,7 @@ impl Follower {
     }
 
     /// Logs the history that a stalled stream asked for.
-    pub fn history(
-        &mut self,
-        shared: &mut Shared,
-        mut answer: Option<Vec<Record>>,
-        mut more: bool,
-        done: &mut Absorbed,
-    ) {
+    pub fn history(&mut self, shared: &mut Shared, mut answer: Option<Vec<Record>>, mut more: bool) {
         let Some(link) = &mut self.link else { return };
         let Some(stall) = &mut link.stall else { return };
         stall.asked = false;
@@ -288,7 +278,7 @@ impl Follower {
             records.truncate(at);
             more = false;
         }
-        if !stall.backfill.take(shared, answer, done) {
+        if !stall.backfill.take(shared, answer) {
             link.retry_at = shared.now + RETRY;
         } else if !more {
             link.stall = None;
@@ -326,7 +316,7 @@ impl Follower {
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
                     link.due.push_back((shared.log.end(), Due::Read(Box::new(pong.clone()))));
-                    link.is_whole = pong.is_whole_for(shared.me()) && self.withheld.is_empty();
+                    link.is_whole = pong.is_whole_for(shared.ledger.me()) && self.withheld.is_empty();
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     self.pongs.answered(pong.number, shared.now);
                     (self.pong, link.answered) = (Some(pong), true);
@@ -351,7 +341,7 @@ impl Follower {
                 runs.pop_front();
             }
             if !runs.is_empty() {
-                shared.busy |= budget == 0;
+                shared.ready.busy |= budget == 0;
                 link.inbox.push_front(Arrival::Ship(Ship { runs, upto, log_end }));
                 break;
             }
@@ -378,7 +368,7 @@ impl Follower {
             if !covered(shared, batch) {
                 left = left.saturating_sub(records.len());
                 if foresight.is_wanting(&shared.log.store) {
-                    *foresight = shared.scouts.send(&shared.log.store, batch.space, records);
+                    *foresight = shared.log.look_ahead(batch.space, records);
                 }
             }
         }
@@ -410,17 +400,20 @@ impl Link {
     /// Logs the new changes of a run, and returns whether it got through all of them.
     fn log_run(&mut self, shared: &mut Shared, run: &mut Run, from: Position, done: &mut Absorbed) -> bool {
         let (space, start) = (run.batch.space, shared.log.end());
-        let place = shared.place(space);
-        if !place.is_holder(shared.me()) {
+        let place = shared.ledger.place(space);
+        if !place.is_holder(shared.ledger.me()) {
             return true;
         }
-        done.news.extend(place.co_owners(shared.me()).filter(|it| *it != from.node).map(|third| (third, from.node)));
+        done.news
+            .extend(place.co_owners(shared.ledger.me()).filter(|it| *it != from.node).map(|third| (third, from.node)));
         let log = if run.batch.is_whole { Self::log_batch } else { Self::log_records };
         if let Err(error) = log(self, shared, run, from.boot, done) {
             tracing::debug!(%space, %error, "a peer's changes have to wait");
             self.retry_at = shared.now + RETRY;
         }
-        done.remnants.extend((run.batch.is_remnant && shared.log.end() > start).then_some(space));
+        if run.batch.is_remnant && shared.log.end() > start {
+            shared.log.arrivals.remnants.push(space);
+        }
         // Only a run that is all here can be passed on as it came. For a part, shippers read the log.
         if run.records.is_empty() {
             let origin = run.batch.origin.unwrap_or(from);
@@ -436,9 +429,7 @@ impl Link {
         if !records.iter().all(|record| log.is_repeat(record)) {
             match log.plan(space, records, foresight.from(0))? {
                 Plan::Fits(new) => {
-                    log.append_batch(space, &new, Some(via), |record, start| {
-                        done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
-                    })?;
+                    log.take_in_batch(space, &new, Some(via))?;
                     done.old_repeats += (records.len() - new.len()) as u64;
                 }
                 Plan::Orphan(orphan) => {
@@ -485,30 +476,13 @@ impl Link {
         via: BootId,
         done: &mut Absorbed,
     ) -> Result<bool> {
-        let is_here = log_record(shared, space, record, foreseen, Some(via), done)?;
+        let placed = shared.log.take_in(space, record, foreseen, Some(via))?;
+        done.old_repeats += u64::from(matches!(placed, Placed::Held));
+        let is_here = !placed.is_orphan();
         if !is_here {
             let backfill = Backfill::new(shared, TreeName { space, ty: record.ty.clone(), id: record.change.tree() })?;
             self.stall = Some(Stall { backfill, until: record.change.id(), asked: false });
         }
         Ok(is_here)
     }
-}
-
-/// Logs a peer's change unless it is here already. Returns false if a parent is missing.
-pub(crate) fn log_record(
-    shared: &mut Shared,
-    space: SpaceId,
-    record: &Record,
-    foreseen: Option<&Foreseen>,
-    via: Option<BootId>,
-    done: &mut Absorbed,
-) -> Result<bool> {
-    let placed = shared.log.place(space, record, foreseen)?;
-    done.old_repeats += u64::from(matches!(placed, Placed::Held));
-    if let Placed::New(basis) = &placed {
-        let start = shared.log.end();
-        shared.log.append(space, record, basis, via)?;
-        done.payloads.extend(record.large_payload(space).map(|key| (key, start)));
-    }
-    Ok(!matches!(placed, Placed::Orphan))
 }

@@ -1,5 +1,6 @@
 //! How a link begins: dialling, agreeing on the stage, and checking that neither disk has gone back in time.
 
+use super::need::Need;
 use std::time::Duration;
 
 use instep_model::{DeviceId, NodeIndex, NodeInfo};
@@ -58,7 +59,7 @@ impl Peers {
     pub fn dial_for(&mut self, shared: &mut Shared, peer: NodeIndex, purpose: Dial) {
         let Some(node) = shared.ledger.layout.nodes().find(|node| node.index == peer) else { return };
         // An operator may have corrected an address in the cluster file.
-        let file = Some(&shared.config.map).filter(|map| map.version >= shared.ledger.layout.map.version);
+        let file = Some(&self.cluster_file).filter(|map| map.version >= shared.ledger.layout.map.version);
         let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
         self.dial_node(shared, purpose, node);
     }
@@ -103,9 +104,9 @@ impl Peers {
         let (conn, withheld) = (link.conn, withheld.clone());
         let copies = shared.ledger.copied.iter().filter(|_| lane == Lane::Moving);
         let follow = Follow {
-            view: shared.view(),
+            view: View::of(&shared.ledger),
             lane,
-            boot: shared.boot(),
+            boot: shared.ledger.boot(),
             cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
             wants_inventory,
             floors: shared.ledger.floors.get(&(peer, lane)).cloned().unwrap_or_default(),
@@ -141,7 +142,7 @@ impl Peers {
     /// Starts shipping to a node that has asked, or tells it why not. Any newer layout of its has been adopted.
     pub fn followed(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, follow: &Follow) {
         let Some(lane) = self.agreed_lane(shared, id, follow) else {
-            shared.ready.send(conn, &Message::Differ(Box::new(shared.view())));
+            shared.ready.send(conn, &Message::Differ(Box::new(View::of(&shared.ledger))));
             return shared.ready.close(conn);
         };
         if self.turns_away(shared, conn, lane.0, follow.boot) {
@@ -158,12 +159,15 @@ impl Peers {
         self.check_witness(shared, follow.witnessed);
         // After a power cut the peer may remember an earlier boot than it does now, which must not start another recovery.
         for position in follow.cursor.iter().filter(|_| self.suspects_loss) {
-            if shared.resolve(position) != Some(position.offset) {
+            if shared.ledger.resolve(position, shared.log.end()) != Some(position.offset) {
                 shared.ledger.note_lost(position.boot);
             }
         }
         let trust = self.trust(lane.0, follow.boot, shared.now);
-        self.shippers.insert(lane, Shipper::start(shared, conn, lane.0, follow, trust));
+        let need = Need::new(shared, lane.0, follow);
+        let mut shipper = Shipper::new(conn, need, trust, self.copy_bytes_per_s, shared.now);
+        shipper.welcome(shared, follow);
+        self.shippers.insert(lane, shipper);
         self.conns.insert(conn, (lane, false));
         self.has_news = true;
         self.tell_of_barred(shared, conn);
@@ -187,9 +191,14 @@ impl Peers {
     /// peer that goes on remembering it does not start another.
     fn check_witness(&mut self, shared: &mut Shared, witnessed: Option<Position>) {
         shared.ledger.unmet_boots = 0;
-        let Some(lost) = witnessed.filter(|durable| shared.resolve(durable) != Some(durable.offset)) else { return };
+        let Some(lost) =
+            witnessed.filter(|durable| shared.ledger.resolve(durable, shared.log.end()) != Some(durable.offset))
+        else {
+            return;
+        };
         // After an earlier loss, a boot that the node does not know may be from before that, and long made up for.
-        let is_certain = shared.ledger.lost_boots.is_empty() || shared.resolve(&lost).is_some();
+        let is_certain =
+            shared.ledger.lost_boots.is_empty() || shared.ledger.resolve(&lost, shared.log.end()).is_some();
         if shared.ledger.note_lost(lost.boot) {
             if shared.ledger.losses.own.is_some() || is_certain && !self.is_all_whole() {
                 self.confirm_loss(shared);

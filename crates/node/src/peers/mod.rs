@@ -26,9 +26,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
+use {crate::Config, instep_model::ClusterMap};
 
 pub(crate) use backfill::Backfill;
-pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST, log_record};
+pub(crate) use follower::{Absorbed, Follower, STALL_REQUEST};
 pub(crate) use handshake::Dial;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
@@ -50,8 +51,8 @@ use words::Exchange;
 pub(crate) use words::{Stamp, Words};
 
 use crate::{
-    damage::is_damage,
     layout::{Lane, Placement},
+    log::damage::is_damage,
     message::{Batch, Message, Pong},
     restore::Heard,
     salvage::Salvaged,
@@ -117,10 +118,18 @@ pub(crate) struct Peers {
     rhythm: Rhythm,
     heartbeat_at: Now,
     dials: u64,
+    /// The map that the node was started with.
+    pub cluster_file: ClusterMap,
+    copy_bytes_per_s: u64,
+    pledge_after: Duration,
+    /// With more than this left to bring, a stream is far behind.
+    pub far_behind_bytes: u64,
+    /// Any of the log's payloads may be missing, whatever the ledger says.
+    pub doubts_payloads: bool,
 }
 
 impl Peers {
-    pub fn new(shared: &Shared) -> Self {
+    pub fn new(config: &Config, shared: &Shared) -> Self {
         let mut peers = Self {
             followers: BTreeMap::new(),
             shippers: BTreeMap::new(),
@@ -147,11 +156,16 @@ impl Peers {
             pinged: 0,
             recency: Recency::default(),
             round_starts: Default::default(),
-            pace: Pace::new(shared.config.stream_after),
+            pace: Pace::new(config.stream_after),
             standby: Standby::default(),
             rhythm: Rhythm::of(&shared.ledger.layout),
             heartbeat_at: shared.now,
             dials: 0,
+            cluster_file: config.map.clone(),
+            copy_bytes_per_s: config.copy_bytes_per_s,
+            pledge_after: config.pledge_after,
+            doubts_payloads: false,
+            far_behind_bytes: config.far_behind_bytes,
         };
         peers.await_again(shared);
         peers
@@ -187,7 +201,7 @@ impl Peers {
         }
         shared.ledger.owed.extend(unread);
         // A backup taken file by file may lack payloads that its ledger counts on.
-        shared.doubts_payloads = true;
+        self.doubts_payloads = true;
         shared.ledger.doubt_earlier_boots();
         (shared.ledger.lossy, self.suspects_loss) = (true, true);
         shared.ledger.review_loss();
@@ -196,7 +210,9 @@ impl Peers {
     }
 
     pub fn is_clear(&self, shared: &Shared, place: &Placement) -> bool {
-        shared.ledger.confirmed && self.is_whole(shared.me(), place) && self.standing.is_clear(shared.me(), place)
+        shared.ledger.confirmed
+            && self.is_whole(shared.ledger.me(), place)
+            && self.standing.is_clear(shared.ledger.me(), place)
     }
 
     /// The streams on which this node gets a space from its co-owners.
@@ -268,38 +284,40 @@ impl Peers {
             let pong = follower.pong.as_ref()?;
             pong.counts(follower.peer, place).then_some(pong.number)
         };
-        let best = self.voters(shared.me(), place).filter_map(answer).max();
+        let best = self.voters(shared.ledger.me(), place).filter_map(answer).max();
         best.filter(|_| self.is_clear(shared, place)).unwrap_or(0)
     }
 
     /// Whether a round begun now can be expected to pass.
     pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
-        self.is_clear(shared, place) && self.voters(shared.me(), place).any(|it| it.can_answer(shared.now, place))
+        self.is_clear(shared, place)
+            && self.voters(shared.ledger.me(), place).any(|it| it.can_answer(shared.now, place))
     }
 
     /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
     pub fn awaits_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
-        !self.is_whole(shared.me(), place)
-            || self.sources(shared.me(), place).any(Follower::is_catching_up) && !self.has_quorum(shared, place)
+        !self.is_whole(shared.ledger.me(), place)
+            || self.sources(shared.ledger.me(), place).any(Follower::is_catching_up) && !self.has_quorum(shared, place)
     }
 
     /// Whether no co-owner has been heard for a while. A link that is only being made again does not count as that.
     pub fn is_cut_off(&self, shared: &Shared, place: &Placement) -> bool {
         let heard = |follower: &Follower| follower.link.as_ref().map_or(follower.away_since, |link| link.heard);
-        self.sources(shared.me(), place).all(|follower| shared.now >= heard(follower) + self.rhythm.lull())
+        self.sources(shared.ledger.me(), place).all(|follower| shared.now >= heard(follower) + self.rhythm.lull())
     }
 
     /// Whether a co-owner is there to acknowledge changes of the space.
     pub fn has_sink(&self, shared: &Shared, place: &Placement) -> bool {
-        self.sinks(shared.me(), place).any(|shipper| shared.now < shipper.heard + self.rhythm.lull())
+        self.sinks(shared.ledger.me(), place).any(|shipper| shared.now < shipper.heard + self.rhythm.lull())
     }
 
     /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget
     /// for good, so those that can have half as much again to themselves.
     pub fn is_crowded(&self, shared: &Shared, space: SpaceId) -> bool {
-        let can_save = || self.sinks(shared.me(), &shared.peek_place(space)).any(|it| it.is_acknowledging(shared.now));
-        shared.has_too_much_unsaved()
-            && (shared.log.unsaved_bytes() > shared.config.unsaved_bytes / 2 * 3 || !can_save())
+        let can_save =
+            || self.sinks(shared.ledger.me(), &shared.ledger.place(space)).any(|it| it.is_acknowledging(shared.now));
+        shared.log.has_too_much_unsaved()
+            && (shared.log.unsaved_bytes() > shared.log.most_unsaved_bytes / 2 * 3 || !can_save())
     }
 
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
@@ -327,9 +345,9 @@ impl Peers {
 
     /// Where each owner would go on from, for a device that has the space as far as `offset` in this log.
     pub fn cut(&self, shared: &Shared, space: SpaceId, offset: Offset) -> Cut {
-        let place = shared.peek_place(space);
-        let others = self.sources(shared.me(), &place).filter_map(|follower| follower.marks.at(offset));
-        Cut(std::iter::once(shared.position(offset)).chain(others).collect())
+        let place = shared.ledger.place(space);
+        let others = self.sources(shared.ledger.me(), &place).filter_map(|follower| follower.marks.at(offset));
+        Cut(std::iter::once(shared.ledger.position(offset)).chain(others).collect())
     }
 
     /// Whether some peer's log is being read far from its end.
@@ -360,16 +378,23 @@ impl Peers {
     }
 
     /// Takes a `Ping` from the follower on `lane`.
-    pub fn pinged(&mut self, shared: &mut Shared, lane: LaneOf, number: Round, absorbed: Vec<Position>) {
+    pub fn pinged(
+        &mut self,
+        shared: &mut Shared,
+        lane: LaneOf,
+        number: Round,
+        absorbed: Vec<Position>,
+        salvaged: Salvaged,
+    ) {
         // What such a peer has lost may be in a log that was set apart, and nowhere else.
-        if shared.salvaged == Salvaged::NotYet && !self.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
+        if salvaged == Salvaged::NotYet && !self.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
             return;
         }
         self.hold_back_copies(shared);
         let shipper = self.shippers.get(&lane).filter(|shipper| lane.1 != Lane::Copy || !shipper.is_held_back);
         let Some(after) = shipper.map(|shipper| shipper.limit(shared)) else { return };
         let covers = match lane.1 {
-            Lane::Copy => self.covers(after).chain([shared.position(after)]).collect(),
+            Lane::Copy => self.covers(after).chain([shared.ledger.position(after)]).collect(),
 
             Lane::Kept | Lane::Moving => Box::default(),
         };
@@ -382,21 +407,21 @@ impl Peers {
 
     /// Logs what the peers have shipped, and acknowledges what has become durable. The last turn `admitted` so many
     /// changes from devices.
-    pub fn take_in(&mut self, shared: &mut Shared, admitted: usize) {
+    pub fn take_in(&mut self, shared: &mut Shared, allowance: usize, admitted: usize) {
         let latest = self.whole_positions();
         let covered = |shared: &Shared, batch: &Batch| {
             batch.origin.is_some_and(|origin| {
                 latest.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
-                    && shared.peek_place(batch.space).lane(shared.me(), origin.node) == Some(Lane::Kept)
+                    && shared.ledger.place(batch.space).lane(shared.ledger.me(), origin.node) == Some(Lane::Kept)
             })
         };
         let waiting = self.followers.values().map(Follower::waiting_changes);
         let least = if self.standing.awaited.is_empty() { 0 } else { STARTING_TURN_CHANGES };
-        let share = fair_share(shared.allowance.max(least), waiting).max(keeping_up(admitted));
+        let share = fair_share(allowance.max(least), waiting).max(keeping_up(admitted));
         let recent = self.first_recent_round(shared.now);
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
-            let crowded = shared.has_too_much_unsaved() && !self.shippers.contains_key(lane);
+            let crowded = shared.log.has_too_much_unsaved() && !self.shippers.contains_key(lane);
             if !crowded && !shared.log.store.is_backlogged() {
                 let was_behind = !follower.has_answered(recent);
                 follower.absorb(shared, share, &covered, &mut self.absorbed);
@@ -456,7 +481,7 @@ impl Peers {
         for shipper in self.shippers.values_mut() {
             let outcome = shipper.pump(shared, &self.followers, &spared, hurry);
             if is_damage(&outcome) {
-                shared.suspect(shipper.next_to_read(), Urgency::AtOnce);
+                shared.log.suspect(shipper.next_to_read(), Urgency::AtOnce);
             }
             if let Err(error) = outcome {
                 tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");
@@ -485,10 +510,11 @@ impl Peers {
             return;
         }
         let spaces = if self.is_all_whole() { BTreeSet::new() } else { shared.log.spaces() };
-        let places = spaces.into_iter().map(|space| shared.peek_place(space));
-        let doubted: Vec<_> = places.filter(|place| !self.is_whole(shared.me(), place)).collect();
+        let places = spaces.into_iter().map(|space| shared.ledger.place(space));
+        let doubted: Vec<_> = places.filter(|place| !self.is_whole(shared.ledger.me(), place)).collect();
         for ((peer, _), shipper) in &mut self.shippers {
-            shipper.is_held_back = doubted.iter().any(|place| place.lane(*peer, shared.me()) == Some(Lane::Copy));
+            shipper.is_held_back =
+                doubted.iter().any(|place| place.lane(*peer, shared.ledger.me()) == Some(Lane::Copy));
         }
     }
 
@@ -547,7 +573,7 @@ impl Peers {
     /// read them again after the seal.
     pub fn is_fit_to_seal(&self, shared: &Shared, node: NodeIndex) -> bool {
         let theirs = self.followers.get(&(node, Lane::Kept)).filter(|follower| follower.is_lively(shared.now));
-        let standing = if node == shared.me() {
+        let standing = if node == shared.ledger.me() {
             Some(&self.standing)
         } else {
             theirs.and_then(|it| Some(&it.pong.as_ref()?.standing))

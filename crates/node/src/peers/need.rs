@@ -10,12 +10,7 @@ use instep_store::{Logged, Offset};
 use instep_wire::{BootId, Position};
 
 use super::{Follower, LaneOf};
-use crate::{
-    layout::{Lane, Placements},
-    ledger::Ledger,
-    message::Follow,
-    shared::Shared,
-};
+use crate::{layout::Lane, ledger::Ledger, message::Follow, shared::Shared};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Need {
@@ -34,8 +29,12 @@ pub(crate) struct Need {
 
 impl Need {
     pub fn new(shared: &Shared, follower: NodeIndex, follow: &Follow) -> Self {
-        let copied = follow.copied.iter().filter_map(|(source, upto)| Some((*source, shared.resolve(upto)?)));
-        let resolve = |upto: &Option<Position>| upto.and_then(|upto| shared.resolve(&upto)).unwrap_or(0);
+        let copied = follow
+            .copied
+            .iter()
+            .filter_map(|(source, upto)| Some((*source, shared.ledger.resolve(upto, shared.log.end())?)));
+        let resolve =
+            |upto: &Option<Position>| upto.and_then(|upto| shared.ledger.resolve(&upto, shared.log.end())).unwrap_or(0);
         let floors = follow.floors.spaces.iter().map(|(space, upto)| (*space, resolve(upto))).collect();
         let (withheld, floors) = (follow.withheld.clone().into(), (Arc::new(floors), resolve(&follow.floors.others)));
         Self {
@@ -51,13 +50,13 @@ impl Need {
 
     /// How far from `offset` the log is a copy that the follower needs nothing of. It has `absorbed` other logs.
     pub fn end_of_needless_copy(&self, shared: &mut Shared, offset: Offset, absorbed: &[Position]) -> Option<Offset> {
-        let Shared { log, ledger, places, .. } = shared;
+        let Shared { log, ledger, .. } = shared;
         let copy = log.spliced.get(log.spliced.partition_point(|copy| copy.extent.end <= offset))?;
         let origin = copy.origin.filter(|_| copy.extent.start <= offset)?;
         let read = absorbed.iter().map(|read| copy.covered_by(read)).max().unwrap_or(0);
         let held = |space: &SpaceId| {
-            let reads_giver = places.of(&ledger.layout, *space).lane(self.follower, origin.node) == Some(Lane::Kept);
-            let is_whole = self.floor(ledger, places, *space).is_none_or(|floor| floor >= copy.extent.end);
+            let reads_giver = ledger.place(*space).lane(self.follower, origin.node) == Some(Lane::Kept);
+            let is_whole = self.floor(ledger, *space).is_none_or(|floor| floor >= copy.extent.end);
             if is_whole || origin.boot == self.boot {
                 copy.extent.end
             } else if reads_giver {
@@ -80,21 +79,21 @@ impl Need {
     }
 
     /// Whether the follower may lack a record.
-    pub fn includes(&self, ledger: &Ledger, places: &mut Placements, logged: &Logged) -> bool {
-        let place = places.of(&ledger.layout, logged.space);
+    pub fn includes(&self, ledger: &Ledger, logged: &Logged) -> bool {
+        let place = ledger.place(logged.space);
         let has_seen = |&((sender, lane), boot, before): &(LaneOf, BootId, Offset)| {
             (logged.tag == boot.0 && logged.end <= before)
                 && place.lane(ledger.index, sender) == Some(lane)
                 && place.lane(self.follower, sender) == Some(Lane::Kept)
         };
         logged.tag != self.boot.0
-            && self.floor(ledger, places, logged.space).is_some_and(|floor| logged.end > floor)
+            && self.floor(ledger, logged.space).is_some_and(|floor| logged.end > floor)
             && !self.seen.iter().any(has_seen)
     }
 
     /// Where the follower's need of a space begins, if the space is on this lane.
-    pub fn floor(&self, ledger: &Ledger, places: &mut Placements, space: SpaceId) -> Option<Offset> {
-        let (place, me) = (places.of(&ledger.layout, space), ledger.index);
+    pub fn floor(&self, ledger: &Ledger, space: SpaceId) -> Option<Offset> {
+        let (place, me) = (ledger.place(space), ledger.index);
         if place.lane(self.follower, me) != Some(self.lane) || self.withheld.contains(&space) {
             return None;
         }

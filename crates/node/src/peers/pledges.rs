@@ -11,10 +11,12 @@ use instep_rules::{Kept, Side, Sides};
 use instep_wire::Now;
 use serde::{Deserialize, Serialize};
 
-use super::{Follower, LULL, Peers, Round, review::Beside};
+use super::{
+    Follower, LULL, Peers, Round,
+    review::{Backlog, Beside},
+};
 use crate::{
     layout::Lane,
-    payloads::Lacking,
     shared::Shared,
     standing::{Firmness, Pair, QUORUM},
 };
@@ -103,7 +105,7 @@ impl Peers {
 
     /// Whether the node could pledge to one of the pair.
     fn is_open(&self, shared: &Shared, pair: Pair) -> bool {
-        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
         // A pledge among the next map's owners would not be asked for at a start before the seal.
         (pair.is_under(layout.origin(), me) || pair.is_under(&layout.map, me)) && self.votes.is_whole_beside(pair)
     }
@@ -121,10 +123,10 @@ impl Peers {
     pub fn has_joined(&self, shared: &Shared) -> bool {
         let old = shared.ledger.layout.origin();
         let sealed = old.nodes.iter().filter(|node| *self.exchange.firmness(node.index) != Firmness::Nowhere);
-        old.node(shared.me()).is_some() || sealed.count() >= QUORUM
+        old.node(shared.ledger.me()).is_some() || sealed.count() >= QUORUM
     }
 
-    pub(super) fn make_pledges(&mut self, shared: &Shared, lacking: &Lacking) {
+    pub(super) fn make_pledges(&mut self, shared: &Shared, lacking: &Backlog) {
         if !self.has_joined(shared) {
             return;
         }
@@ -137,7 +139,7 @@ impl Peers {
             let theirs = self.exchange.current(partner).and_then(|said| said.word(third).pledge);
             let absence = self.absence(third, shared.now);
             let is_due = self.stopping.is_some() && absence >= RELINK
-                || absence >= shared.config.pledge_after
+                || absence >= self.pledge_after
                 || theirs == Some(instep_rules::Pledged::Whole)
                 || left_out.contains(&third);
             let pair = Pair::new(partner, third);

@@ -1,6 +1,7 @@
 //! Reading the log back for a follower that is behind. Jobs read, check, filter and frame it, so that the node's thread
 //! only passes finished frames on.
 
+use crate::ledger::Ledger;
 use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
@@ -51,18 +52,19 @@ impl ReadBack {
 
     /// Begins to read the start of `range`, which must lie between records.
     pub fn begin(&mut self, shared: &mut Shared, need: &Need, range: Range<Offset>) -> Result<()> {
-        let (Shared { log, ledger, places, .. }, from) = (&mut *shared, range.start);
+        let (Shared { log, ledger, .. }, from) = (&mut *shared, range.start);
         let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
         if durable_end <= from + QUICK_BYTES {
             let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
-            self.ready = frame(records, range, log_end, |logged| need.includes(ledger, places, logged))?;
+            self.ready = frame(records, range, log_end, |logged| need.includes(ledger, logged))?;
             return Ok(());
         }
         let (durable, range) = (log.store.durable_log(), from..durable_end.min(from + JOB_BYTES));
-        let (need, ledger, mut places) = (need.clone(), ledger.clone(), std::mem::take(&mut self.places));
+        let need = need.clone();
+        let ledger = Ledger { places: std::mem::take(&mut self.places), ..ledger.clone() };
         let (job, ticket) = Job::new("read the log back", move || {
-            let is_needed = |logged: &Logged| need.includes(&ledger, &mut places, logged);
-            (frame(durable.read(from), range, log_end, is_needed), places)
+            let is_needed = |logged: &Logged| need.includes(&ledger, logged);
+            (frame(durable.read(from), range, log_end, is_needed), ledger.places)
         });
         self.job = Some(ticket);
         shared.ready.start(job);

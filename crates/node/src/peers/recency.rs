@@ -73,12 +73,12 @@ impl Peers {
     pub fn has_writing_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
         let recent = self.first_recent_round(shared.now);
         let can_write = |pong: &Pong| pong.number >= recent && !pong.cannot_write;
-        self.voters(shared.me(), place).filter_map(|voter| voter.pong.as_ref()).any(can_write)
+        self.voters(shared.ledger.me(), place).filter_map(|voter| voter.pong.as_ref()).any(can_write)
     }
 
     /// Whether it would also keep up with only its slower co-owner left, and shows what it has taken in.
     pub fn is_current(&self, shared: &Shared, place: &Placement) -> bool {
-        let mut heard = self.sources(shared.me(), place).filter(|it| it.is_lively(shared.now));
+        let mut heard = self.sources(shared.ledger.me(), place).filter(|it| it.is_lively(shared.now));
         self.keeps_up(shared, place)
             && shared.log.visible_to(place.space) >= self.recent_from(shared)
             && heard.all(|it| it.has_answered(self.first_recent_round(shared.now)))

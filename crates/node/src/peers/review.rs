@@ -29,20 +29,25 @@ use crate::{
 /// so many, stretched with the rhythm, which keeps reviews to a small share of the thread however much news there is.
 const PAIRS_PER_MILLISECOND: usize = 50;
 
+pub(super) struct Backlog<'a> {
+    payloads: Lacking<'a>,
+    salvaged: Salvaged,
+}
+
 /// The node, as its pact with one pair sees it.
 #[derive(Clone, Copy)]
 pub(super) struct Beside<'a> {
     pub pair: Pair,
     pub peers: &'a Peers,
     pub shared: &'a Shared,
-    pub lacking: &'a Lacking<'a>,
+    pub lacking: &'a Backlog<'a>,
 }
 
 impl Facts for Beside<'_> {
     type Mark = Offset;
 
     fn boot(&self) -> Boot {
-        Boot(self.shared.boot().0)
+        Boot(self.shared.ledger.boot().0)
     }
 
     fn hears_no_other_boot(&self, side: Side, Boot(boot): Boot) -> bool {
@@ -75,16 +80,16 @@ impl Facts for Beside<'_> {
     }
 
     fn has_payloads(&self, end: Offset) -> bool {
-        self.lacking.has_all(self.shared, self.pair, end)
+        self.lacking.payloads.has_all(self.shared, self.pair, end)
     }
 
     fn has_unsaved_payloads(&self) -> bool {
-        self.lacking.has_all_unsaved(self.shared, self.pair)
+        self.lacking.payloads.has_all_unsaved(self.shared, self.pair)
     }
 
     /// Only beside a peer that has lost data can the old log have the last copy of a change.
     fn awaits_salvage(&self, end: Option<Offset>) -> bool {
-        let salvaged = self.shared.salvaged;
+        let salvaged = self.lacking.salvaged;
         end.map_or(salvaged == Salvaged::NotYet, |end| salvaged < Salvaged::AsOf(end))
             && self.peers.may_have_lost_data()
     }
@@ -97,7 +102,7 @@ impl Facts for Beside<'_> {
 impl Peers {
     /// Forgets all that the node has proved about its log, as a start does. No link may be open, and no session.
     pub fn await_again(&mut self, shared: &Shared) {
-        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
         let pairs = Pair::all(layout.origin(), me).chain(Pair::all(layout.target(), me));
         self.votes = Votes::starting(pairs.map(|pair| (pair, shared.ledger.pledges.kept(pair))));
         (self.past, self.has_entered_whole) = (Past::Unproven, false);
@@ -107,7 +112,7 @@ impl Peers {
 
     /// Goes on into the stage that follows `before`. No link may be open.
     pub fn enter_stage(&mut self, shared: &Shared, before: &Layout) {
-        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
         self.has_entered_whole = self.is_all_whole();
         let pacts = &mut self.votes.pacts;
         let old = || pacts.iter().filter(|(pair, _)| pair.is_under(layout.origin(), me)).map(|(_, pact)| pact.vote());
@@ -132,7 +137,7 @@ impl Peers {
 
     pub fn hear_words(&mut self, shared: &Shared, peer: NodeIndex, words: Words) {
         let (said, answered) = self.exchange.hear(peer, words);
-        self.votes.hear(peer, said, answered, |pair| pair.is_in(&shared.ledger.layout, shared.me()));
+        self.votes.hear(peer, said, answered, |pair| pair.is_in(&shared.ledger.layout, shared.ledger.me()));
         // A note takes a `Pong` that is made after the word of its pledge.
         let is_pledged = said.beside.values().any(|word| word.pledge.is_some());
         let lanes = self.followers.values_mut().filter(|follower| is_pledged && follower.peer == peer);
@@ -174,20 +179,20 @@ impl Peers {
     }
 
     /// Takes the steps that have become possible. Call it once the turn's new records have had their payloads asked for.
-    pub fn review(&mut self, shared: &mut Shared, payloads: &Payloads, beat: bool) {
-        let lacking = &payloads.lacking();
+    pub fn review(&mut self, shared: &mut Shared, payloads: &Payloads, salvaged: Salvaged, beat: bool) {
+        let lacking = &Backlog { payloads: payloads.lacking(), salvaged };
         let is_out_of_date = |(&pair, pact): (&Pair, &Pact)| {
             pact.is_short() != pact.lacks_payloads(&Beside { pair, peers: self, shared, lacking })
         };
         // A lack of payloads bars acknowledgements, so it cannot wait. Other news is as if it had come later.
-        let is_urgent =
-            (self.votes.has_short_pacts() || !lacking.is_empty()) && self.votes.pacts.iter().any(is_out_of_date);
+        let is_urgent = (self.votes.has_short_pacts() || !lacking.payloads.is_empty())
+            && self.votes.pacts.iter().any(is_out_of_date);
         self.has_news |= beat || self.votes.is_moving();
         if !(is_urgent || self.has_news && shared.now >= self.review_at) {
             return;
         }
         self.has_news = false;
-        shared.counters.pairs_reviewed += self.pairs_to_review(shared) as u64;
+        shared.ready.counters.pairs_reviewed += self.pairs_to_review(shared) as u64;
         let (given_up, owed) = (shared.ledger.pledges.given_up.clone(), shared.ledger.owed.len());
         self.pass_over_given_up(shared);
         self.make_pledges(shared, lacking);
@@ -208,7 +213,7 @@ impl Peers {
             shared.ready.try_persist_ledger();
         }
         if has_advanced || has_changed {
-            (shared.busy, self.has_news) = (true, true);
+            (shared.ready.busy, self.has_news) = (true, true);
             self.followers.values_mut().for_each(|follower| follower.wants_ping = true);
         }
         self.send_words(shared, lacking);
@@ -225,7 +230,7 @@ impl Peers {
     }
 
     /// Returns whether the node's vote has changed beside any pair.
-    fn advance_pacts(&mut self, shared: &Shared, lacking: &Lacking) -> bool {
+    fn advance_pacts(&mut self, shared: &Shared, lacking: &Backlog) -> bool {
         let (mut pacts, mut has_advanced) = (std::mem::take(&mut self.votes.pacts), false);
         for (&pair, pact) in &mut pacts {
             let before = (pact.vote(), pact.is_short());
@@ -233,7 +238,7 @@ impl Peers {
             has_advanced |= (pact.vote(), pact.is_short()) != before;
         }
         // An old owner that is whole before the seal has not vouched for anything under the next map.
-        let (layout, me) = (&shared.ledger.layout, shared.me());
+        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
         let is_old = !layout.is_sealed() && layout.origin().node(me).is_some();
         if is_old && pacts.iter().all(|(pair, pact)| pact.vote() == Vote::Whole || !pair.is_under(layout.origin(), me))
         {
@@ -244,7 +249,7 @@ impl Peers {
     }
 
     /// Returns whether any has become whole.
-    fn advance_late_spaces(&mut self, shared: &Shared, lacking: &Lacking) -> bool {
+    fn advance_late_spaces(&mut self, shared: &Shared, lacking: &Backlog) -> bool {
         let mut late = std::mem::take(&mut self.votes.late);
         for (space, (pair, vote)) in &mut late {
             let (pact, facts) = (self.votes.pact(*pair), Beside { pair: *pair, peers: self, shared, lacking });
@@ -265,7 +270,7 @@ impl Peers {
     }
 
     /// Tells each follower what has changed.
-    fn send_words(&mut self, shared: &mut Shared, lacking: &Lacking) {
+    fn send_words(&mut self, shared: &mut Shared, lacking: &Backlog) {
         let misses: BTreeSet<_> = shared.ledger.peers().filter(|peer| !self.is_linked(*peer)).collect();
         let mut beside = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (&pair, pact) in &self.votes.pacts {
@@ -282,7 +287,7 @@ impl Peers {
                 firmness: self.standing.seal.firmness.clone(),
                 barred: if shared.ledger.layout.is_sealed() { self.votes.acks_barred(peer) } else { &[] }.to_vec(),
             };
-            if let Some(words) = self.exchange.tell((peer, shipper.conn), shared.boot(), said) {
+            if let Some(words) = self.exchange.tell((peer, shipper.conn), shared.ledger.boot(), said) {
                 shared.ready.send(shipper.conn, &Message::Words(Box::new(words)));
             }
         }
@@ -312,7 +317,7 @@ impl Peers {
 
     /// The pacts that can bear on a space. The others only keep the node from voting on a change of map.
     fn pacts_with_spaces(&self, shared: &Shared) -> impl Iterator<Item = (&Pair, &Pact)> {
-        self.votes.pacts.iter().filter(|(pair, _)| pair.may_have_spaces(&shared.ledger.layout, shared.me()))
+        self.votes.pacts.iter().filter(|(pair, _)| pair.may_have_spaces(&shared.ledger.layout, shared.ledger.me()))
     }
 
     /// Whether the node is whole in every space that it can own.
@@ -349,7 +354,7 @@ impl Peers {
             self.followers.values().filter(|follower| follower.lane == Lane::Kept && follower.conn().is_some());
         for (peer, theirs) in linked.filter_map(|follower| Some((follower.peer, &follower.pong.as_ref()?.standing))) {
             for third in theirs.abstains.iter().filter(|it| !self.is_linked(**it) && !theirs.awaited.contains(it)) {
-                if Pair::new(peer, *third).may_have_spaces(&shared.ledger.layout, shared.me()) {
+                if Pair::new(peer, *third).may_have_spaces(&shared.ledger.layout, shared.ledger.me()) {
                     waits.entry(*third).or_insert(WaitCause::Pledge);
                 }
             }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::NodeIndex;
 use instep_store::{Offset, Result};
 use instep_wire::{ConnId, Now, Position};
 
@@ -76,6 +76,8 @@ pub(crate) struct Shipper {
     load: Load,
     /// A paced stream goes no further before this time.
     paced_until: Now,
+    /// The pace on [`Lane::Copy`].
+    copy_bytes_per_s: u64,
 }
 
 /// One `Ship` in the making.
@@ -94,41 +96,48 @@ impl Load {
 }
 
 impl Shipper {
-    /// Answers a `Follow`.
-    pub(super) fn start(shared: &mut Shared, conn: ConnId, follower: NodeIndex, follow: &Follow, trust: Trust) -> Self {
-        let mut shipper = Self {
+    pub(super) fn new(conn: ConnId, need: Need, trust: Trust, copy_bytes_per_s: u64, now: Now) -> Self {
+        Self {
             conn,
-            need: Need::new(shared, follower, follow),
+            need,
+            copy_bytes_per_s,
             trust,
             parts: Parts::default(),
-            heard: shared.now,
+            heard: now,
             acked: 0,
             barred: Vec::new(),
             is_held_back: true,
             acks: Stopwatch::default(),
-            shipped_at: shared.now,
-            spoke: shared.now,
+            shipped_at: now,
+            spoke: now,
             next: 0,
             told: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             pongs: VecDeque::new(),
-            absorbed: follow.absorbed.clone(),
+            absorbed: Vec::new(),
             read_back: ReadBack::default(),
             load: Load::default(),
-            paced_until: shared.now,
-        };
-        let cursor = follow.cursor.iter().filter_map(|position| shared.resolve(position)).max().unwrap_or(0);
-        let first_needed = shared.log.spaces().into_iter().filter_map(|space| shipper.floor(shared, space)).min();
-        let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
-        (shipper.next, shipper.told) = (start, start);
-        let witnessed = shared.ledger.witnessed.get(&follower).copied();
-        shared.ready.send(conn, &Message::Welcome { boot: shared.boot(), start, witnessed });
-        shipper
+            paced_until: now,
+        }
     }
 
-    fn floor(&self, shared: &mut Shared, space: SpaceId) -> Option<Offset> {
-        self.need.floor(&shared.ledger, &mut shared.places, space)
+    /// Answers the `Follow`.
+    pub(super) fn welcome(&mut self, shared: &mut Shared, follow: &Follow) {
+        self.absorbed.clone_from(&follow.absorbed);
+        let cursor = follow
+            .cursor
+            .iter()
+            .filter_map(|position| shared.ledger.resolve(position, shared.log.end()))
+            .max()
+            .unwrap_or(0);
+        let first_needed =
+            shared.log.spaces().into_iter().filter_map(|space| self.need.floor(&shared.ledger, space)).min();
+        let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
+        self.next = start;
+        self.told = start;
+        let witnessed = shared.ledger.witnessed.get(&self.need.follower).copied();
+        shared.ready.send(self.conn, &Message::Welcome { boot: shared.ledger.boot(), start, witnessed });
     }
 
     /// Whether the follower is the process at its node's address. Nothing that another one says counts.
@@ -211,7 +220,7 @@ impl Shipper {
         mut hurry: bool,
     ) -> Result<()> {
         let limit = self.limit(shared);
-        let mut may_read = !(self.need.lane == Lane::Copy && shared.busy && shared.now < self.shipped_at + YIELD);
+        let mut may_read = !(self.need.lane == Lane::Copy && shared.ready.busy && shared.now < self.shipped_at + YIELD);
         while self.has_room() && self.paced_until <= shared.now {
             if let Some(part) = self.read_back.take()? {
                 self.ship_part(shared, part);
@@ -236,7 +245,7 @@ impl Shipper {
                 self.read_back.begin(shared, &self.need, gap)?;
                 may_read = !self.read_back.is_ready();
             } else {
-                shared.busy = true;
+                shared.ready.busy = true;
                 break;
             }
         }
@@ -264,7 +273,7 @@ impl Shipper {
     fn load_kept(&mut self, shared: &mut Shared, limit: Offset, spared: &Spared) -> bool {
         let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
-        let Some(first_needed) = self.floor(shared, space) else { return true };
+        let Some(first_needed) = self.need.floor(&shared.ledger, space) else { return true };
         let is_urgent =
             self.need.lane != Lane::Kept || via.is_none() && spared.get(&space) != Some(&self.need.follower);
         self.load.leave_by(match via {
@@ -288,7 +297,7 @@ impl Shipper {
         batch.origin.is_some_and(|origin| {
             origin.boot == self.need.boot
                 || self.absorbed.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
-                    && shared.peek_place(batch.space).lane(self.need.follower, origin.node) == Some(Lane::Kept)
+                    && shared.ledger.place(batch.space).lane(self.need.follower, origin.node) == Some(Lane::Kept)
         })
     }
 
@@ -332,7 +341,7 @@ impl Shipper {
                 );
             }
         }
-        shared.counters.shipped_bytes += bytes as u64;
+        shared.ready.counters.shipped_bytes += bytes as u64;
         (self.told, self.spoke, self.shipped_at) = (self.next, shared.now, shared.now);
         if bytes > 0 {
             self.acks.asked(self.next, shared.now);
@@ -340,7 +349,7 @@ impl Shipper {
         self.in_flight.push_back((self.next, bytes, shared.now));
         self.in_flight_bytes += bytes;
         if self.need.lane == Lane::Copy {
-            self.pace(shared.now, bytes as u64, shared.config.copy_bytes_per_s);
+            self.pace(shared.now, bytes as u64, self.copy_bytes_per_s);
         }
     }
 

@@ -99,7 +99,7 @@ impl Peers {
     pub(super) fn choose_co_owners(&mut self, shared: &mut Shared) {
         for space in std::mem::take(&mut self.standby.wanted) {
             let Some([first, spare]) = self.rank_co_owners(shared, space) else {
-                self.begin_round(shared.me(), &shared.place(space));
+                self.begin_round(shared.ledger.me(), &shared.ledger.place(space));
                 continue;
             };
             self.followers.entry((first.peer, Lane::Kept)).and_modify(|follower| follower.wants_ping = true);
@@ -110,11 +110,11 @@ impl Peers {
 
     /// The co-owner to ask and the one to stand by, or `None` to ask both.
     fn rank_co_owners(&self, shared: &mut Shared, space: SpaceId) -> Option<[Candidate; 2]> {
-        let (place, now) = (shared.place(space), shared.now);
+        let (place, now) = (shared.ledger.place(space), shared.now);
         if !self.pace.is_streaming(now) || shared.ledger.layout.extra_lane().is_some() {
             return None;
         }
-        let mut candidates = place.co_owners(shared.me()).filter_map(|peer| {
+        let mut candidates = place.co_owners(shared.ledger.me()).filter_map(|peer| {
             let follower = self.followers.get(&(peer, Lane::Kept)).filter(|it| it.can_answer(now, &place))?;
             let (pongs, acks) = (&follower.pongs, &self.shippers.get(&(peer, Lane::Kept))?.acks);
             Some(Candidate {
@@ -137,14 +137,14 @@ impl Peers {
         let (mut watches, mut spared, now) = (std::mem::take(&mut self.standby.watches), Spared::new(), shared.now);
         let mut unanswered = BTreeSet::new();
         watches.retain_mut(|watch| {
-            let place = shared.place(watch.space);
+            let place = shared.ledger.place(watch.space);
             match watch.awaited {
                 Awaited::Pong(round, patience) if self.passed_round(shared, &place) >= round => {
                     spared.insert(watch.space, watch.spare);
                     (watch.awaited, watch.until) = (Awaited::Ack(shared.log.end()), now + patience);
                     return true;
                 }
-                Awaited::Ack(end) if self.frontier(shared.me(), end, &place) >= end => {}
+                Awaited::Ack(end) if self.frontier(shared.ledger.me(), end, &place) >= end => {}
                 _ if now < watch.until => return true,
                 Awaited::Pong(..) => _ = unanswered.insert(watch.spare),
                 Awaited::Ack(_) => _ = self.shippers.entry((watch.spare, Lane::Kept)).and_modify(|it| it.hasten(now)),

@@ -86,10 +86,10 @@ impl Spliced {
 
 /// The spaces that a follower would get on a lane.
 pub(super) fn inventory(shared: &Shared, (follower, lane): LaneOf) -> Inventory {
-    let is_on_lane = |space: &SpaceId| shared.peek_place(*space).lane(follower, shared.me()) == Some(lane);
+    let is_on_lane = |space: &SpaceId| shared.ledger.place(*space).lane(follower, shared.ledger.me()) == Some(lane);
     let sized = |space| (space, shared.log.store.types(space).map(|(_, summary)| summary.trees).sum());
     let spaces = shared.log.spaces().into_iter().filter(is_on_lane).map(sized).collect();
-    Inventory { spaces, end: shared.position(shared.log.synced()) }
+    Inventory { spaces, end: shared.ledger.position(shared.log.synced()) }
 }
 
 impl Peers {
@@ -111,7 +111,7 @@ impl Peers {
     /// Has the streams leave out a space that the node has nothing of. Call [`Peers::relink`] before they bring more.
     pub fn withhold(&mut self, shared: &Shared, space: SpaceId) {
         if self.withheld.insert(space) {
-            self.votes.put_off(shared.me(), &shared.peek_place(space));
+            self.votes.put_off(shared.ledger.me(), &shared.ledger.place(space));
         }
     }
 
@@ -126,7 +126,7 @@ impl Peers {
 
     /// The spaces that a lane has to leave out.
     pub(super) fn withheld_on(&self, shared: &Shared, (peer, lane): LaneOf) -> BTreeSet<SpaceId> {
-        let is_on_lane = |space: &SpaceId| shared.peek_place(*space).lane(shared.me(), peer) == Some(lane);
+        let is_on_lane = |space: &SpaceId| shared.ledger.place(*space).lane(shared.ledger.me(), peer) == Some(lane);
         self.withheld.iter().copied().filter(is_on_lane).collect()
     }
 
@@ -145,16 +145,20 @@ impl Peers {
 
     /// How far a copy of a space that ends at `cut` covers the log of this node, and those of the other owners.
     pub fn covered_by_copy(&self, shared: &Shared, space: SpaceId, cut: Offset) -> Vec<Position> {
-        let place = shared.peek_place(space);
-        let others = self.covers(cut).filter(|position| place.lane(shared.me(), position.node) == Some(Lane::Kept));
-        std::iter::once(shared.position(cut)).chain(others).collect()
+        let place = shared.ledger.place(space);
+        let others =
+            self.covers(cut).filter(|position| place.lane(shared.ledger.me(), position.node) == Some(Lane::Kept));
+        std::iter::once(shared.ledger.position(cut)).chain(others).collect()
     }
 
     /// Notes a copy that has been installed, and how far it `covers` each owner's log.
     pub fn copied(&mut self, shared: &mut Shared, copy: Spliced, covers: &[(SpaceId, Vec<Position>)]) {
         for (space, position) in covers.iter().flat_map(|(space, all)| all.iter().map(move |it| (*space, *it))) {
-            if let Some(lane) =
-                shared.place(space).lane(shared.me(), position.node).filter(|_| position.node != shared.me())
+            if let Some(lane) = shared
+                .ledger
+                .place(space)
+                .lane(shared.ledger.me(), position.node)
+                .filter(|_| position.node != shared.ledger.me())
             {
                 shared.ledger.floors.entry((position.node, lane)).or_default().spaces.insert(space, Some(position));
             }

@@ -4,6 +4,7 @@
 //! and shows a signed map that had it. They tell it what is closed, and take nothing from it until an operator trusts it.
 //! That it has called, is trusted and has finished are stored facts among the [`Losses`], so only the links are kept here.
 
+use crate::ledger::Ledger;
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
@@ -16,7 +17,6 @@ use crate::{
     FormerNode, Saver,
     message::{Message, View},
     peers::{Dial, Parts, Peers},
-    salvage::Salvaged,
     shared::Shared,
 };
 
@@ -65,24 +65,17 @@ pub(crate) struct Former {
 }
 
 /// The map whose nodes this one has to call. If all its old peers have left too, only the cluster file knows of it.
-fn map_to_call(shared: &Shared) -> Option<&ClusterMap> {
-    let (ledger, file) = (&shared.ledger, &shared.config.map);
+fn map_to_call<'a>(ledger: &'a Ledger, file: &'a ClusterMap, has_any_log: bool) -> Option<&'a ClusterMap> {
     let is_left_out = file.version > ledger.layout.target().version && file.node_with_id(&ledger.id).is_none();
     let map = if is_left_out { Some(file) } else { ledger.is_removed().then(|| ledger.layout.target()) };
-    map.filter(|_| ledger.losses.may_hold_last_copies() && shared.has_any_log() && ledger.last_own_map().is_some())
+    map.filter(|_| ledger.losses.may_hold_last_copies() && has_any_log && ledger.last_own_map().is_some())
 }
 
-impl Shared {
-    pub(super) fn has_any_log(&self) -> bool {
-        self.log.end() > 0 || self.salvaged != Salvaged::All
-    }
-
-    /// The loss under which a node that has left the map offers its backup, until the cluster has been opened with that.
-    pub fn offered_loss(&self) -> Option<LossId> {
-        let losses = &self.ledger.losses;
-        let is_due = |loss: &LossId| !losses.is_opened(*loss) || !losses.closure().is_empty();
-        losses.own.filter(|_| self.ledger.is_removed() && self.has_any_log()).map(|own| own.id).filter(is_due)
-    }
+/// The loss under which a node that has left the map offers its backup, until the cluster has been opened with that.
+pub(crate) fn offered_loss(ledger: &Ledger, has_any_log: bool) -> Option<LossId> {
+    let losses = &ledger.losses;
+    let is_due = |loss: &LossId| !losses.is_opened(*loss) || !losses.closure().is_empty();
+    losses.own.filter(|_| ledger.is_removed() && has_any_log).map(|own| own.id).filter(is_due)
 }
 
 impl Former {
@@ -134,16 +127,18 @@ impl Former {
     }
 
     /// Asks and dials. Returns the links that are to be closed.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, files: &Files) -> Vec<ConnId> {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, files: &Files, has_any_log: bool) -> Vec<ConnId> {
         self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(shared, *conn, files));
         let (now, losses) = (shared.now, &shared.ledger.losses);
         if now < self.ask_at {
             return Vec::new();
         }
         self.ask_at = now + ASK_EVERY;
-        let nodes = map_to_call(shared).map(|map| map.nodes.clone()).unwrap_or_default();
+        let nodes = map_to_call(&shared.ledger, &peers.cluster_file, has_any_log)
+            .map(|map| map.nodes.clone())
+            .unwrap_or_default();
         if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
-            let offer = Offer { loss: shared.offered_loss(), is_late: losses.missed.is_some() };
+            let offer = Offer { loss: offered_loss(&shared.ledger, has_any_log), is_late: losses.missed.is_some() };
             let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
             let frame = Message::Former(Box::new(Note::Ask { map, offer, closure, is_done })).frame();
             self.calls.keys().for_each(|conn| shared.ready.send_frame(*conn, frame.clone()));
@@ -174,7 +169,7 @@ impl Saver {
         let index = known.map_or(node.index, |it| it.index);
         let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, offer });
         self.peers.change_losses(shared, |losses| losses.note_call((id, index), offer, (&closure, is_done)));
-        let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone() };
+        let answer = Note::Answer { view: View::of(&shared.ledger).into(), losses: shared.ledger.losses.clone() };
         shared.ready.send(conn, &Message::Former(Box::new(answer)));
         if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
             shared.ready.close(earlier);
@@ -205,7 +200,7 @@ impl Saver {
                 call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
                 self.compare_views(sender, &view);
                 if self.shared.ledger.is_removed() {
-                    let (id, me) = (self.shared.ledger.id, self.shared.me());
+                    let (id, me) = (self.shared.ledger.id, self.shared.ledger.me());
                     self.peers.change_losses(&mut self.shared, |own| own.merge_as_former((&id, me), (peer, &losses)));
                 }
             }

@@ -11,6 +11,7 @@
 //! parcel adds something. That may be what a damaged log lacks, so those are offered again until no pass adds anything.
 //! What still lacks its parents then stays in the old log, for any backup that comes later.
 
+use crate::restore::returning;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -29,12 +30,11 @@ use super::{Closure, LossId};
 use crate::{
     Saver,
     clearance::Clearance,
-    damage::is_damage,
     ledger::Ledger,
+    log::damage::is_damage,
     log::{BATCH_BYTES, Placed, record_of},
     message::{Batch, Message},
-    peers::log_record,
-    salvage::{Salvaged, Stranded},
+    salvage::{Salvage, Salvaged, Stranded, note_stranded, salvages},
     second_look::Urgency,
     share::TURN_CHANGES,
     shared::Shared,
@@ -108,15 +108,15 @@ pub(crate) struct Handover {
 
 impl Handover {
     /// How many spaces have yet to be handed over. A log that was set apart counts as one.
-    pub fn spaces_left(&self, shared: &Shared) -> usize {
-        let has_old_logs = shared.salvaged != Salvaged::All && shared.ledger.losses.asks_for_handover();
-        match self.is_current(shared) {
+    pub fn spaces_left(&self, shared: &Shared, salvaged: Salvaged) -> usize {
+        let has_old_logs = salvaged != Salvaged::All && shared.ledger.losses.asks_for_handover();
+        match self.is_current(&shared.ledger) {
             true => self.spaces.len() + self.old_logs.len(),
             false => due_leftovers(shared).len() + usize::from(has_old_logs),
         }
     }
 
-    fn is_current(&self, Shared { ledger, .. }: &Shared) -> bool {
+    fn is_current(&self, ledger: &Ledger) -> bool {
         let now = ledger.losses.closure();
         self.begun_for.as_ref().is_some_and(|Purpose { closure, missed, stage, has_old_logs }| {
             let is_due_again = *has_old_logs && self.is_through() && closure.additions() != now.additions();
@@ -137,17 +137,17 @@ impl Handover {
         shared: &mut Shared,
         link: impl Fn(NodeIndex) -> Option<ConnId>,
         files: &Files,
-        old_logs: &[Arc<SetApart>],
+        salvage: &Salvage,
     ) {
         shared.ledger.forget_dropped_leftovers();
-        if !self.is_current(shared) {
+        if !self.is_current(&shared.ledger) {
             let spaces = due_leftovers(shared);
             if !spaces.is_empty() {
                 tracing::info!(spaces = spaces.len(), "handing spaces over to their present owners");
             }
             let next = spaces.values().map(|records| records.start).min().unwrap_or(0);
             let (losses, stage) = (&shared.ledger.losses, shared.ledger.layout.stage());
-            let old_logs = if losses.asks_for_handover() { old_logs.to_vec() } else { Vec::new() };
+            let old_logs = if losses.asks_for_handover() { salvage.logs().to_vec() } else { Vec::new() };
             let has_old_logs = !old_logs.is_empty();
             let begun_for =
                 Some(Purpose { closure: losses.closure().clone(), missed: losses.missed, stage, has_old_logs });
@@ -164,16 +164,16 @@ impl Handover {
         }
         self.offer(shared, &link, files);
         if self.is_through() && std::mem::take(&mut self.has_added) {
-            shared.note_addition();
+            shared.ledger.note_addition(shared.now);
         }
         if self.is_through() && !self.stranded.is_empty() {
-            shared.note_stranded(&std::mem::take(&mut self.stranded));
+            note_stranded(shared, &std::mem::take(&mut self.stranded));
         }
         // Until the node has passed on the spaces that it owns, a change of map may make those due too.
         let has_passed_on = shared.ledger.losses.own.is_none()
-            && shared.salvaged != Salvaged::NotYet
+            && salvage.salvaged() != Salvaged::NotYet
             && shared.ledger.layout.extra_lane().is_none();
-        if has_passed_on && self.spaces_left(shared) == 0 {
+        if has_passed_on && self.spaces_left(shared, salvage.salvaged()) == 0 {
             shared.ledger.losses.missed = None;
         }
     }
@@ -198,9 +198,9 @@ impl Handover {
             }
             None | Some(None) => {}
             Some(Some(outcome)) => {
-                (self.reading, shared.busy) = (None, true);
+                (self.reading, shared.ready.busy) = (None, true);
                 if is_damage(&outcome) {
-                    shared.suspect(part, Urgency::AtOnce);
+                    shared.log.suspect(part, Urgency::AtOnce);
                 }
                 match outcome {
                     Ok(read) => self.take_read(read, shared.now),
@@ -217,7 +217,7 @@ impl Handover {
         let Some(log) = self.old_logs.last().cloned() else { return };
         let part = self.next..log.end.min(self.next + JOB_BYTES);
         match self.reading.as_ref().map(Ticket::take) {
-            None if part.is_empty() => (_, self.next, shared.busy) = (self.old_logs.pop(), 0, true),
+            None if part.is_empty() => (_, self.next, shared.ready.busy) = (self.old_logs.pop(), 0, true),
             None => {
                 let (job, ticket) =
                     Job::new("read to hand over", move || pack(log.read(part.start), part, |_, _| true, true));
@@ -226,10 +226,12 @@ impl Handover {
             }
             Some(None) => {}
             Some(Some(outcome)) => {
-                (self.reading, shared.busy) = (None, true);
+                (self.reading, shared.ready.busy) = (None, true);
                 // Damage is no error there. As for the salvage, nothing is to be had after one.
                 let (mut parcels, next) = outcome.unwrap_or((Vec::new(), log.end));
-                parcels.retain(|Parcel { batch, .. }| is_due(shared, batch.space) && !shared.salvages(batch.space));
+                parcels.retain(|Parcel { batch, .. }| {
+                    is_due(shared, batch.space) && !salvages(&shared.ledger, batch.space)
+                });
                 self.take_read((parcels, next), shared.now);
             }
         }
@@ -245,7 +247,7 @@ impl Handover {
         // Ahead of its turn, all of a salvaged parcel would pass for changes that have lost their parents.
         let is_next = |it: &&mut Unsaved| spaces.insert(it.parcel.batch.space) || !it.parcel.is_salvaged;
         for unsaved in self.unsaved.iter_mut().filter(is_next) {
-            let links = || shared.peek_place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
+            let links = || shared.ledger.place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
             unsaved.asked.take_if(|asked| links().all(|conn| conn != *asked));
             if unsaved.asked.is_some() || shared.now < unsaved.due {
                 continue;
@@ -285,33 +287,9 @@ impl Handover {
     }
 }
 
-impl Ledger {
-    /// Notes that the log has a space before `log_end`, which the index may not show.
-    pub fn keep_leftovers(&mut self, space: SpaceId, log_end: Offset) {
-        self.leftovers.entry(space).or_insert(self.dropped.get(&space).copied().unwrap_or(0)..log_end).end = log_end;
-    }
-
-    /// Dropped records are of no more use once they cannot be the last copies.
-    pub fn forget_dropped_leftovers(&mut self) {
-        if !self.losses.may_hold_last_copies() {
-            self.leftovers
-                .retain(|space, records| self.dropped.get(space).is_none_or(|dropped| records.end > *dropped));
-        }
-    }
-}
-
-impl Shared {
-    /// See [`super::Losses::note_addition`]. The peers hear of it from [`Saver::enforce_closure`].
-    pub fn note_addition(&mut self) {
-        let id =
-            LossId(self.boot().0).beside(&instep_wire::encode(&(self.now, self.ledger.losses.closure().additions())));
-        self.ledger.losses.note_addition(id);
-    }
-}
-
 /// Whether the node has to hand over what it has left of a space.
 fn is_due(shared: &Shared, space: SpaceId) -> bool {
-    shared.is_closed(space) || shared.ledger.losses.missed.is_some()
+    shared.ledger.is_closed(space) || shared.ledger.losses.missed.is_some()
 }
 
 /// Those spaces, if the log has records of them that no stream ships.
@@ -320,7 +298,7 @@ fn due_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
     if !ledger.losses.asks_for_handover() {
         return BTreeMap::new();
     }
-    let unowned = shared.log.spaces().into_iter().filter(|space| !shared.peek_place(*space).is_holder(ledger.index));
+    let unowned = shared.log.spaces().into_iter().filter(|space| !shared.ledger.place(*space).is_holder(ledger.index));
     let unowned = unowned.map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0)..shared.log.end()));
     unowned.chain(ledger.leftovers.clone()).filter(|(space, _)| is_due(shared, *space)).collect()
 }
@@ -378,23 +356,23 @@ impl Saver {
     pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads, is_salvaged }: Parcel) -> bool {
         let (shared, space) = (&mut self.shared, batch.space);
         let Ok(Offered { records, .. }) = Offered::decode(&batch.records, space, TURN_CHANGES) else { return false };
-        let (is_closed, log_end) = (shared.is_closed(space), shared.log.end());
+        let (is_closed, log_end) = (shared.ledger.is_closed(space), shared.log.end());
         let is_clear = Clearance::of(&self.peers, shared, space).is_some();
         // Devices must see neither unchecked members nor half a batch, and a parcel may end in the middle of one.
         let is_idle = |record| matches!(shared.log.place(space, record, None), Ok(Placed::Held | Placed::Orphan));
         let may_log = is_clear && (is_closed && self.enforced.closes(&space) || records.iter().all(is_idle));
         if is_clear && !may_log && !is_closed {
-            shared.close_by_name(space);
+            returning::close_by_name(shared, space);
         }
-        let has_room = !self.intake.paused && !shared.has_too_much_unsaved() && !shared.log.store.is_backlogged();
+        let has_room = !self.intake.paused && !shared.log.has_too_much_unsaved() && !shared.log.store.is_backlogged();
         let lacking: Vec<_> = payloads.into_iter().filter(|key| !self.payloads.files.has(key)).take(FETCHES).collect();
         let mut stranded = BTreeSet::new();
         let is_saved = if !may_log || !has_room {
             false
         } else if lacking.is_empty() {
-            let absorbed = &mut self.peers.absorbed;
             let is_logged = |record| {
-                log_record(shared, space, record, None, None, absorbed).is_ok_and(|fits| {
+                shared.log.take_in(space, record, None, None).is_ok_and(|placed| {
+                    let fits = !placed.is_orphan();
                     stranded.extend((!fits).then(|| record.change.tree()));
                     fits || is_salvaged
                 })

@@ -9,12 +9,12 @@ mod birthmark;
 mod closure;
 mod former;
 mod handover;
-mod returning;
+pub(crate) mod returning;
 mod watch;
 
 pub(crate) use birthmark::Birthmark;
 pub use closure::{Closure, LossId};
 pub(crate) use closure::{Losses, OwnLoss};
-pub(crate) use former::{Former, Note};
+pub(crate) use former::{Former, Note, offered_loss};
 pub(crate) use handover::{Answer, Handover, Parcel};
 pub(crate) use watch::Heard;

@@ -4,12 +4,13 @@
 //! closure then goes ahead of this node's `Pong`s in the same way. So no round passes in a space that ought to be
 //! closed before both nodes of that round know that it is.
 
+use crate::restore::returning;
 use std::collections::BTreeMap;
 
-use instep_model::{ChangeId, ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_wire::Now;
 
-use super::{LossId, Losses, OwnLoss};
+use super::{Losses, OwnLoss};
 use crate::{
     Saver,
     layout::Lane,
@@ -29,27 +30,6 @@ pub(crate) struct Heard {
     tell_births_at: Option<Now>,
     /// This node's own [`Losses::creations`], as they were before it had read any peer.
     creations: Option<Vec<(SpaceId, ChangeId)>>,
-}
-
-impl Shared {
-    pub fn is_closed(&self, space: SpaceId) -> bool {
-        let layout = &self.ledger.layout;
-        self.ledger.losses.closure().closes_given(&space, |map: &ClusterMap| match &map.signature {
-            it if *it == layout.origin().signature => self.peek_place(space).old,
-            it if *it == layout.target().signature => self.peek_place(space).new,
-            _ => map.owners(&space),
-        })
-    }
-
-    /// The name that this node's loss has, or would have.
-    fn own_loss_id(&self) -> LossId {
-        self.ledger.losses.own.map_or(LossId(self.boot().0), |own| own.id)
-    }
-
-    /// Whether the space is closed, which lets in nobody but the admin.
-    pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
-        device != self.ledger.layout.map.admin && self.is_closed(space)
-    }
 }
 
 impl Peers {
@@ -81,7 +61,8 @@ impl Peers {
 
     fn review_creations(&mut self, shared: &Shared) {
         let known = self.heard_losses.creations.take();
-        self.heard_losses.creations = shared.ledger.losses.own.map(|_| known.unwrap_or_else(|| shared.creations()));
+        self.heard_losses.creations =
+            shared.ledger.losses.own.map(|_| known.unwrap_or_else(|| returning::creations(shared)));
     }
 
     pub fn losses_to_tell(&mut self, shared: &Shared) -> Message {
@@ -96,10 +77,10 @@ impl Peers {
         self.shippers.values().for_each(|shipper| shared.ready.send_frame(shipper.conn, frame.clone()));
     }
 
-    pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses) {
-        let (me, has_log) = (shared.me(), shared.has_any_log());
+    pub fn hear_losses(&mut self, shared: &mut Shared, peer: NodeIndex, theirs: &Losses, has_log: bool) {
+        let me = shared.ledger.me();
         self.change_losses(shared, |losses| losses.compare_pasts(me, has_log, (peer, theirs)));
-        shared.close_spaces_of_a_late_backup(theirs);
+        returning::close_spaces_of_a_late_backup(shared, theirs);
         // A node that is being added starts empty. Kept until it is in the map, that would come to count as a loss.
         let is_old = shared.ledger.layout.origin().node(peer).is_some();
         self.heard_losses.losses.extend(theirs.own.filter(|loss| loss.is_certain || is_old).map(|loss| (peer, loss)));
@@ -110,22 +91,23 @@ impl Peers {
     /// Whether a node may have the only copy of a closed space that it no longer owns, which no change of map moves.
     pub fn may_hand_over(&self, shared: &Shared, node: NodeIndex) -> bool {
         let (losses, told) = (&shared.ledger.losses, self.heard_losses.may_hand_over.get(&node).copied());
-        let word = if node == shared.me() { Some(losses.may_hand_over()) } else { told };
+        let word = if node == shared.ledger.me() { Some(losses.may_hand_over()) } else { told };
         !losses.closure().is_empty() && word.unwrap_or_else(|| losses.closure().nodes().contains(&node))
     }
 
     /// Takes proof that this disk once had more.
     pub fn confirm_loss(&mut self, shared: &mut Shared) {
-        let id = shared.own_loss_id();
+        let id = shared.ledger.own_loss_id();
         self.change_losses(shared, |losses| losses.lose(id, true));
     }
 
     /// A peer that an operator gives up while this node waits for its log is as good as wiped. The node may learn of its own
     /// loss only later, from a third one. One that is being added has had nothing to lose.
     pub fn note_given_up(&mut self, shared: &mut Shared, peer: NodeIndex) {
-        let (own, is_old) = (shared.ledger.losses.own, shared.ledger.layout.origin().node(shared.me()).is_some());
+        let (own, is_old) =
+            (shared.ledger.losses.own, shared.ledger.layout.origin().node(shared.ledger.me()).is_some());
         if self.standing.awaited.contains(&peer) && (is_old || own.is_some_and(|own| own.is_certain)) {
-            let id = shared.own_loss_id().beside(&peer.to_le_bytes());
+            let id = shared.ledger.own_loss_id().beside(&peer.to_le_bytes());
             self.heard_losses.losses.insert(peer, OwnLoss { id, is_certain: true });
             self.change_losses(shared, |_| ());
         }
@@ -153,15 +135,16 @@ impl Saver {
     pub(crate) fn watch_losses(&mut self) {
         let Self { shared, peers, handover, former, payloads, salvage, .. } = self;
         let link = |owner| peers.shippers.get(&(owner, Lane::Kept)).map(|it| it.conn).or_else(|| former.link_to(owner));
-        handover.advance(shared, link, &payloads.files, salvage.logs());
-        let is_handing_over = handover.spaces_left(shared) > 0;
+        handover.advance(shared, link, &payloads.files, salvage);
+        let is_handing_over = handover.spaces_left(shared, salvage.salvaged()) > 0;
         let has_news = std::mem::replace(&mut shared.ledger.losses.is_handing_over, is_handing_over) != is_handing_over;
         if peers.heard_losses.tell_births_at.take_if(|at| shared.now >= *at).is_some() || has_news {
             peers.tell_losses(shared);
         }
         peers.review_creations(shared);
         peers.review_loss(shared);
-        for conn in former.advance(shared, peers, &payloads.files) {
+        let has_any_log = salvage.has_any_log(&shared.log);
+        for conn in former.advance(shared, peers, &payloads.files, has_any_log) {
             self.shared.ready.close(conn);
             self.closed(conn, self.shared.now);
         }
@@ -177,9 +160,9 @@ impl Saver {
         self.enforced.clone_from(closure);
         self.shared.ready.persist_ledger();
         self.peers.tell_losses(&mut self.shared);
-        self.intake.withdraw(&mut self.shared, Shared::is_closed);
-        self.barriers.forget(|space| self.shared.is_closed(*space));
-        let closed = self.shared.log.spaces().into_iter().filter(|space| self.shared.is_closed(*space));
+        self.intake.withdraw(|space| self.shared.ledger.is_closed(space));
+        self.barriers.forget(|space| self.shared.ledger.is_closed(*space));
+        let closed = self.shared.log.spaces().into_iter().filter(|space| self.shared.ledger.is_closed(*space));
         self.end_sessions(Vec::from_iter(closed));
     }
 }
