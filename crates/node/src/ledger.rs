@@ -6,6 +6,9 @@
 mod closing;
 mod earlier;
 mod sections;
+mod floors;
+pub(crate) mod losses;
+mod pledges;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,19 +17,18 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
+pub(crate) use floors::Floors;
 use instep_disk::{Disk, File, Job, Ticket};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId, codec::Reader};
 use instep_store::Offset;
 use instep_wire::{BootId, Position};
+pub use losses::{Closure, LossId};
+pub(crate) use losses::{Losses, OwnLoss};
+pub(crate) use pledges::Pledges;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    agreement::Agreement,
-    layout::{Lane, Layout, Placement, Placements},
-    peers::{Floors, Pledges},
-    restore::{LossId, Losses},
-};
+use crate::map::{Agreement, Lane, Layout, Placement, Placements};
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
 const FORMAT: u8 = 5;

@@ -12,7 +12,11 @@ use instep_disk::Job;
 use instep_model::NodeInfo;
 use instep_wire::ConnId;
 
-use crate::{Counters, DialId, Error, Output, message::Message};
+use crate::{
+    driver::{DialId, Error, Output},
+    protocol::Message,
+    status::Counters,
+};
 
 /// What becomes of the node if the ledger cannot be written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

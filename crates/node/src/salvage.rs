@@ -5,8 +5,6 @@
 //! not whole before it has made one with all that its peers had. Each further pass tries what did not fit, since a peer
 //! or a device may have brought its parents, and until the node is whole also what could not be read.
 
-use crate::ledger::Ledger;
-use crate::restore::returning;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
@@ -20,9 +18,13 @@ use instep_store::{Entry, Logged, Offset, Result, SetApart, Ties};
 use instep_wire::{Now, Record};
 
 use crate::{
-    layout::Lane,
+    groups::Salvaged,
+    ledger::Ledger,
+    links::LINKS_UP,
     log::{Log, Plan, record_of},
-    peers::{LINKS_UP, Peers},
+    losses::returning,
+    map::Lane,
+    replication::Replication,
     share::{STARTING_TURN_CHANGES, TURN_CHANGES},
     shared::Shared,
 };
@@ -37,17 +39,6 @@ const PATIENCE: Duration = Duration::from_secs(7);
 
 /// Each space that a pass over the old logs has tried, with the trees in which a change still lacks a parent.
 pub(crate) type Stranded = BTreeMap<SpaceId, BTreeSet<TreeId>>;
-
-/// How far a node has got with the logs that it has set apart.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Salvaged {
-    /// Its first pass is not over, or could not read what a peer may need.
-    NotYet,
-    /// It has all that fitted its log when that was this long.
-    AsOf(Offset),
-    /// Nothing is left, or nothing was set apart.
-    All,
-}
 
 pub(crate) struct Salvage {
     salvaged: Salvaged,
@@ -145,12 +136,12 @@ impl Salvage {
     }
 
     /// Takes a turn's share of the work. Call it between the peers' changes and the fsync.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers) {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Replication) {
         if self.logs.is_empty() {
             return shared.ledger.stranded.clear();
         }
         // A copy is the quicker way, and needs the node to have nothing of its space.
-        if peers.is_withholding() {
+        if peers.links().is_withholding() {
             return;
         }
         if self.pass.is_none() {
@@ -173,7 +164,7 @@ impl Salvage {
         self.logged_to = shared.log.end();
         note_stranded(shared, &self.left.stranded);
         if self.salvaged == Salvaged::NotYet {
-            if unreadable_bytes > 0 && peers.may_have_lost_data() {
+            if unreadable_bytes > 0 && peers.groups().may_have_lost_data(peers.links()) {
                 if shared.now < since + PATIENCE {
                     return;
                 }
@@ -189,8 +180,8 @@ impl Salvage {
     }
 
     /// The first pass waits for the peers to say what can be copied: for all of them a moment, and for one without end.
-    fn is_due(&self, shared: &Shared, peers: &Peers) -> bool {
-        let mut links = peers.followers.values().map(|follower| follower.conn().is_some());
+    fn is_due(&self, shared: &Shared, peers: &Replication) -> bool {
+        let mut links = peers.links().followers.values().map(|follower| follower.conn().is_some());
         match self.retries {
             None if shared.now < self.opened_at + LINKS_UP => links.all(|is_up| is_up),
             None => links.any(|is_up| is_up),
@@ -198,8 +189,8 @@ impl Salvage {
         }
     }
 
-    fn discard_spent_logs(&mut self, shared: &mut Shared, peers: &Peers) {
-        if !peers.is_all_whole() || shared.log.synced() < self.logged_to {
+    fn discard_spent_logs(&mut self, shared: &mut Shared, peers: &Replication) {
+        if !peers.groups().is_all_whole() || shared.log.synced() < self.logged_to {
             return;
         }
         let is_spent = |log: &mut Arc<SetApart>| !self.left.spans.iter().any(|span| Arc::ptr_eq(&span.log, log));
@@ -232,7 +223,7 @@ pub(crate) fn salvages(ledger: &Ledger, space: SpaceId) -> bool {
 
 impl Pass {
     /// Returns whether the pass is over.
-    fn advance(&mut self, shared: &mut Shared, peers: &Peers, left: &mut Leftovers) -> bool {
+    fn advance(&mut self, shared: &mut Shared, peers: &Replication, left: &mut Leftovers) -> bool {
         if self.ready.is_empty()
             && let Reading::Job(ticket) = &self.reading
             && let Some((units, unread)) = ticket.take()
@@ -247,13 +238,13 @@ impl Pass {
             self.reading = Reading::Job(ticket);
             shared.ready.start(job);
         }
-        let mut budget = if peers.is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
+        let mut budget = if peers.groups().is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
         while budget > 0
             && let Some(unit) = self.ready.front()
         {
             // Only while the node reads does any acknowledgement count. Later the peers may be waiting for this pass.
             let is_reading =
-                |changes: &Changes| peers.is_reading(shared.ledger.me(), &shared.ledger.place(changes.space));
+                |changes: &Changes| peers.groups().is_reading(shared.ledger.me(), &shared.ledger.place(changes.space));
             if shared.log.has_too_much_unsaved() && unit.changes.as_ref().is_some_and(is_reading)
                 || shared.log.store.is_backlogged()
             {
@@ -261,7 +252,7 @@ impl Pass {
             }
             let is_of_use = match &unit.changes {
                 Some(changes) => changes.take(shared, peers, &unit.span, &mut left.stranded),
-                None => Ok(!peers.is_all_whole()),
+                None => Ok(!peers.groups().is_all_whole()),
             };
             match is_of_use {
                 Ok(true) => left.keep(unit),
@@ -281,7 +272,7 @@ impl Pass {
 
 impl Changes {
     /// Logs those that the node lacks, if they fit. Returns whether any has to be tried again.
-    fn take(&self, shared: &mut Shared, peers: &Peers, span: &Span, stranded: &mut Stranded) -> Result<bool> {
+    fn take(&self, shared: &mut Shared, peers: &Replication, span: &Span, stranded: &mut Stranded) -> Result<bool> {
         let (place, me) = (shared.ledger.place(self.space), shared.ledger.me());
         if !salvages(&shared.ledger, self.space) {
             // The node may yet come to own the space, or the handover need them.
@@ -292,7 +283,7 @@ impl Changes {
         for Record { change, .. } in self.records.iter().filter(|record| record.ty.is_members()) {
             // Only once the co-owners have been read does it show whether the cluster has lost the space.
             if returning::is_new_creation(shared, self.space, change)? {
-                if !peers.is_whole(me, &place) {
+                if !peers.groups().is_whole(me, &place) {
                     return Ok(true);
                 } else if shared.ledger.losses.has_ever_closed() {
                     returning::close_returning_space(shared, self.space)?;
@@ -305,10 +296,10 @@ impl Changes {
         }
         // A node that is whole has all that was saved. The rest is still in its devices' outboxes.
         if !span.was_saved() {
-            return Ok(!peers.is_whole(me, &place));
+            return Ok(!peers.groups().is_whole(me, &place));
         }
         let has_read_all = shared.ledger.layout.extra_lane().is_none()
-            && place.co_owners(me).all(|peer| peers.read.contains(&(peer, Lane::Kept)));
+            && place.co_owners(me).all(|peer| peers.groups().has_read_lane((peer, Lane::Kept)));
         if !has_read_all {
             // What an earlier pass has found holds until then, since the space may be about to move away.
             if shared.ledger.stranded.contains_key(&self.space) {

@@ -3,10 +3,11 @@
 //! It looks only at the frame and at the bytes on the disk, so it does not depend on how the node orders the two.
 
 use crate::{
-    Incoming,
-    incoming::Frame,
     ledger::{self, Ledger},
-    message::{Message, View},
+    protocol::{
+        Message, View,
+        incoming::{Frame, Incoming},
+    },
 };
 
 /// Names the fact in `sent` that the sender's disk lacks, if there is one. `read_durable` gives a file of that disk as

@@ -16,9 +16,9 @@ use instep_store::{Offset, Store};
 use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
-    clearance::Clearance,
     log::Membership,
-    peers::{Peers, Round},
+    protocol::Round,
+    replication::{Clearance, Replication},
     shared::Shared,
 };
 
@@ -55,7 +55,7 @@ pub(crate) struct Barriers {
 
 impl Barriers {
     /// Moves on the barriers that sessions wait for, or `all` of them. Returns whether one of the former is decided.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, all: bool) -> bool {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Replication, all: bool) -> bool {
         let spaces: Vec<_> =
             if all { self.spaces.keys().copied().collect() } else { self.awaited.iter().copied().collect() };
         let mut news = false;
@@ -98,7 +98,7 @@ impl Barriers {
 /// What the feed may see and ask of the node.
 pub(crate) struct Served<'a> {
     pub shared: &'a mut Shared,
-    pub peers: &'a mut Peers,
+    pub peers: &'a mut Replication,
     pub barriers: &'a mut Barriers,
     pub files: &'a Files,
     pub recorder: &'a mut Recorder,
@@ -121,7 +121,7 @@ impl Served<'_> {
     }
 }
 
-fn clearance<'a>(peers: &'a Peers, shared: &Shared, space: SpaceId) -> Result<Clearance<'a>, End> {
+fn clearance<'a>(peers: &'a Replication, shared: &Shared, space: SpaceId) -> Result<Clearance<'a>, End> {
     Clearance::of(peers, shared, space).ok_or(End::Unavailable)
 }
 
@@ -178,7 +178,7 @@ impl Source for Served<'_> {
     }
 
     fn current_at(&self, space: SpaceId) -> Option<Now> {
-        Some(self.peers.round_starts.of(self.barriers.spaces.get(&space).map_or(0, |barrier| barrier.passed)))
+        Some(self.peers.round_start(self.barriers.spaces.get(&space).map_or(0, |barrier| barrier.passed)))
     }
 
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
@@ -199,7 +199,7 @@ impl Source for Served<'_> {
     }
 
     fn cut(&self, space: SpaceId, offset: Offset) -> Cut {
-        self.peers.cut(self.shared, space, offset)
+        self.peers.links().cut(self.shared, space, offset)
     }
 
     fn locate(&self, cursor: &Cut) -> Option<Offset> {

@@ -8,11 +8,10 @@ use instep_payload::Files;
 use instep_store::{Entry, Offset, Record, Report, Store};
 
 use crate::{
-    Error,
-    imprint::Imprint,
+    driver::Error,
+    durability::Imprint,
     ledger::{self, LedgerFile},
-    log::damage,
-    log::replay::is_index_of_this_log,
+    log::{damage, replay::is_index_of_this_log},
     payloads::large_payload,
 };
 

@@ -8,9 +8,10 @@ use instep_wire::{ConnId, Now, Record, TreeRef};
 
 use super::{Note, REQUEST};
 use crate::{
-    layout::Lane,
-    message::{Message, TreeName},
-    peers::{Backfill, Peers, Round},
+    links::Backfill,
+    map::Lane,
+    protocol::{Message, Round, TreeName},
+    replication::Replication,
     shared::Shared,
 };
 
@@ -110,7 +111,7 @@ impl Inquiry {
     }
 
     /// `None` once there is nothing left to ask.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) -> Option<()> {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Replication) -> Option<()> {
         while self.awaited.is_none() {
             if self.trees.is_empty() {
                 self.compare(shared)?;
@@ -143,10 +144,10 @@ impl Inquiry {
         !shared.log.has_all(self.space, ty, *tree, heads).unwrap_or(false)
     }
 
-    fn has_passed_round(&mut self, shared: &Shared, peers: &mut Peers) -> bool {
+    fn has_passed_round(&mut self, shared: &Shared, peers: &mut Replication) -> bool {
         let place = shared.ledger.place(self.space);
         let round = *self.round.get_or_insert_with(|| peers.begin_round(shared.ledger.me(), &place));
-        let pong = peers.followers.get(&(self.peer, Lane::Kept)).and_then(|follower| follower.pong.as_ref());
+        let pong = peers.links().followers.get(&(self.peer, Lane::Kept)).and_then(|follower| follower.pong.as_ref());
         pong.is_some_and(|pong| pong.number >= round && pong.counts(self.peer, &place))
     }
 

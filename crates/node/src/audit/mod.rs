@@ -10,14 +10,17 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use inquiry::Inquiry;
 use instep_compare::{Question, StoredType};
-use instep_model::{Digest, NodeIndex, SpaceId, TypeName};
+use instep_model::{Digest, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now, Record};
-use serde::{Deserialize, Serialize};
 
-use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
+use crate::{
+    map::Lane,
+    protocol::{Message, audit::Note},
+    replication::Replication,
+    shared::Shared,
+};
 
 /// How often digests go out. A space is quiet once a whole such time has passed without a change.
 pub(crate) const PERIOD: Duration = Duration::from_secs(2);
@@ -26,20 +29,6 @@ pub(crate) const REQUEST: u64 = u64::MAX;
 /// The pause before an unfinished inquiry is made again.
 const RETRY: Duration = Duration::from_secs(20);
 const DIGESTS_IN_NOTE: usize = 1024;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
-    /// Shipper: the digests of quiet spaces.
-    Digests(Vec<(SpaceId, Digest)>),
-    /// Follower: asks for `Types`.
-    WantTypes(SpaceId),
-    /// Shipper: each type's number of trees and digest. None, if the space is no longer quiet.
-    Types(Vec<(TypeName, u64, Digest)>),
-    /// Follower: one step of a range comparison.
-    Ask(SpaceId, TypeName, Bytes),
-    /// Shipper: its answer, unless the index could not be read.
-    Answer(Option<Bytes>),
-}
 
 #[derive(Default)]
 pub(crate) struct Audit {
@@ -73,14 +62,14 @@ impl Audit {
     }
 
     /// Ends a period: tells the digests that are due.
-    pub fn end_period(&mut self, shared: &mut Shared, peers: &Peers) {
+    pub fn end_period(&mut self, shared: &mut Shared, peers: &Replication) {
         let earlier = std::mem::take(&mut self.changed[1]);
         self.changed.swap(0, 1);
         self.may_inquire = true;
-        if shared.ledger.layout.extra_lane().is_some() || !peers.standing.awaited.is_empty() {
+        if shared.ledger.layout.extra_lane().is_some() || !peers.groups().standing().awaited.is_empty() {
             return self.greeted.clear();
         }
-        for shipper in peers.shippers.values() {
+        for shipper in peers.links().shippers.values() {
             let all = self.greeted.insert(shipper.conn).then(|| shared.log.spaces());
             let (me, follower) = (shared.ledger.me(), shipper.need.follower);
             let is_due = |space: &&SpaceId| {
@@ -129,7 +118,7 @@ impl Audit {
     }
 
     /// Asks the next question, unless an answer is awaited.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Replication) {
         self.step(shared.now, None, |inquiry| inquiry.advance(shared, peers));
         if self.inquiry.is_some() || !std::mem::take(&mut self.may_inquire) {
             return;
@@ -138,7 +127,7 @@ impl Audit {
         let is_settled = |space: &SpaceId| {
             is_quiet(&self.changed, space)
                 && !shared.log.has_unsaved(*space)
-                && peers.is_clear(shared, &shared.ledger.place(*space))
+                && peers.groups().is_clear(shared, &shared.ledger.place(*space))
         };
         // The one that has waited longest, so that those which are made again and again keep out no other.
         let due = self.told.iter().filter(|((.., space), (_, due))| *due <= shared.now && is_settled(space));

@@ -10,9 +10,9 @@ use instep_wire::{ConnId, Now};
 
 use super::{Name, Note, OF_STORE, Want, WantHeads, heads_first::Offering, parcels::Parcels, window::Window};
 use crate::{
-    clearance::Clearance,
-    message::Message,
-    peers::{HEARTBEAT, Peers, SILENCE},
+    links::{HEARTBEAT, SILENCE},
+    protocol::Message,
+    replication::{Clearance, Replication},
     shared::Shared,
 };
 
@@ -138,7 +138,7 @@ impl Giving {
     }
 
     /// Sends what has been read. On the `beat` the takers' indexes are brought up to date.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, beat: bool) {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &Replication, beat: bool) {
         self.gifts.retain(|_, gift| {
             let is_silent = shared.now >= gift.heard + SILENCE;
             if let Some(conn) = gift.conn.take_if(|_| is_silent) {
@@ -185,7 +185,7 @@ impl Gift {
         }
     }
 
-    fn advance(&mut self, shared: &mut Shared, peers: &Peers, conn: ConnId, beat: bool) -> Result<()> {
+    fn advance(&mut self, shared: &mut Shared, peers: &Replication, conn: ConnId, beat: bool) -> Result<()> {
         let Some(export) = &mut self.export else { return Ok(()) };
         if beat {
             export.begin_round();
@@ -216,7 +216,7 @@ impl Gift {
         if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle())
             && cuts.iter().all(|(space, _)| is_saved(*space))
         {
-            let covers = cuts.iter().map(|(space, cut)| (*space, peers.covered_by_copy(shared, *space, *cut)));
+            let covers = cuts.iter().map(|(space, cut)| (*space, peers.links().covered_by_copy(shared, *space, *cut)));
             let done = Message::Copy(Note::Done(covers.collect())).frame();
             shared.ready.send_frame(conn, done.clone());
             (self.export, self.done) = (None, Some(done));

@@ -18,9 +18,10 @@ use instep_wire::{ConnId, Now, Position};
 
 use super::Note;
 use crate::{
-    layout::{Lane, Placement},
-    message::Message,
-    peers::{Follower, Peers},
+    links::Follower,
+    map::{Lane, Placement},
+    protocol::Message,
+    replication::Replication,
     shared::Shared,
 };
 
@@ -36,26 +37,28 @@ const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 /// Whether a stream has much left to bring, or the link or the own disk keeps that from getting here in good time.
 /// The peer's `Ping`s tell what is left even if no `Ship` has come yet.
-fn is_far(shared: &Shared, peers: &Peers, follower: &Follower) -> bool {
+fn is_far(shared: &Shared, peers: &Replication, follower: &Follower) -> bool {
     let Some(link) = follower.link.as_ref().filter(|_| follower.lane == Lane::Kept) else { return false };
     let Some(read) = follower.marks.latest().filter(|read| Some(read.boot) == link.boot) else { return false };
     let durable = shared.ledger.witnessed.get(&follower.peer).filter(|durable| durable.boot == read.boot);
     let left = durable.map_or(0, |durable| durable.offset.saturating_sub(read.offset)).max(follower.behind_bytes());
-    let current_at =
-        follower.pong.as_ref().map_or(link.began, |pong| peers.round_starts.of(pong.number).max(link.began));
+    let current_at = follower.pong.as_ref().map_or(link.began, |pong| peers.round_start(pong.number).max(link.began));
     let is_long_ago = |time: Now| shared.now >= time + LONGEST_LAG;
-    left > peers.far_behind_bytes
+    left > peers.links().far_behind_bytes
         || left > 0 && is_long_ago(current_at)
         || peers.disk_failing_since().is_some_and(is_long_ago)
 }
 
 /// Whether a stream keeps the own log current in a space.
-fn has_near_source(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.ledger.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, peers, it))
+fn has_near_source(shared: &Shared, peers: &Replication, place: &Placement) -> bool {
+    peers
+        .links()
+        .sources(shared.ledger.me(), place)
+        .any(|it| it.can_answer(shared.now, place) && !is_far(shared, peers, it))
 }
 
-fn is_behind(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.ledger.me(), place).any(|it| is_far(shared, peers, it))
+fn is_behind(shared: &Shared, peers: &Replication, place: &Placement) -> bool {
+    peers.links().sources(shared.ledger.me(), place).any(|it| is_far(shared, peers, it))
         && !has_near_source(shared, peers, place)
 }
 
@@ -79,7 +82,7 @@ impl Offering {
     pub fn advance(
         &mut self,
         shared: &mut Shared,
-        peers: &Peers,
+        peers: &Replication,
         conn: ConnId,
         export: &mut Export,
         beat: bool,
@@ -91,7 +94,7 @@ impl Offering {
             let place = shared.ledger.place(*space);
             place.lane(self.taker, shared.ledger.me()) == Some(Lane::Kept)
                 && shared.log.has_saved(*space)
-                && peers.is_clear(shared, &place)
+                && peers.groups().is_clear(shared, &place)
                 && !is_behind(shared, peers, &place)
         };
         let current: BTreeSet<_> = shared.log.store.spaces().filter(is_current).collect();
@@ -163,9 +166,9 @@ impl HeadsFirst {
         self.asked.get(&space).filter(|asked| !asked.is_handed_over).and_then(|asked| asked.shown)
     }
 
-    pub fn began(&mut self, shared: &Shared, peers: &Peers, peer: NodeIndex, number: u64) {
+    pub fn began(&mut self, shared: &Shared, peers: &Replication, peer: NodeIndex, number: u64) {
         // What the disk has yet to take may never reach the index.
-        let follower = peers.followers.get(&(peer, Lane::Kept)).filter(|_| !self.in_full.contains(&peer));
+        let follower = peers.links().followers.get(&(peer, Lane::Kept)).filter(|_| !self.in_full.contains(&peer));
         let since = follower.and_then(|follower| follower.marks.at(shared.log.synced()));
         self.givers.insert(number, Giver { peer, since, own_end: shared.log.end(), offered: Vec::new() });
     }
@@ -194,12 +197,12 @@ impl HeadsFirst {
         self.has_news = true;
     }
 
-    pub fn plan(&mut self, shared: &Shared, peers: &Peers, beat: bool) -> Vec<Step> {
+    pub fn plan(&mut self, shared: &Shared, peers: &Replication, beat: bool) -> Vec<Step> {
         if !std::mem::take(&mut self.has_news) && !beat {
             return Vec::new();
         }
         let far: BTreeSet<_> =
-            peers.followers.values().filter(|it| is_far(shared, peers, it)).map(|it| it.peer).collect();
+            peers.links().followers.values().filter(|it| is_far(shared, peers, it)).map(|it| it.peer).collect();
         self.pauses.retain(|peer, _| far.contains(peer));
         self.in_full.retain(|peer| far.contains(peer));
         self.hand_over(shared, peers);
@@ -213,7 +216,7 @@ impl HeadsFirst {
     }
 
     /// Leaves to the index the spaces in which it has caught up.
-    fn hand_over(&mut self, shared: &Shared, peers: &Peers) {
+    fn hand_over(&mut self, shared: &Shared, peers: &Replication) {
         for (&space, asked) in &mut self.asked {
             let place = shared.ledger.place(space);
             let is_near = has_near_source(shared, peers, &place);
@@ -224,17 +227,18 @@ impl HeadsFirst {
     }
 
     /// Asks for the spaces in which the node is behind, and ends the transfers that are of no more use.
-    fn ask(&mut self, shared: &Shared, peers: &Peers, far: &BTreeSet<NodeIndex>) -> Vec<Step> {
+    fn ask(&mut self, shared: &Shared, peers: &Replication, far: &BTreeSet<NodeIndex>) -> Vec<Step> {
         let mut steps = Vec::new();
         for (&number, giver) in &self.givers {
-            let has_own = peers.shippers.get(&(giver.peer, Lane::Kept)).is_some_and(|it| it.acked >= giver.own_end);
+            let has_own =
+                peers.links().shippers.get(&(giver.peer, Lane::Kept)).is_some_and(|it| it.acked >= giver.own_end);
             let is_wanted = |space: &SpaceId| {
                 let is_withheld = |it: &Follower| it.withheld.contains(space);
                 let place = shared.ledger.place(*space);
                 !self.asked.contains_key(space)
                     && place.lane(shared.ledger.me(), giver.peer) == Some(Lane::Kept)
                     && is_behind(shared, peers, &place)
-                    && !peers.sources(shared.ledger.me(), &place).any(is_withheld)
+                    && !peers.links().sources(shared.ledger.me(), &place).any(is_withheld)
             };
             let spaces: Vec<_> =
                 giver.offered.iter().copied().filter(|_| has_own).filter(is_wanted).take(ASKED_AT_ONCE).collect();

@@ -10,10 +10,7 @@ use instep_model::SpaceId;
 use instep_store::{Offset, Shown};
 
 use super::shown_files::ShownFiles;
-use crate::{
-    peers::{Follower, Peers, Round},
-    shared::Shared,
-};
+use crate::{links::Follower, protocol::Round, replication::Replication, shared::Shared};
 
 /// With more spaces than this, they are gone over only on the beat.
 const FEW: usize = 64;
@@ -71,7 +68,13 @@ impl LastShown {
     }
 
     /// Lets go of those that the index has passed, and writes the others. `coming` gives the heads that a giver is still bringing.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool, coming: impl Fn(SpaceId) -> bool) {
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        peers: &mut Replication,
+        beat: bool,
+        coming: impl Fn(SpaceId) -> bool,
+    ) {
         if beat || self.spaces.len() <= FEW {
             let count = self.spaces.len();
             self.let_go(shared, peers, coming);
@@ -91,7 +94,7 @@ impl LastShown {
         }
     }
 
-    fn let_go(&mut self, shared: &Shared, peers: &mut Peers, coming: impl Fn(SpaceId) -> bool) {
+    fn let_go(&mut self, shared: &Shared, peers: &mut Replication, coming: impl Fn(SpaceId) -> bool) {
         self.spaces.retain(|&space, Ahead { proof, .. }| {
             let (me, place) = (shared.ledger.me(), shared.ledger.place(space));
             let has_brought = |source: &Follower, round| {
@@ -103,7 +106,7 @@ impl LastShown {
                 // Only an owner has rounds.
                 _ if !place.is_owner(me) => return false,
                 Proof::NotBegun => Proof::Asked(peers.begin_round(me, &place)),
-                Proof::Asked(round) if peers.sources(me, &place).any(|it| has_brought(it, round)) => {
+                Proof::Asked(round) if peers.links().sources(me, &place).any(|it| has_brought(it, round)) => {
                     Proof::Logged(shared.log.end())
                 }
                 other => other,

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::Now;
 
-use crate::{
-    peers::{LINKS_UP, Peers},
-    shared::Shared,
-};
+use crate::{links::LINKS_UP, replication::Replication, shared::Shared};
 
 /// A copy starts again if its giver is lost, and a stream does not. So after this many attempts a space is streamed.
 const ATTEMPTS: u32 = 4;
@@ -61,13 +58,13 @@ impl Sources {
         self.0.remove(space);
     }
 
-    pub fn plan(&mut self, shared: &Shared, peers: &Peers) -> Plan {
+    pub fn plan(&mut self, shared: &Shared, peers: &Replication) -> Plan {
         let (mut classes, mut streams, now) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), shared.now);
         for (space, wanted) in &mut self.0 {
             let Some(since) = wanted.idle_since.filter(|since| wanted.attempts == 0 || now >= *since + RETRY) else {
                 continue;
             };
-            let shippers = || peers.shippers_of(shared.ledger.me(), shared.ledger.place(*space));
+            let shippers = || peers.links().shippers_of(shared.ledger.me(), shared.ledger.place(*space));
             let has_refused = |peer| wanted.listers.get(&peer) == Some(&true);
             let is_source = |peer: &NodeIndex| wanted.listers.get(peer) == Some(&false);
             let linked = || shippers().filter(|it| it.is_heard(now)).map(|follower| follower.peer);

@@ -10,7 +10,7 @@ use instep_disk::{Disk, Job};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_store::{Error, Shown, Tally};
-use instep_wire::ConnId;
+use instep_wire::{ConnId, Position};
 
 use super::{
     Note, Want, WantHeads,
@@ -20,10 +20,13 @@ use super::{
     transfer::{Sink, Transfer, Work},
 };
 use crate::{
-    incoming::Frame,
-    message::{Inventory, Message},
+    driver::Dial,
+    links::SILENCE,
+    log::Spliced,
+    map::LaneOf,
     payloads::Payloads,
-    peers::{Dial, LaneOf, Peers, SILENCE, Spliced},
+    protocol::{Inventory, Message, incoming::Frame},
+    replication::Replication,
     shared::Shared,
 };
 
@@ -94,7 +97,7 @@ impl Taking {
     }
 
     /// Wants the spaces of an inventory that the node has nothing of.
-    pub fn listed(&mut self, shared: &Shared, peers: &mut Peers, lane: LaneOf, inventory: &Inventory) {
+    pub fn listed(&mut self, shared: &Shared, peers: &mut Replication, lane: LaneOf, inventory: &Inventory) {
         for &(space, trees) in inventory.spaces.iter().filter(|(_, trees)| *trees > 0) {
             let is_on_lane = shared.ledger.place(space).lane(shared.ledger.me(), lane.0) == Some(lane.1);
             if is_on_lane && shared.log.has_nothing_of(space) && !self.streamed.contains(&space) {
@@ -145,7 +148,7 @@ impl Taking {
     }
 
     /// A copy's dial has failed, or its connection has ended. If that brought anything, it asks for the rest.
-    pub fn lost(&mut self, shared: &mut Shared, peers: &mut Peers, number: u64) {
+    pub fn lost(&mut self, shared: &mut Shared, peers: &mut Replication, number: u64) {
         let Some(transfer) = self.transfers.get_mut(&number) else { return };
         transfer.conn = None;
         if transfer.received_bytes == transfer.dialled_at_bytes || self.heads_first.has(number) {
@@ -190,7 +193,7 @@ impl Taking {
     }
 
     /// Moves every copy on, and begins those that are due.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Replication, beat: bool) {
         let (mut failed, mut silent) = (Vec::new(), Vec::new());
         for (&number, transfer) in &mut self.transfers {
             let mut show = |shown: Shown| {
@@ -240,7 +243,7 @@ impl Taking {
         }
     }
 
-    fn take_heads_first(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
+    fn take_heads_first(&mut self, shared: &mut Shared, peers: &mut Replication, beat: bool) {
         for step in self.heads_first.plan(shared, peers, beat) {
             match step {
                 Step::Begin(giver) => self.begin_heads(shared, peers, giver),
@@ -265,7 +268,7 @@ impl Taking {
         shared.ready.send(conn, &Message::Copy(Note::Asks(spaces)));
     }
 
-    fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Peers, giver: NodeIndex) {
+    fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Replication, giver: NodeIndex) {
         self.last_number += 1;
         let (number, now) = (self.last_number, shared.now);
         self.heads_first.began(shared, peers, giver, number);
@@ -290,7 +293,14 @@ impl Taking {
         }
     }
 
-    fn begin(&mut self, shared: &mut Shared, peers: &mut Peers, source: NodeIndex, class: Class, spaces: Vec<SpaceId>) {
+    fn begin(
+        &mut self,
+        shared: &mut Shared,
+        peers: &mut Replication,
+        source: NodeIndex,
+        class: Class,
+        spaces: Vec<SpaceId>,
+    ) {
         self.last_number += 1;
         let (number, now) = (self.last_number, shared.now);
         match shared.log.store.import(number, spaces.iter().copied().collect()) {
@@ -308,7 +318,12 @@ impl Taking {
     }
 
     /// Makes one finished copy part of the store, and returns its spaces.
-    pub fn install(&mut self, shared: &mut Shared, peers: &mut Peers, payloads: &mut Payloads) -> Option<Vec<SpaceId>> {
+    pub fn install(
+        &mut self,
+        shared: &mut Shared,
+        peers: &mut Replication,
+        payloads: &mut Payloads,
+    ) -> Option<Vec<SpaceId>> {
         let is_ready = |(_, it): &(&u64, &mut Transfer)| matches!(it.work, Work::Built(_));
         let (&number, transfer) =
             self.transfers.iter_mut().find(is_ready).filter(|_| shared.log.store.can_install())?;
@@ -323,7 +338,7 @@ impl Taking {
         tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
         payloads.need_all(installed.payloads);
         shared.ready.start(installed.cleanup);
-        peers.copied(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
+        note_copy(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
         peers.stop_withholding(shared, &spaces);
         spaces.iter().for_each(|space| self.sources.remove(space));
         spaces.iter().for_each(|space| self.last_shown.forget(space));
@@ -331,4 +346,20 @@ impl Taking {
         shared.ready.busy = true;
         Some(spaces)
     }
+}
+
+/// Notes a copy that has been installed, and how far it `covers` each owner's log.
+fn note_copy(shared: &mut Shared, copy: Spliced, covers: &[(SpaceId, Vec<Position>)]) {
+    for (space, position) in covers.iter().flat_map(|(space, all)| all.iter().map(move |it| (*space, *it))) {
+        if let Some(lane) = shared
+            .ledger
+            .place(space)
+            .lane(shared.ledger.me(), position.node)
+            .filter(|_| position.node != shared.ledger.me())
+        {
+            shared.ledger.floors.entry((position.node, lane)).or_default().spaces.insert(space, Some(position));
+        }
+    }
+    copy.save(&mut shared.log.store);
+    shared.log.spliced.push(copy);
 }

@@ -10,7 +10,7 @@ use instep_store::{Baseline, Build, Built, Import, Records, Result, Shown, Taken
 use instep_wire::{ConnId, Now, Position};
 
 use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
-use crate::{message::Message, shared::Shared};
+use crate::{protocol::Message, shared::Shared};
 
 /// The most bytes of pieces that one job takes in, and that one writes.
 const TAKEN_BYTES: u64 = 64 << 20;

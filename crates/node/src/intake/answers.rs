@@ -4,7 +4,7 @@ use instep_model::{ChangeId, SpaceId};
 use instep_wire::{ConnId, Offered, Verdict};
 
 use super::{last_id, uploads::Parked, verdicts::Ruling};
-use crate::clearance::{Clearance, Rebuff, Replies};
+use crate::replication::{Clearance, Rebuff, Replies};
 
 #[derive(Default)]
 pub(crate) struct Answers {

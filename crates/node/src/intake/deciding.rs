@@ -1,6 +1,5 @@
 //! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
 
-use crate::restore::returning;
 use instep_model::{Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
@@ -11,10 +10,10 @@ use super::{
     verdicts::{Decided, Ruling},
 };
 use crate::{
-    clearance::{Clearance, Rebuff},
-    foresight::Foresight,
-    log::{BATCH_BYTES, News, Plan},
+    log::{BATCH_BYTES, News, Plan, foresight::Foresight},
+    losses::returning,
     payloads::Payloads,
+    replication::{Clearance, Rebuff},
     shared::Shared,
 };
 

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{ChangeId, Payload, SpaceId};
 use instep_wire::{Now, Offered, Record};
 
-use crate::{peers::Peers, shared::Shared};
+use crate::{replication::Replication, shared::Shared};
 
 /// The wait at first, the longest that short blinks alone make it, and the longest of all.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
@@ -40,7 +40,13 @@ pub(super) struct Isolation(BTreeMap<SpaceId, Spell>);
 impl Isolation {
     /// Whether the node has been alone for too long to keep what is arriving for the space. An `upload` is named by the last
     /// change of its batch.
-    pub fn is_lasting(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, upload: Option<ChangeId>) -> bool {
+    pub fn is_lasting(
+        &mut self,
+        shared: &Shared,
+        peers: &Replication,
+        space: SpaceId,
+        upload: Option<ChangeId>,
+    ) -> bool {
         let Some(spell) = self.feel(shared, peers, space) else { return false };
         let is_lasting = spell.since.is_some_and(|since| shared.now >= since + spell.patience.max(LEAST_PATIENCE));
         upload.filter(|_| is_lasting).inspect(|upload| spell.note_turned_away(*upload, shared.now));
@@ -48,7 +54,7 @@ impl Isolation {
     }
 
     /// Takes in an offer that is turned away for want of a co-owner's answer.
-    pub fn note_rebuffed(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, offered: &Offered) {
+    pub fn note_rebuffed(&mut self, shared: &Shared, peers: &Replication, space: SpaceId, offered: &Offered) {
         let is_large = |record: &Record| matches!(record.change.payload, Payload::Large { .. });
         for upload in offered.batches().filter(|batch| batch.iter().any(is_large)).map(super::last_id) {
             self.feel(shared, peers, space).into_iter().for_each(|spell| spell.note_turned_away(upload, shared.now));
@@ -56,13 +62,13 @@ impl Isolation {
     }
 
     /// The spell that the node is in, if it is alone.
-    fn feel(&mut self, shared: &Shared, peers: &Peers, space: SpaceId) -> Option<&mut Spell> {
+    fn feel(&mut self, shared: &Shared, peers: &Replication, space: SpaceId) -> Option<&mut Spell> {
         let spell = is_alone(shared, peers, space).then(|| self.0.entry(space).or_default())?;
         (spell.since, spell.felt_at) = (spell.since.or(Some(shared.now)), shared.now);
         Some(spell)
     }
 
-    pub fn keep_time(&mut self, shared: &Shared, peers: &Peers) {
+    pub fn keep_time(&mut self, shared: &Shared, peers: &Replication) {
         self.0.retain(|space, spell| {
             if spell.since.is_some() && !is_alone(shared, peers, *space) {
                 spell.end(shared.now);
@@ -93,7 +99,7 @@ impl Spell {
 }
 
 /// Whether no co-owner is heard, or none hears this node.
-pub(super) fn is_alone(shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
+pub(super) fn is_alone(shared: &Shared, peers: &Replication, space: SpaceId) -> bool {
     let place = shared.ledger.place(space);
-    peers.is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
+    peers.links().is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
 }

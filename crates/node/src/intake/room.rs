@@ -9,7 +9,12 @@ use instep_model::{ChangeId, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now};
 
 use super::{Intake, uploads::Name};
-use crate::{clearance::Rebuff, message::Message, payloads::Payloads, peers::Peers, shared::Shared};
+use crate::{
+    payloads::Payloads,
+    protocol::Message,
+    replication::{Rebuff, Replication},
+    shared::Shared,
+};
 
 /// The pause before a co-owner that has not said yes is asked again, and what each payload adds, since it looks for them all.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -24,7 +29,7 @@ const DOUBT: Duration = Duration::from_secs(60);
 pub(super) struct Doubts(BTreeMap<NodeIndex, Now>);
 
 impl Doubts {
-    pub fn note(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) {
+    pub fn note(&mut self, shared: &Shared, peers: &Replication, space: SpaceId, link: ConnId) {
         let place = shared.ledger.place(space);
         let sender = peers.sinks(shared.ledger.me(), &place).find(|shipper| shipper.conn == link);
         self.0.extend(sender.map(|shipper| (shipper.need.follower, shared.now)));
@@ -46,7 +51,13 @@ pub(super) struct Room {
 impl Intake {
     /// Each try of a batch that does not fit would bring a little more of it, until it had filled this node. So it waits
     /// for a yes. A single payload is spared that round trip, unless all co-owners are in doubt.
-    pub(super) fn begin_upload(&mut self, shared: &mut Shared, peers: &Peers, payloads: &mut Payloads, name: Name) {
+    pub(super) fn begin_upload(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Replication,
+        payloads: &mut Payloads,
+        name: Name,
+    ) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
         let place = shared.ledger.place(batch.space);
         let mut sinks = peers.sinks(shared.ledger.me(), &place);
@@ -56,7 +67,7 @@ impl Intake {
         self.ask_for_room(shared, peers, name);
     }
 
-    pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Peers, name @ (device, last): Name) {
+    pub(super) fn ask_for_room(&mut self, shared: &mut Shared, peers: &Replication, name @ (device, last): Name) {
         let Some(batch) = self.uploads.get_mut(name) else { return };
         let is_short = batch.has_one_payload() && batch.awaited.first().is_some_and(|key| key.len <= SHORT_BYTES);
         for (link, peer) in
@@ -76,7 +87,7 @@ impl Intake {
     pub fn hear_of_room(
         &mut self,
         shared: &mut Shared,
-        peers: &Peers,
+        peers: &Replication,
         payloads: &mut Payloads,
         link: ConnId,
         (device, last): (u64, ChangeId),

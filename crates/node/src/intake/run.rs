@@ -7,8 +7,8 @@ use instep_wire::Record;
 
 use crate::{
     log::{BATCH_BYTES, Basis},
-    message::Batch,
     payloads::Payloads,
+    protocol::Batch,
     shared::Shared,
 };
 

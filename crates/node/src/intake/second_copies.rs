@@ -8,11 +8,10 @@ use instep_wire::{ConnId, Offered, PayloadKey};
 
 use super::{Intake, isolation::is_alone};
 use crate::{
-    clearance::{Clearance, Rebuff},
-    foresight::Foresight,
-    message::Message,
+    log::foresight::Foresight,
     payloads::Payloads,
-    peers::Peers,
+    protocol::Message,
+    replication::{Clearance, Rebuff, Replication},
     shared::Shared,
 };
 
@@ -25,7 +24,7 @@ impl Intake {
     }
 
     /// A payload is durable here. If changes wait for it, the co-owners that have room are asked for the second copy.
-    pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+    pub fn fetched(&mut self, shared: &mut Shared, peers: &Replication, key: &PayloadKey) {
         self.uploads.note_asked(key, shared.now).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
         for shipper in peers.sinks(shared.ledger.me(), &shared.ledger.place(key.space)) {
             if self.uploads.fits(key, shipper.conn) == Some(true) {
@@ -39,13 +38,13 @@ impl Intake {
     pub fn held(
         &mut self,
         shared: &mut Shared,
-        peers: &Peers,
+        peers: &Replication,
         payloads: &mut Payloads,
         link: ConnId,
         key: &PayloadKey,
     ) {
         let place = shared.ledger.place(key.space);
-        let may_log = peers.is_clear(shared, &place) && payloads.files.has(key);
+        let may_log = peers.groups().is_clear(shared, &place) && payloads.files.has(key);
         let Some(cleared) = Clearance::of(peers, shared, key.space).filter(|_| may_log) else {
             return self.abandon(key, |_| true);
         };
@@ -64,7 +63,7 @@ impl Intake {
     }
 
     /// A co-owner has no room for the second copy. If none has, the device is told, and can go on with its other uploads.
-    pub fn not_held(&mut self, shared: &mut Shared, peers: &Peers, link: ConnId, key: &PayloadKey) {
+    pub fn not_held(&mut self, shared: &mut Shared, peers: &Replication, link: ConnId, key: &PayloadKey) {
         let place = shared.ledger.place(key.space);
         self.doubts.note(shared, peers, key.space, link);
         if self.uploads.note_no_room(key, link, peers.sinks(shared.ledger.me(), &place).map(|shipper| shipper.conn)) {
@@ -89,7 +88,7 @@ impl Intake {
     }
 
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
-    pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
+    pub fn keep_time(&mut self, shared: &mut Shared, peers: &Replication, payloads: &Payloads) {
         self.gathering.keep_time(shared.now);
         self.doubts.keep_time(shared.now);
         self.isolation.keep_time(shared, peers);
@@ -113,6 +112,6 @@ impl Intake {
 }
 
 /// Whether what a peer has said on a `link` still counts: it owns the space now, and cannot have started again since.
-pub(super) fn stands(shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) -> bool {
+pub(super) fn stands(shared: &Shared, peers: &Replication, space: SpaceId, link: ConnId) -> bool {
     peers.sinks(shared.ledger.me(), &shared.ledger.place(space)).any(|shipper| shipper.conn == link)
 }

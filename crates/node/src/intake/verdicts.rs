@@ -1,15 +1,13 @@
 //! Telling devices what has become of their offers: at once, or when the log as it was then is saved.
 
-use super::answers::Answers;
-use crate::log::Log;
 use instep_model::{ChangeId, SpaceId, TypeName};
 use instep_store::{Found, Offset};
 use instep_wire::{ConnId, Record, ShortName, Verdict};
 
-use super::{Intake, last_id, second_copies::stands};
+use super::{Intake, answers::Answers, last_id, second_copies::stands};
 use crate::{
-    clearance::{Clearance, Rebuff},
-    peers::Peers,
+    log::Log,
+    replication::{Clearance, Rebuff, Replication},
     shared::Shared,
 };
 
@@ -44,7 +42,7 @@ impl Decided {
 
 impl Intake {
     /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
-    pub fn conclude(&mut self, shared: &mut Shared, peers: &Peers) {
+    pub fn conclude(&mut self, shared: &mut Shared, peers: &Replication) {
         let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
             let Some(cleared) = Clearance::of(peers, shared, *space) else {

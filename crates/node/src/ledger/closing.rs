@@ -4,8 +4,7 @@ use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_store::Offset;
 use instep_wire::Now;
 
-use super::Ledger;
-use crate::restore::LossId;
+use super::{Ledger, LossId};
 
 impl Ledger {
     pub fn is_closed(&self, space: SpaceId) -> bool {
@@ -26,7 +25,7 @@ impl Ledger {
         self.losses.own.map_or(LossId(self.boot().0), |own| own.id)
     }
 
-    /// See [`crate::restore::Losses::note_addition`]. The peers hear of it later in the turn.
+    /// See [`super::Losses::note_addition`]. The peers hear of it later in the turn.
     pub fn note_addition(&mut self, now: Now) {
         let id = LossId(self.boot().0).beside(&instep_wire::encode(&(now, self.losses.closure().additions())));
         self.losses.note_addition(id);

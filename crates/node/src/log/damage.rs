@@ -3,17 +3,16 @@
 //! Until then nothing gets round the damage. A stream that comes to it ends, and a read fails. So the peers see a log
 //! that is whole, and then a node that has lost its disk. `salvage` takes back what can still be read.
 
-use instep_wire::Now;
 use std::{ops::Range, time::Duration};
 
 use instep_store::{Damage, Limits, Offset, Result, Store};
+use instep_wire::Now;
 
-use super::Log;
-use crate::{
-    ledger::Ledger,
-    ready::Ready,
+use super::{
+    Log,
     second_look::{Suspect, Urgency},
 };
+use crate::{ledger::Ledger, ready::Ready};
 
 /// The write that gives up the log. After it the store is of no further use.
 pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> impl FnOnce() -> Result<()> + Send + use<> {

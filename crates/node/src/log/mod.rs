@@ -4,31 +4,35 @@
 //! each space, and are read back from the log after a restart.
 
 mod batch;
+mod crew;
 pub(crate) mod damage;
+pub(crate) mod foresight;
 mod lately;
 pub(crate) mod replay;
 mod reveal;
+pub(crate) mod second_look;
+mod spliced;
+mod unsaved;
 
-use instep_disk::Job;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
+use foresight::{Foresight, Scouts};
+use instep_disk::Job;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{
     self as store, Built, Fit, Foreseen, Installed, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
 };
 use instep_wire::{BootId, Now, PayloadKey, Position, Record};
 use lately::Lately;
-pub(crate) use reveal::Revealed;
+use second_look::SecondLook;
+use unsaved::Unsaved;
 
-use crate::{
-    foresight::{self, Foresight, Scouts},
-    message::{Batch, TreeName},
-    peers::Spliced,
-    second_look::SecondLook,
-    unsaved::Unsaved,
-};
+pub(crate) use batch::{News, Plan};
+pub(crate) use reveal::Revealed;
+pub(crate) use spliced::Spliced;
+
+use crate::protocol::{Batch, TreeName};
 
 /// The metadata key of the offset before which the index has every record.
 const INDEXED: &[u8] = b"indexed";

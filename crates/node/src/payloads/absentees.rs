@@ -6,27 +6,27 @@ use instep_model::NodeIndex;
 use instep_rules::{Finding, Holders};
 
 use super::{Missing, Payloads, lacks::holders};
-use crate::{layout::Placement, peers::Peers, shared::Shared};
+use crate::{map::Placement, replication::Replication, shared::Shared};
 
-fn in_reach(peers: &Peers, place: &Placement) -> Holders {
-    holders(place, |node| peers.link_to(node).is_some())
+fn in_reach(peers: &Replication, place: &Placement) -> Holders {
+    holders(place, |node| peers.links().link_to(node).is_some())
 }
 
 /// The co-owners there that are out of reach, and have not been given up.
-fn absentees(shared: &Shared, peers: &Peers, places: impl Iterator<Item = Placement>) -> BTreeSet<NodeIndex> {
+fn absentees(shared: &Shared, peers: &Replication, places: impl Iterator<Item = Placement>) -> BTreeSet<NodeIndex> {
     let co_owners = places.flat_map(|place| place.co_owners(shared.ledger.me()));
-    co_owners.filter(|peer| peers.link_to(*peer).is_none() && !peers.is_gone(shared, *peer)).collect()
+    co_owners.filter(|peer| peers.links().link_to(*peer).is_none() && !peers.is_gone(shared, *peer)).collect()
 }
 
 impl Payloads {
     /// The absent co-owners without whose answer about a payload a start or a change of map cannot end.
-    pub fn awaited_holders(&self, shared: &Shared, peers: &Peers) -> BTreeSet<NodeIndex> {
+    pub fn awaited_holders(&self, shared: &Shared, peers: &Replication) -> BTreeSet<NodeIndex> {
         let is_owed = |space, start| {
             self.lacks.finding(space, start) != Some(Finding::Lost) && !self.is_third_copy(shared, (space, start))
         };
         let is_changing = shared.ledger.layout.extra_lane().is_some();
         let holds_up = |(place, it): &(Placement, &Missing)| {
-            !peers.is_whole(shared.ledger.me(), place)
+            !peers.groups().is_whole(shared.ledger.me(), place)
                 || is_changing && !it.search.is_held_by_any(in_reach(peers, place))
         };
         let stuck =
@@ -37,7 +37,7 @@ impl Payloads {
 
     /// The absent co-owners that may have the only copy of a payload. Only what is known clears them: that the payload is
     /// here, that a holder in reach has it, or that it is lost. Those that are leaving already are [awaited](Self::awaited_holders).
-    pub fn only_holders(&self, shared: &Shared, peers: &Peers) -> BTreeSet<NodeIndex> {
+    pub fn only_holders(&self, shared: &Shared, peers: &Replication) -> BTreeSet<NodeIndex> {
         let is_in_doubt = |place: &Placement| {
             let may_be_away = |finding| match finding {
                 Finding::Owed => true,

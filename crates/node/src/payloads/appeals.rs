@@ -14,8 +14,7 @@ use instep_wire::{ConnId, Now};
 
 use super::{lacks::Lacks, payload_at};
 use crate::{
-    clearance::{Clearance, Replies},
-    peers::Peers,
+    replication::{Clearance, Replication, Replies},
     shared::Shared,
 };
 
@@ -62,7 +61,7 @@ impl Appeals {
     pub fn advance(
         &mut self,
         shared: &mut Shared,
-        peers: &Peers,
+        peers: &Replication,
         lacks: &Lacks,
         devices: &BTreeMap<ConnId, DeviceId>,
         replies: &mut Replies,
@@ -104,7 +103,13 @@ impl Appeals {
     }
 
     /// Keeps an appeal for each space that has lost a payload, and each of its members that is connected.
-    pub fn muster(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
+    pub fn muster(
+        &mut self,
+        shared: &mut Shared,
+        peers: &Replication,
+        lacks: &Lacks,
+        devices: &BTreeMap<ConnId, DeviceId>,
+    ) {
         if shared.now < self.muster_at {
             return;
         }

@@ -12,7 +12,7 @@ use instep_store::{Entry, Offset, Result, Store};
 use instep_wire::{Now, PayloadKey, decode, encode};
 
 use super::{large_payload, payload_at};
-use crate::{second_look::Urgency, shared::Shared};
+use crate::{log::second_look::Urgency, shared::Shared};
 
 /// The metadata key of the roll's end, and the start of each entry's.
 const END: &[u8] = b"payloads-end";

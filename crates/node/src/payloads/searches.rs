@@ -1,14 +1,17 @@
 //! Finding out where a payload is that does not come. What follows from the answers is [`instep_rules::Search`]'s to say.
 
-use super::recollection::{forget_lost_payloads, has_note_of};
 use std::time::Duration;
 
 use instep_model::NodeIndex;
 use instep_rules::{Finding, Holding};
 use instep_wire::PayloadKey;
 
-use super::{CROWD, Payloads, lacks::holders};
-use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
+use super::{
+    CROWD, Payloads,
+    lacks::holders,
+    recollection::{forget_lost_payloads, has_note_of},
+};
+use crate::{map::Lane, protocol::Message, replication::Replication, shared::Shared};
 
 /// The pause between rounds while the node waits for the payload, and once it need not.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -16,22 +19,28 @@ const LONG_PAUSE: Duration = Duration::from_secs(5);
 
 impl Payloads {
     /// Asks the other holders whether they have a payload, if it is time.
-    pub(super) fn search(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+    pub(super) fn search(&mut self, shared: &mut Shared, peers: &Replication, key: &PayloadKey) {
         let is_due = |it: &&mut super::Missing| !it.search.is_asking() && shared.now >= it.search_at;
         let Some(missing) = self.missing.get_mut(key).filter(is_due) else { return };
         let place = shared.ledger.place(key.space);
-        let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, peers.link_to(peer)?))));
+        let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, peers.links().link_to(peer)?))));
         missing.search.begin_round(holders(&place, |node| links.iter().any(|(peer, _)| *peer == node)));
         links.iter().for_each(|(_, conn)| shared.ready.send(*conn, &Message::WhetherHeld(key.clone())));
         self.end_round(shared, peers, key);
     }
 
     /// The answer to an `asker`'s search, or `None` if the disk cannot tell.
-    pub fn holding(&mut self, shared: &Shared, peers: &Peers, asker: NodeIndex, key: &PayloadKey) -> Option<Holding> {
+    pub fn holding(
+        &mut self,
+        shared: &Shared,
+        peers: &Replication,
+        asker: NodeIndex,
+        key: &PayloadKey,
+    ) -> Option<Holding> {
         self.third_copies.keep(key);
         let (layout, place) = (&shared.ledger.layout, shared.ledger.place(key.space));
         // A note from its own disk counts only once the node is whole.
-        let holds_note = has_note_of(shared, asker, key.space) && peers.is_whole(shared.ledger.me(), &place);
+        let holds_note = has_note_of(shared, asker, key.space) && peers.groups().is_whole(shared.ledger.me(), &place);
         Some(match (self.files.holds(key)?, self.witness.testifies(key, layout)) {
             (true, _) => Holding::Has,
             (false, false) => Holding::Lacks,
@@ -57,7 +66,7 @@ impl Payloads {
     pub fn hear_holder(
         &mut self,
         shared: &mut Shared,
-        peers: &Peers,
+        peers: &Replication,
         peer: NodeIndex,
         key: &PayloadKey,
         (holding, recalls_loss): (Option<Holding>, bool),
@@ -81,9 +90,9 @@ impl Payloads {
     }
 
     /// Takes back any "no" that the other holders have had about a payload that is here now.
-    pub(super) fn tell_of_arrival(shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+    pub(super) fn tell_of_arrival(shared: &mut Shared, peers: &Replication, key: &PayloadKey) {
         for shipper in
-            shared.ledger.place(key.space).holders().filter_map(|peer| peers.shippers.get(&(peer, Lane::Kept)))
+            shared.ledger.place(key.space).holders().filter_map(|peer| peers.links().shippers.get(&(peer, Lane::Kept)))
         {
             shared.ready.send(shipper.conn, &Message::Arrived(key.clone()));
         }
@@ -97,7 +106,7 @@ impl Payloads {
     }
 
     /// Draws the conclusion, if all have answered.
-    fn end_round(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
+    fn end_round(&mut self, shared: &mut Shared, peers: &Replication, key: &PayloadKey) {
         let is_crowded = self.missing.len() > CROWD;
         let Some(missing) = self.missing.get_mut(key).filter(|it| !it.search.is_asking()) else { return };
         let (place, lacks_room) = (shared.ledger.place(key.space), self.fetcher.lacks_room_for(key));
@@ -119,7 +128,8 @@ impl Payloads {
         }
         missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
         missing.search_at = shared.now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };
-        let can_come = !lacks_room && missing.search.is_held_by_any(holders(&place, |it| peers.link_to(it).is_some()));
+        let can_come =
+            !lacks_room && missing.search.is_held_by_any(holders(&place, |it| peers.links().link_to(it).is_some()));
         missing.is_stuck = !can_come;
         if is_crowded && !can_come && missing.bringers.is_empty() {
             self.put_aside(key, finding != Finding::Owed);

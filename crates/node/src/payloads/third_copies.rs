@@ -7,7 +7,6 @@
 //! question until it has acted on the answers. And a co-owner that has lost a payload since its answer may be told that
 //! this node has it, so any payload that a peer asks about stays.
 
-use super::recollection::forget_lost_payloads;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -18,8 +17,8 @@ use instep_rules::Finding;
 use instep_store::Offset;
 use instep_wire::{ConnId, Now, PayloadKey};
 
-use super::{Payloads, lacks::holders};
-use crate::{message::Message, peers::Peers, shared::Shared};
+use super::{Payloads, lacks::holders, recollection::forget_lost_payloads};
+use crate::{protocol::Message, replication::Replication, shared::Shared};
 
 /// How many payloads one question names, and how many are given up at a time.
 const PAGE: usize = 512;
@@ -91,7 +90,7 @@ impl Payloads {
     }
 
     /// Takes the next step, on a beat. Returns whether third copies have to leave the room to others.
-    pub(super) fn make_room(&mut self, shared: &mut Shared, peers: &Peers) -> bool {
+    pub(super) fn make_room(&mut self, shared: &mut Shared, peers: &Replication) -> bool {
         let needed = self.needed_lengths(shared, peers);
         let Some(&least_bytes) = needed.iter().min() else {
             self.third_copies.pass = None;
@@ -123,26 +122,30 @@ impl Payloads {
     }
 
     /// The lengths of the payloads that hold up a start, and for which the disk has no room.
-    fn needed_lengths(&self, shared: &Shared, peers: &Peers) -> Vec<u64> {
-        if peers.is_all_whole() || shared.ledger.layout.extra_lane().is_some() {
+    fn needed_lengths(&self, shared: &Shared, peers: &Replication) -> Vec<u64> {
+        if peers.groups().is_all_whole() || shared.ledger.layout.extra_lane().is_some() {
             return Vec::new();
         }
         let is_needed = |space, start: &Offset| {
             matches!(self.lacks.finding(space, *start), Some(Finding::Elsewhere(_)))
                 && !self.is_third_copy(shared, (space, *start))
-                && shared.ledger.place(space).co_owners(shared.ledger.me()).all(|peer| peers.link_to(peer).is_some())
+                && shared
+                    .ledger
+                    .place(space)
+                    .co_owners(shared.ledger.me())
+                    .all(|peer| peers.links().link_to(peer).is_some())
         };
         let waiting = self.missing.iter().filter(|(key, _)| self.fetcher.lacks_room_for(key));
         let needed = waiting.filter(|(key, it)| it.starts.iter().any(|start| is_needed(key.space, start)));
         needed.map(|(key, _)| key.len).collect()
     }
 
-    fn ask_what_is_kept(&self, shared: &mut Shared, peers: &Peers, pass: &mut Pass, from: Offset) {
+    fn ask_what_is_kept(&self, shared: &mut Shared, peers: &Replication, pass: &mut Pass, from: Offset) {
         let page = self.roll.page(shared, from, PAGE).unwrap_or_default();
         let links_of = |key: &PayloadKey| {
             let place = shared.ledger.place(key.space);
             let links: Option<BTreeSet<_>> =
-                place.co_owners(shared.ledger.me()).map(|peer| peers.link_to(peer)).collect();
+                place.co_owners(shared.ledger.me()).map(|peer| peers.links().link_to(peer)).collect();
             links.filter(|_| place.is_owner(shared.ledger.me()))
         };
         let held = page.entries.into_iter().filter(|(key, start)| self.lacks.finding(key.space, *start).is_none());

@@ -4,20 +4,23 @@
 //! and shows a signed map that had it. They tell it what is closed, and take nothing from it until an operator trusts it.
 //! That it has called, is trusted and has finished are stored facts among the [`Losses`], so only the links are kept here.
 
-use crate::ledger::Ledger;
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
 use instep_payload::Files;
-use instep_wire::{ConnId, Now, PayloadMessage};
-use serde::{Deserialize, Serialize};
+use instep_wire::{ConnId, Now};
 
-use super::{Closure, LossId, Losses, closure::Offer};
 use crate::{
-    FormerNode, Saver,
-    message::{Message, View},
-    peers::{Dial, Parts, Peers},
+    driver::Dial,
+    ledger::{
+        Ledger,
+        losses::{LossId, Offer},
+    },
+    links::Parts,
+    protocol::{Message, handover::Note},
+    replication::Replication,
     shared::Shared,
+    status::FormerNode,
 };
 
 /// How often a former node asks each of the cluster's.
@@ -25,43 +28,27 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A link that is silent for this long is closed. An answer may wait behind parcels.
 const SILENCE: Duration = Duration::from_secs(10);
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
-    /// From the former node: a map that had it, its offer, what it knows to be closed, and whether it has handed
-    /// over all that this asks for.
-    Ask {
-        map: ClusterMap,
-        offer: Offer,
-        closure: Closure,
-        is_done: bool,
-    },
-    Answer {
-        view: Box<View>,
-        losses: Losses,
-    },
-}
-
 /// The former node's end of a link.
-struct Call {
-    node: (NodeIndex, DeviceId),
-    heard: Now,
-    is_trusted: bool,
-    parts: Parts,
+pub(crate) struct Call {
+    pub node: (NodeIndex, DeviceId),
+    pub heard: Now,
+    pub is_trusted: bool,
+    pub parts: Parts,
 }
 
 /// The other end.
-struct Caller {
-    index: NodeIndex,
-    conn: ConnId,
-    heard: Now,
-    offer: Offer,
+pub(crate) struct Caller {
+    pub index: NodeIndex,
+    pub conn: ConnId,
+    pub heard: Now,
+    pub offer: Offer,
 }
 
 #[derive(Default)]
 pub(crate) struct Former {
-    calls: BTreeMap<ConnId, Call>,
+    pub calls: BTreeMap<ConnId, Call>,
     ask_at: Now,
-    callers: BTreeMap<DeviceId, Caller>,
+    pub callers: BTreeMap<DeviceId, Caller>,
 }
 
 /// The map whose nodes this one has to call. If all its old peers have left too, only the cluster file knows of it.
@@ -88,7 +75,7 @@ impl Former {
         self.calls.contains_key(&conn) || self.caller_on(conn).is_some()
     }
 
-    fn caller_on(&self, conn: ConnId) -> Option<(&DeviceId, &Caller)> {
+    pub fn caller_on(&self, conn: ConnId) -> Option<(&DeviceId, &Caller)> {
         self.callers.iter().find(|(_, caller)| caller.conn == conn)
     }
 
@@ -107,7 +94,7 @@ impl Former {
         all.into_iter().filter(|(id, _)| !losses.has_taken_in(id)).map(describe).collect()
     }
 
-    pub fn trust(&self, shared: &mut Shared, peers: &mut Peers, id: DeviceId) {
+    pub fn trust(&self, shared: &mut Shared, peers: &mut Replication, id: DeviceId) {
         if let Some(&Caller { index, offer, .. }) = self.callers.get(&id) {
             peers.change_losses(shared, |losses| losses.trust((id, index), offer));
         }
@@ -127,14 +114,20 @@ impl Former {
     }
 
     /// Asks and dials. Returns the links that are to be closed.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, files: &Files, has_any_log: bool) -> Vec<ConnId> {
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        peers: &mut Replication,
+        files: &Files,
+        has_any_log: bool,
+    ) -> Vec<ConnId> {
         self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(shared, *conn, files));
         let (now, losses) = (shared.now, &shared.ledger.losses);
         if now < self.ask_at {
             return Vec::new();
         }
         self.ask_at = now + ASK_EVERY;
-        let nodes = map_to_call(&shared.ledger, &peers.cluster_file, has_any_log)
+        let nodes = map_to_call(&shared.ledger, &peers.links().cluster_file, has_any_log)
             .map(|map| map.nodes.clone())
             .unwrap_or_default();
         if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
@@ -155,60 +148,5 @@ impl Former {
             peers.dial_node(shared, Dial::Former(node.index), node);
         }
         ended
-    }
-}
-
-impl Saver {
-    /// Answers a former node. Returns false if the key is none.
-    pub(crate) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
-        let (shared, callers) = (&mut self.shared, &mut self.former.callers);
-        let Note::Ask { map, offer, closure, is_done } = note else { return false };
-        let (layout, known) = (&shared.ledger.layout, callers.get(&id));
-        let is_former = layout.index_of(&id).is_none() && (known.is_some() || map.is_signed_by(&layout.map.admin));
-        let Some(node) = map.node_with_id(&id).filter(|_| is_former) else { return false };
-        let index = known.map_or(node.index, |it| it.index);
-        let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, offer });
-        self.peers.change_losses(shared, |losses| losses.note_call((id, index), offer, (&closure, is_done)));
-        let answer = Note::Answer { view: View::of(&shared.ledger).into(), losses: shared.ledger.losses.clone() };
-        shared.ready.send(conn, &Message::Former(Box::new(answer)));
-        if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
-            shared.ready.close(earlier);
-            self.forget_source(earlier, Vec::new());
-        }
-        true
-    }
-
-    /// Takes a message at either end of such a link. Returns false if it has no place there.
-    pub(crate) fn hear_on_former_link(&mut self, conn: ConnId, message: Message) -> bool {
-        let now = self.shared.now;
-        if let Some((&id, _)) = self.former.caller_on(conn) {
-            let is_trusted = self.shared.ledger.losses.closure().trusts(&id);
-            match message {
-                Message::Former(note) => return self.answer_former_node(conn, id, *note),
-                Message::HandOver(parcel) if is_trusted => return self.take_parcel(conn, *parcel),
-                Message::Payload(answer) if is_trusted => self.payloads.fetcher.received(conn, answer, now),
-                _ => return false,
-            }
-            return true;
-        }
-        let Some(call) = self.former.calls.get_mut(&conn) else { return false };
-        call.heard = now;
-        match message {
-            Message::Former(note) => {
-                let Note::Answer { view, losses } = *note else { return false };
-                let (peer, sender) = call.node;
-                call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
-                self.compare_views(sender, &view);
-                if self.shared.ledger.is_removed() {
-                    let (id, me) = (self.shared.ledger.id, self.shared.ledger.me());
-                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former((&id, me), (peer, &losses)));
-                }
-            }
-            Message::HandedOver(answer) => self.handover.hear(&mut self.shared, conn, answer),
-            Message::Payload(PayloadMessage::Want { request, key, part }) => call.parts.want(request, key, part),
-            Message::Held(_) | Message::NoRoomFor(_) => {}
-            _ => return false,
-        }
-        true
     }
 }

@@ -7,11 +7,10 @@
 //!
 //! The salvage takes back only the spaces that the node owns. So the others are offered straight from a log that was set apart.
 //!
-//! A node offers the closed spaces, or all if its backup is [late](super::Losses::missed). An owner closes any space to which a
+//! A node offers the closed spaces, or all if its backup is [late](crate::ledger::Losses::missed). An owner closes any space to which a
 //! parcel adds something. That may be what a damaged log lacks, so those are offered again until no pass adds anything.
 //! What still lacks its parents then stays in the old log, for any backup that comes later.
 
-use crate::restore::returning;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -20,22 +19,23 @@ use std::{
 };
 
 use instep_disk::{Job, Ticket};
-use instep_model::{NodeIndex, SpaceId, TreeId};
+use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_store::{Entry, Error, Offset, Result, SetApart};
-use instep_wire::{ConnId, Now, Offered, PayloadKey};
-use serde::{Deserialize, Serialize};
+use instep_wire::{ConnId, Now, PayloadKey};
 
-use super::{Closure, LossId};
 use crate::{
-    Saver,
-    clearance::Clearance,
-    ledger::Ledger,
-    log::damage::is_damage,
-    log::{BATCH_BYTES, Placed, record_of},
-    message::{Batch, Message},
-    salvage::{Salvage, Salvaged, Stranded, note_stranded, salvages},
-    second_look::Urgency,
+    groups::Salvaged,
+    ledger::{
+        Ledger,
+        losses::{Closure, LossId},
+    },
+    log::{BATCH_BYTES, damage::is_damage, record_of, second_look::Urgency},
+    protocol::{
+        Batch, Message,
+        handover::{Answer, Parcel},
+    },
+    salvage::{Salvage, Stranded, note_stranded, salvages},
     share::TURN_CHANGES,
     shared::Shared,
 };
@@ -45,30 +45,7 @@ const JOB_BYTES: u64 = 1 << 20;
 /// The first and the longest pause before a parcel is offered again.
 const PAUSES: Range<Duration> = Duration::from_millis(20)..Duration::from_secs(1);
 /// How many of a parcel's payloads an owner begins to fetch at one offer.
-const FETCHES: usize = 64;
-
-/// Some changes of one space, parents first.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Parcel {
-    /// Where the first ends in the sender's log, which names the parcel.
-    pub name: Offset,
-    pub batch: Batch,
-    /// Those of their large payloads that the sender has.
-    payloads: Vec<PayloadKey>,
-    /// Whether they are from a damaged log, so that some may lack their parents for good.
-    is_salvaged: bool,
-}
-
-/// An owner's word on a parcel.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Answer {
-    name: Offset,
-    is_saved: bool,
-    /// Whether this offer has added to the owner's log.
-    has_added: bool,
-    /// The trees in which the owner has passed over a change of a salvaged parcel, since it lacks a parent.
-    stranded: BTreeSet<TreeId>,
-}
+pub(crate) const FETCHES: usize = 64;
 
 struct Unsaved {
     parcel: Parcel,
@@ -349,41 +326,4 @@ fn pack(
         parcels.into_iter().map(parcel)
     });
     Ok((parcels.collect(), next))
-}
-
-impl Saver {
-    /// Takes a former owner's parcel, and answers whether it is saved. Returns false if it is malformed.
-    pub(crate) fn take_parcel(&mut self, conn: ConnId, Parcel { name, batch, payloads, is_salvaged }: Parcel) -> bool {
-        let (shared, space) = (&mut self.shared, batch.space);
-        let Ok(Offered { records, .. }) = Offered::decode(&batch.records, space, TURN_CHANGES) else { return false };
-        let (is_closed, log_end) = (shared.ledger.is_closed(space), shared.log.end());
-        let is_clear = Clearance::of(&self.peers, shared, space).is_some();
-        // Devices must see neither unchecked members nor half a batch, and a parcel may end in the middle of one.
-        let is_idle = |record| matches!(shared.log.place(space, record, None), Ok(Placed::Held | Placed::Orphan));
-        let may_log = is_clear && (is_closed && self.enforced.closes(&space) || records.iter().all(is_idle));
-        if is_clear && !may_log && !is_closed {
-            returning::close_by_name(shared, space);
-        }
-        let has_room = !self.intake.paused && !shared.log.has_too_much_unsaved() && !shared.log.store.is_backlogged();
-        let lacking: Vec<_> = payloads.into_iter().filter(|key| !self.payloads.files.has(key)).take(FETCHES).collect();
-        let mut stranded = BTreeSet::new();
-        let is_saved = if !may_log || !has_room {
-            false
-        } else if lacking.is_empty() {
-            let is_logged = |record| {
-                shared.log.take_in(space, record, None, None).is_ok_and(|placed| {
-                    let fits = !placed.is_orphan();
-                    stranded.extend((!fits).then(|| record.change.tree()));
-                    fits || is_salvaged
-                })
-            };
-            records.iter().all(is_logged) && !records.iter().any(|record| shared.log.is_unsaved(space, &record.change))
-        } else {
-            lacking.into_iter().for_each(|key| self.payloads.hold(shared, conn, key));
-            false
-        };
-        let has_added = shared.log.end() > log_end;
-        shared.ready.send(conn, &Message::HandedOver(Answer { name, is_saved, has_added, stranded }));
-        true
-    }
 }

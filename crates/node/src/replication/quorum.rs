@@ -1,0 +1,77 @@
+//! What the links' answers prove, given whose answers the groups let count.
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::Offset;
+
+use super::Replication;
+use crate::{
+    links::{Follower, Shipper},
+    map::Placement,
+    protocol::Round,
+    shared::Shared,
+};
+
+impl Replication {
+    /// The streams from the co-owners whose answers this node may count.
+    pub(super) fn voters(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Follower> {
+        self.links.sources(me, place).filter(|follower| self.groups.works_with(follower.peer, place))
+    }
+
+    /// The streams on which the co-owners get a space from this node, if their acknowledgements count.
+    pub fn sinks(&self, me: NodeIndex, place: &Placement) -> impl Iterator<Item = &Shipper> {
+        self.links.all_sinks(me, place).filter(|shipper| {
+            self.groups.works_with(shipper.need.follower, place)
+                && !shipper.barred.iter().any(|third| place.is_owner(*third))
+        })
+    }
+
+    /// The last round in which the own log has been brought to hold all that two clear owners had logged.
+    pub fn passed_round(&self, shared: &Shared, place: &Placement) -> Round {
+        let answer = |follower: &Follower| {
+            let pong = follower.pong.as_ref()?;
+            pong.counts(follower.peer, place).then_some(pong.number)
+        };
+        let best = self.voters(shared.ledger.me(), place).filter_map(answer).max();
+        best.filter(|_| self.groups.is_clear(shared, place)).unwrap_or(0)
+    }
+
+    /// Whether a round begun now can be expected to pass.
+    pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
+        self.groups.is_clear(shared, place)
+            && self.voters(shared.ledger.me(), place).any(|it| it.can_answer(shared.now, place))
+    }
+
+    /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
+    pub fn awaits_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
+        !self.groups.is_whole(shared.ledger.me(), place)
+            || self.links.sources(shared.ledger.me(), place).any(Follower::is_catching_up)
+                && !self.has_quorum(shared, place)
+    }
+
+    /// Whether a co-owner is there to acknowledge changes of the space.
+    pub fn has_sink(&self, shared: &Shared, place: &Placement) -> bool {
+        self.sinks(shared.ledger.me(), place).any(|shipper| shared.now < shipper.heard + self.links.rhythm.lull())
+    }
+
+    /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget
+    /// for good, so those that can have half as much again to themselves.
+    pub fn is_crowded(&self, shared: &Shared, space: SpaceId) -> bool {
+        let can_save =
+            || self.sinks(shared.ledger.me(), &shared.ledger.place(space)).any(|it| it.is_acknowledging(shared.now));
+        shared.log.has_too_much_unsaved()
+            && (shared.log.unsaved_bytes() > shared.log.most_unsaved_bytes / 2 * 3 || !can_save())
+    }
+
+    /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
+    pub fn frontier(&self, me: NodeIndex, synced: Offset, place: &Placement) -> Offset {
+        let acked = |shipper: &Shipper| shipper.acked.min(synced);
+        match place.is_owner(me) {
+            // A refill could not keep all that it reads in memory. Its vote waits for an acknowledgement that counts.
+            true if self.groups.is_reading(me, place) => self.links.all_sinks(me, place).map(acked).max().unwrap_or(0),
+            true if place.has_moved() && !self.groups.is_old_quorum_sealed(me, place) => 0,
+            true => self.sinks(me, place).map(acked).max().unwrap_or(0),
+            false if place.is_gained_by(me) => synced,
+            false => 0,
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Changing the map: choose, copy, seal, settle.
+//!
+//! Only the choice needs a majority. Each later step is safe whenever any one node takes it, and spreads from there,
+//! since two nodes exchange logs only at the same stage. The waits here are for availability, not for safety.
+
+mod entering;
+
+use std::{collections::BTreeSet, time::Duration};
+
+pub(crate) use entering::{Entered, enter};
+use instep_model::{DeviceId, NodeIndex, NodeInfo};
+use instep_wire::Now;
+
+use crate::{
+    ledger::Ledger,
+    links::{Follower, LINKS_UP, Links, Rhythm},
+    map::{Agreement, Lane, Layout, Past, Phase, QUORUM},
+    payloads::Lacking,
+    protocol::{Message, View},
+    replication::Replication,
+    shared::Shared,
+    status::Transition,
+};
+
+/// How long a step waits for one node that cannot be reached. That node later recovers as if it had lost its disk.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A node's part in choosing and pacing a change. It only says which layout to enter, and `entering` does the rest.
+#[derive(Default)]
+pub(crate) struct MapChange {
+    /// Whether it has heard of votes or steps since it last told its peers what it knows.
+    is_untold: bool,
+    tell_at: Now,
+    /// Peers that have the same guess at the layout, and nothing better.
+    guessing: BTreeSet<NodeIndex>,
+    /// The peers seen at a stage without this node.
+    departure_known_to: BTreeSet<NodeIndex>,
+}
+
+/// What a peer's view has shown.
+pub(crate) struct Compared {
+    /// Whether the sender is a node of this cluster.
+    pub is_node: bool,
+    /// The layout to enter now.
+    pub enter: Option<Layout>,
+}
+
+impl MapChange {
+    /// Finds out whether a peer's layout is later.
+    pub fn compare_views(
+        &mut self,
+        shared: &mut Shared,
+        peers: &mut Replication,
+        sender: DeviceId,
+        theirs: &View,
+    ) -> Compared {
+        let ledger = &shared.ledger;
+        let is_later = match ledger.confirmed {
+            true => theirs.layout.stage() > ledger.layout.stage(),
+            // The file may have a map that is only proposed, or that a restore has undone.
+            false => {
+                theirs.layout.index_of(&ledger.id).is_some()
+                    || theirs.layout.target().version >= ledger.layout.map.version
+            }
+        };
+        let known = ledger.layout.index_of(&sender);
+        let is_genuine = || {
+            theirs.layout.is_signed_by(&ledger.layout.map.admin)
+                && (known.is_some() || theirs.layout.index_of(&sender).is_some())
+        };
+        if theirs.confirmed && is_later && is_genuine() {
+            // One that has slept through several maps may know only one node that is left.
+            let witnesses = ledger.peers().filter(|peer| theirs.layout.target().node(*peer).is_some()).count();
+            if theirs.layout.index_of(&ledger.id).is_some() || witnesses < QUORUM || self.may_depart(known) {
+                // A map from before a loss of all disks knows nothing of what this node has saved since.
+                let ledger = &mut shared.ledger;
+                let loss = ledger.losses.loss_between(ledger.index, theirs.lineage.as_ref());
+                if theirs.layout.index_of(&ledger.id).is_none() && !ledger.is_removed() {
+                    ledger.losses.missed = loss.or(ledger.losses.missed);
+                }
+                ledger.lineage.clone_from(&theirs.lineage);
+                return Compared { is_node: true, enter: Some(theirs.layout.clone()) };
+            }
+            return Compared { is_node: true, enter: None };
+        }
+        let is_node = known.is_some() || is_genuine();
+        if let Some(peer) = known.filter(|_| !ledger.confirmed)
+            && self.all_guess_alike(shared, peer, theirs)
+        {
+            // Only a map after the first is guessed at, so the cluster has run, and every node has lost all that it had.
+            peers.confirm_loss(shared);
+            return Compared { is_node, enter: Some(shared.ledger.layout.clone()) };
+        }
+        Compared { is_node, enter: None }
+    }
+
+    /// Notes a peer's guess at the layout. Returns whether every node has nothing but the same guess, as after the
+    /// loss of all disks, which makes it true.
+    fn all_guess_alike(&mut self, shared: &Shared, peer: NodeIndex, theirs: &View) -> bool {
+        if !theirs.confirmed && theirs.layout.map.hash() == shared.ledger.layout.map.hash() {
+            self.guessing.insert(peer);
+        }
+        shared.ledger.peers().all(|peer| self.guessing.contains(&peer))
+    }
+
+    /// Notes a `peer` at a stage without this node. A node that has departed tells nobody and may be switched off, so it
+    /// waits for two: if the only one lost its disk, the rest would go on waiting for this node.
+    fn may_depart(&mut self, peer: Option<NodeIndex>) -> bool {
+        self.departure_known_to.extend(peer);
+        self.departure_known_to.len() >= QUORUM
+    }
+
+    /// Forgets what held for the stage that is ending.
+    pub fn leave_stage(&mut self) {
+        self.departure_known_to.clear();
+    }
+
+    /// Takes whatever step has become possible. Returns the layout to enter, if it is time.
+    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Replication, lacking: &Lacking) -> Option<Layout> {
+        let has_joined = peers.groups().has_joined(shared);
+        let ledger = &mut shared.ledger;
+        if !ledger.confirmed || ledger.layout.extra_lane().is_none() && ledger.agreement.proposals.is_empty() {
+            return None;
+        }
+        // A node that has lost its disk may have voted before. Its peers know, so it first hears from all of them.
+        let (me, voters) = (ledger.index, ledger.layout.target());
+        let may_vote = has_joined
+            && voters.node(me).is_some()
+            && peers.groups().standing().awaited.iter().all(|peer| voters.node(*peer).is_none());
+        let mut news = may_vote && ledger.agreement.vote(me, voters);
+        // The vote may have ended a step, so that the next is due.
+        shared.ready.busy |= news;
+        if !shared.ledger.settled && has_finished_step(shared, peers, lacking) {
+            news |= note_if_new(shared, peers);
+            let ledger = &mut shared.ledger;
+            ledger.settled = ledger.layout.is_sealed();
+            news |= ledger.agreement.done.insert(me) || ledger.settled;
+        }
+        if news {
+            shared.ready.persist_ledger();
+            self.gossip(shared, peers.links());
+        }
+        next_layout(shared, peers)
+    }
+
+    pub fn hear(&mut self, shared: &mut Shared, links: &Links, agreement: Agreement) {
+        if let Some(error) = agreement.proposals.values().find_map(|map| map.check_known().err()) {
+            return tracing::warn!(%error, "taking no part in a change of map");
+        }
+        if shared.ledger.agreement.merge(agreement) {
+            self.is_untold = true;
+            self.pass_on_hearsay(shared, links);
+        }
+    }
+
+    /// Each node tells all others of its own steps, so passing those on only makes up for missing links. Passing on each
+    /// by itself would take messages in the cube of the cluster's size.
+    pub fn pass_on_hearsay(&mut self, shared: &mut Shared, links: &Links) {
+        if self.is_untold && shared.now >= self.tell_at {
+            self.tell_at = shared.now + Rhythm::of(&shared.ledger.layout).heartbeat();
+            self.gossip(shared, links);
+        }
+    }
+
+    pub fn gossip(&mut self, shared: &mut Shared, links: &Links) {
+        self.is_untold = false;
+        let frame = Message::Agreement(shared.ledger.agreement.clone()).frame();
+        for (_, shipper) in links.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
+            shared.ready.send_frame(shipper.conn, frame.clone());
+        }
+    }
+}
+
+/// An empty node has to assume that it has lost its disk, and would wait for ever for a peer that was dead before it
+/// joined. But it has no part in any save, vote or pledge until two old nodes have sealed for good. So once it has found
+/// all but one of them still copying, it has lost nothing, whatever disks it has had. Returns whether that is news.
+fn note_if_new(shared: &mut Shared, peers: &mut Replication) -> bool {
+    let ledger = &mut shared.ledger;
+    let is_joining = !ledger.layout.is_sealed() && ledger.layout.origin().node(ledger.index).is_none();
+    let news = is_joining && !ledger.owed.is_empty();
+    if news {
+        ledger.owed.clear();
+        ledger.review_loss();
+    }
+    if is_joining && ledger.owed.is_empty() {
+        peers.begin_whole(shared);
+    }
+    news
+}
+
+/// Whether this node has read every old node but at most one that is out of reach, and has their payloads.
+fn has_finished_step(shared: &Shared, peers: &Replication, lacking: &Lacking) -> bool {
+    let (ledger, standing) = (&shared.ledger, peers.groups().standing());
+    let is_old = |node: &NodeIndex| ledger.layout.origin().node(*node).is_some();
+    let has_read = |node: NodeIndex| match ledger.layout.phase {
+        Phase::Steady { .. } => false,
+        Phase::Copying { .. } => node == ledger.index || peers.groups().has_read_lane((node, Lane::Copy)),
+        Phase::Sealed { .. } if node == ledger.index => standing.seal.is_firm() && !standing.awaited.iter().any(is_old),
+        Phase::Sealed { .. } => {
+            [Lane::Kept, Lane::Moving].iter().all(|lane| standing.seal.reads.contains(&(node, *lane)))
+        }
+    };
+    let old = ledger.layout.origin().nodes.iter().map(|node| node.index);
+    let read_enough = match old.filter(|node| !has_read(*node)).collect::<Vec<_>>()[..] {
+        [] => true,
+        // Beside a node that has lost data, the absent one may have the only copy of a change. If it is itself
+        // all that leaves a space, the other two owners stay, and have read it or hold each other's notes.
+        [absent] => {
+            let own = is_old(&ledger.index).then_some(standing.seal.past).filter(|_| ledger.layout.is_sealed());
+            let worst = standing.seal.doubted.iter().map(|(_, past)| *past).chain(own).max().unwrap_or_default();
+            let is_leaving = ledger.layout.target().node(absent).is_none();
+            let is_spare = match worst {
+                Past::Whole => ledger.layout.is_sealed() || !(ledger.lossy && is_old(&ledger.index)),
+                Past::Unproven => is_leaving && ledger.layout.moves_one_owner_at_most(),
+                Past::Lost => false,
+            };
+            let is_away = peers.links().absence(absent, shared.now) >= LINKS_UP
+                || is_leaving && peers.groups().is_cut_off_at_seal(shared, absent);
+            is_away && is_spare || peers.is_gone(shared, absent)
+        }
+        _ => false,
+    };
+    read_enough && !peers.links().is_withholding() && lacking.has_all_under_next_map(shared)
+}
+
+/// The nodes of the new map that have not finished the current step.
+fn waiting_for(ledger: &Ledger) -> Vec<NodeIndex> {
+    let nodes = ledger.layout.target().nodes.iter().map(|node| node.index);
+    nodes.filter(|node| !ledger.agreement.done.contains(node)).collect()
+}
+
+fn next_layout(shared: &Shared, peers: &Replication) -> Option<Layout> {
+    let (layout, agreement) = (&shared.ledger.layout, &shared.ledger.agreement);
+    let waiting = waiting_for(&shared.ledger);
+    // A new node may simply not have been started yet. Only a further proposal says that it is not coming.
+    let can_spare = |node: NodeIndex| match agreement.proposals.is_empty() {
+        true => layout.origin().node(node).is_some() && peers.links().absence(node, shared.now) >= PATIENCE,
+        false => peers.links().absence(node, shared.now) >= LINKS_UP,
+    };
+    let may_go_on = waiting.len() <= 1 && waiting.iter().all(|node| can_spare(*node));
+    let map = layout.map.clone();
+    match &layout.phase {
+        Phase::Steady { .. } => {
+            agreement.chosen(&map).cloned().map(|next| Layout { map, phase: Phase::Copying { next } })
+        }
+        Phase::Copying { next } => {
+            // A node that starts around the seal does not count for the spaces that it leaves. With a second one
+            // away, those would stop, where before the seal they can go on.
+            // A new node that misses the seal would need that second one too, if that stays.
+            let is_unfit = |node: &&NodeInfo| !peers.groups().is_fit_to_seal(shared, peers.links(), node.index);
+            let may_seal = may_go_on && [&map, next].iter().all(|it| it.nodes.iter().filter(is_unfit).count() <= 1);
+            may_seal.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
+        }
+        Phase::Sealed { .. } if map.node(shared.ledger.me()).is_none() => None,
+        Phase::Sealed { .. } => may_go_on.then(|| Layout::steady(map, waiting.is_empty())),
+    }
+}
+
+/// The change that is under way. `copied_bytes` tells how much has come of the copies that a peer is giving.
+pub(crate) fn status(
+    shared: &Shared,
+    peers: &Replication,
+    copied_bytes: impl Fn(NodeIndex) -> u64,
+) -> Option<Transition> {
+    let layout = &shared.ledger.layout;
+    let lane = layout.extra_lane()?;
+    let followers = || peers.links().followers.values().filter(|follower| follower.lane == lane);
+    let done = |follower: &Follower| match follower.withheld.is_empty() {
+        true => follower.peer_end - follower.behind_bytes(),
+        false => follower.peer_end.min(copied_bytes(follower.peer)),
+    };
+    Some(Transition {
+        target: layout.target().clone(),
+        sealed: layout.is_sealed(),
+        waiting_for: waiting_for(&shared.ledger),
+        done_bytes: followers().map(done).sum(),
+        total_bytes: followers().map(|follower| follower.peer_end).sum(),
+    })
+}
