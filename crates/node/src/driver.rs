@@ -75,6 +75,20 @@ impl Config {
     }
 }
 
+/// A connection that the other end has opened, and the key that it has proved.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Remote {
+    pub conn: ConnId,
+    pub id: DeviceId,
+}
+
+/// A connection with a node of the map.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PeerConn {
+    pub conn: ConnId,
+    pub peer: NodeIndex,
+}
+
 /// The node's name for one attempt to connect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DialId(pub u64);

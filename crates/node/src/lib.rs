@@ -4,8 +4,13 @@
 //! drains [`Saver::poll`]. All that came in between two drains shares one fsync. Devices are served by a feed, which can have
 //! a thread of its own: `serving` is the seam. [`Node`] is the two on one thread.
 //!
-//! A change's path: `incoming` checks its signature, `intake` its author's membership, `log` holds it, `peers` ships it
-//! and collects the acknowledgement, and `turn` makes it visible to `sessions`. `docs/replication.md` has the protocol.
+//! A change's path: `protocol` checks its signature, `intake` its author's membership, `log` holds it, `links` ships it
+//! and collects the acknowledgement, `replication` says when that counts, and `saver` makes it visible to `sessions`.
+//! `docs/replication.md` has the protocol.
+//!
+//! Each module is one part, and uses only those before it: `map`, `ledger`, `status`, `protocol`, `driver`, `ready`,
+//! `share`, `log`, `durability`, `links`, `groups`, `losses`, `replication`, `payloads`, `intake`, `sessions`, `copying`,
+//! `salvage`, `audit`, `scrub`, `restore`, `transition`, `saver`, `node`, `verify`, `sent_facts`.
 
 mod audit;
 mod copying;
@@ -30,7 +35,6 @@ mod scrub;
 mod sent_facts;
 mod sessions;
 mod share;
-mod shared;
 mod status;
 mod transition;
 mod verify;
@@ -42,7 +46,7 @@ pub use links::TICK;
 pub use node::Node;
 pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use saver::{Report, Saver};
-pub use sent_facts::fact_sent_too_soon;
+pub use sent_facts::SentFacts;
 pub use status::{
     AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };

@@ -150,7 +150,7 @@ impl Node {
 
     /// The store, for checks. Its index holds the visible changes.
     pub fn store(&self) -> &Store {
-        &self.saver.shared.log.store
+        self.saver.store()
     }
 
     /// The figures of the devices' sessions.

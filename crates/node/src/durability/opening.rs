@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::Disk;
 use instep_store::{Damage, Entry, Record, Store};
-use instep_wire::Now;
 
 use super::{Birthmark, Imprint, Persister};
 use crate::{
@@ -12,24 +11,24 @@ use crate::{
     ledger::{Ledger, LedgerFile, LossId},
     log::{Log, damage, replay::is_index_of_this_log},
     map::Layout,
-    shared::Shared,
 };
 
 pub(crate) struct Opened {
-    pub shared: Shared,
+    pub log: Log,
+    pub ledger: Ledger,
     pub persister: Persister,
     pub birthmark: Birthmark,
 }
 
 /// Opens the store and the ledger, and begins a new boot. If the log turns out to be damaged, it begins without that.
-pub(crate) fn open(disk: &Arc<dyn Disk>, config: &Config, seed: u64, now: Now) -> Result<Opened, Error> {
-    match try_open(disk, config, seed, now) {
-        Err(Error::Damaged) => try_open(disk, config, seed, now),
+pub(crate) fn open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, Error> {
+    match try_open(disk, config, seed) {
+        Err(Error::Damaged) => try_open(disk, config, seed),
         other => other,
     }
 }
 
-fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64, now: Now) -> Result<Opened, Error> {
+fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, Error> {
     config.map.check_known().map_err(|error| Error::Map(error.into()))?;
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
@@ -110,17 +109,15 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64, now: Now) -> Resul
         ledger.losses.note_upgrade();
     }
 
-    let log = Log::new(store, config.map.admin, config.shipment_bytes, config.unsaved_bytes);
-    let mut shared = Shared { now, log, ledger, ready: Default::default() };
-    shared.ready.busy = true;
-    let damaged = shared.log.store.take_damage().contains(&Damage::Index);
+    let mut log = Log::new(store, config.map.admin, config.shipment_bytes, config.unsaved_bytes);
+    let damaged = log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
-    ledger_file.save(&shared.ledger).map_err(Error::Ledger)?;
-    birthmark.renew(shared.ledger.boot());
-    catch_up_index(&mut shared, &mut ledger_file, damaged || is_index_foreign)?;
-    Imprint::of(&shared.ledger, &ledger_file).write(&shared.ledger, &mut shared.log.store);
-    let persister = Persister::new(ledger_file, &shared.ledger);
-    Ok(Opened { shared, persister, birthmark })
+    ledger_file.save(&ledger).map_err(Error::Ledger)?;
+    birthmark.renew(ledger.boot());
+    catch_up_index(&mut log, &mut ledger, &mut ledger_file, damaged || is_index_foreign)?;
+    Imprint::of(&ledger, &ledger_file).write(&ledger, &mut log.store);
+    let persister = Persister::new(ledger_file, &ledger);
+    Ok(Opened { log, ledger, persister, birthmark })
 }
 
 /// A node stops if it cannot write its ledger, so that must work on a full disk too.
@@ -151,20 +148,24 @@ fn find_leftovers(store: &Store, ledger: &mut Ledger) {
 }
 
 /// Indexes what the index lacks of the log, or all of it anew. If that cannot be read, the log is set apart.
-pub(crate) fn catch_up_index(shared: &mut Shared, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
-    let outcome = match replay(shared, ledger_file, anew) {
-        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(shared, ledger_file, true),
+pub(crate) fn catch_up_index(
+    log: &mut Log,
+    ledger: &mut Ledger,
+    ledger_file: &mut LedgerFile,
+    anew: bool,
+) -> Result<(), Error> {
+    let outcome = match replay(log, ledger, ledger_file, anew) {
+        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(log, ledger, ledger_file, true),
         other => other,
     };
     if matches!(outcome, Err(Error::Damaged)) {
         tracing::warn!("cannot read the log to index it");
-        damage::set_apart(&shared.log.store, &shared.ledger)()?;
+        damage::set_apart(&log.store, ledger)()?;
     }
     outcome
 }
 
-fn replay(shared: &mut Shared, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
-    let Shared { log, ledger, .. } = shared;
+fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
         log.blocking_steps += 1;

@@ -21,14 +21,14 @@ use group::{Event, Group, Vote};
 use instep_model::{NodeIndex, SpaceId};
 use instep_rules::Kept;
 use instep_wire::Now;
-use pledging::{GivenUp, Stopping};
+use pledging::Stopping;
 use table::Table;
 
 use crate::{
+    ledger::Ledger,
     links::{Follower, LinkChanges, Links},
     map::{Lane, LaneOf, Layout, Pair, Past, Placement, Standing},
     protocol::{Stamp, Words},
-    shared::Shared,
 };
 
 pub(crate) struct Groups {
@@ -75,10 +75,10 @@ impl Groups {
     }
 
     /// Forgets all that the node has proved about its log, as a start does. Follow it with [`Groups::restart`].
-    pub fn await_again(&mut self, shared: &Shared) {
-        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
+    pub fn await_again(&mut self, ledger: &Ledger) {
+        let (layout, me) = (&ledger.layout, ledger.me());
         let pairs = Pair::all(layout.origin(), me).chain(Pair::all(layout.target(), me));
-        self.table = Table::starting(pairs.map(|pair| (pair, shared.ledger.pledges.kept(pair))));
+        self.table = Table::starting(pairs.map(|pair| (pair, ledger.pledges.kept(pair))));
         self.reads = Reads::default();
         self.past = Past::Unproven;
         self.has_entered_whole = false;
@@ -86,9 +86,9 @@ impl Groups {
     }
 
     /// Goes on into the stage that follows `before`. Follow it with [`Groups::restart`].
-    pub fn enter_stage(&mut self, shared: &Shared, before: &Layout) {
+    pub fn enter_stage(&mut self, ledger: &Ledger, before: &Layout) {
         assert!(!self.has_late_spaces(), "what is known of a space that has come as a copy does not outlast the stage");
-        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
+        let (layout, me) = (&ledger.layout, ledger.me());
         self.has_entered_whole = self.is_all_whole();
         let old =
             || self.table.pacts().filter(|(pair, _)| pair.is_under(layout.origin(), me)).map(|(_, pact)| pact.vote());
@@ -103,21 +103,21 @@ impl Groups {
     }
 
     /// Forgets what the links have shown at this stage, since they begin anew.
-    pub fn restart(&mut self, shared: &Shared, links: &Links) {
+    pub fn restart(&mut self, ledger: &Ledger, links: &Links, now: Now) {
         self.exchange.leave_stage();
         self.has_news = true;
-        self.review_at = shared.now;
-        self.stage_began = shared.now;
+        self.review_at = now;
+        self.stage_began = now;
         self.read_lanes.clear();
         self.standing.seal = Default::default();
-        self.update_standing(shared, links);
+        self.update_standing(ledger, links, now);
     }
 
     /// Notes that the node has never vouched for anything.
-    pub fn begin_whole(&mut self, shared: &Shared, links: &Links) {
+    pub fn begin_whole(&mut self, ledger: &Ledger, links: &Links, now: Now) {
         if self.table.pacts().any(|(_, pact)| pact.vote() != Vote::Whole) {
             self.table.tell_all(Event::NeverVouched);
-            self.update_standing(shared, links);
+            self.update_standing(ledger, links, now);
         }
     }
 
@@ -132,10 +132,10 @@ impl Groups {
     }
 
     /// Takes a peer's words. Returns whether they have a pledge.
-    pub fn hear_words(&mut self, shared: &Shared, peer: NodeIndex, words: Words) -> bool {
+    pub fn hear_words(&mut self, ledger: &Ledger, peer: NodeIndex, words: Words) -> bool {
         let (said, answered) = self.exchange.hear(peer, words);
         let named = said.beside.keys().filter(|third| **third != peer).map(|third| Pair::new(peer, *third));
-        for pair in named.filter(|pair| pair.is_in(&shared.ledger.layout, shared.ledger.me())) {
+        for pair in named.filter(|pair| pair.is_in(&ledger.layout, ledger.me())) {
             self.table.group_mut(pair);
         }
         let heard =
@@ -146,8 +146,8 @@ impl Groups {
     }
 
     /// Notes a space that is to come as a copy.
-    pub fn put_off(&mut self, shared: &Shared, space: SpaceId) {
-        self.table.put_off(shared.ledger.me(), &shared.ledger.place(space));
+    pub fn put_off(&mut self, ledger: &Ledger, space: SpaceId) {
+        self.table.put_off(ledger.me(), &ledger.place(space));
     }
 
     /// When the next review is due, if it has had to wait at `now`.
@@ -186,10 +186,8 @@ impl Groups {
     }
 
     /// Whether it is whole, and has passed any change of map, so that it may vote and serve.
-    pub fn is_clear(&self, shared: &Shared, place: &Placement) -> bool {
-        shared.ledger.confirmed
-            && self.is_whole(shared.ledger.me(), place)
-            && self.standing.is_clear(shared.ledger.me(), place)
+    pub fn is_clear(&self, ledger: &Ledger, place: &Placement) -> bool {
+        ledger.confirmed && self.is_whole(ledger.me(), place) && self.standing.is_clear(ledger.me(), place)
     }
 
     /// Whether any space has come as a copy, and is not yet whole.

@@ -12,10 +12,11 @@ use super::{
     group::{Event, Pact},
 };
 use crate::{
+    ledger::Ledger,
     links::{Follower, LINKS_UP, LULL, Links},
     map::{Lane, Pair},
     protocol::Round,
-    shared::Shared,
+    ready::Ready,
 };
 
 /// A node that stops does not pledge against a peer that has been away for less than this. Each stage of the map closes all
@@ -29,33 +30,32 @@ const EXCHANGE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub(super) struct Stopping(Now, Round);
 
-/// Whom an operator has given up.
-pub(crate) struct GivenUp {
-    /// Those that are indeed out of reach.
-    pub gone: BTreeSet<NodeIndex>,
-    /// Whether the ledger's list has just changed.
-    pub(super) has_changed: bool,
-}
-
 impl Groups {
     /// Whether an operator has given the peer up, and it is indeed out of reach.
-    pub fn is_gone(&self, shared: &Shared, links: &Links, peer: NodeIndex) -> bool {
-        shared.ledger.pledges.given_up.contains(&peer) && links.absence(peer, shared.now) >= LINKS_UP
+    pub fn is_gone(&self, ledger: &Ledger, links: &Links, peer: NodeIndex, now: Now) -> bool {
+        ledger.pledges.given_up.contains(&peer) && links.absence(peer, now) >= LINKS_UP
     }
 
-    /// Learns whom an operator has given up, for as long as they are being retired. Follow it with a review.
-    pub fn learn_given_up(&self, shared: &mut Shared, links: &Links) -> GivenUp {
-        let mut given_up = shared.ledger.pledges.given_up.clone();
-        given_up.extend(shared.ledger.peers().filter_map(|it| self.exchange.at_stage(it)).flat_map(|it| &it.given_up));
-        given_up.retain(|node| shared.ledger.may_be_given_up(*node));
-        let has_changed = given_up != shared.ledger.pledges.given_up;
-        shared.ledger.pledges.given_up.clone_from(&given_up);
-        given_up.retain(|node| self.is_gone(shared, links, *node));
-        GivenUp { gone: given_up, has_changed }
+    /// Begins a review. It learns whom an operator has given up, for as long as they are being retired, and stops waiting
+    /// for those that are indeed out of reach. Returns those of them whose logs it was still to read.
+    pub fn begin_review(&mut self, ledger: &mut Ledger, ready: &mut Ready, links: &Links, now: Now) -> Vec<NodeIndex> {
+        let mut given_up = ledger.pledges.given_up.clone();
+        given_up.extend(ledger.peers().filter_map(|it| self.exchange.at_stage(it)).flat_map(|it| &it.given_up));
+        given_up.retain(|node| ledger.may_be_given_up(*node));
+        // All earlier news is about to be dealt with.
+        self.has_news = given_up != ledger.pledges.given_up;
+        if self.has_news {
+            ledger.pledges.given_up.clone_from(&given_up);
+            ledger.pledges.log_change();
+            ready.persist_ledger();
+        }
+        given_up.retain(|node| self.is_gone(ledger, links, *node, now));
+        self.pass_over(&given_up);
+        given_up.into_iter().filter(|peer| self.standing.awaited.contains(peer)).collect()
     }
 
     /// Stops waiting for the peers that are `gone`.
-    pub(super) fn pass_over(&mut self, gone: &BTreeSet<NodeIndex>) {
+    fn pass_over(&mut self, gone: &BTreeSet<NodeIndex>) {
         for &peer in gone {
             self.reads.note_read(peer, &BTreeSet::new());
             let said = |third| self.exchange.last(third).filter(|_| !gone.contains(&third));
@@ -65,23 +65,23 @@ impl Groups {
     }
 
     /// Whether the node could pledge to one of the pair.
-    fn is_open(&self, shared: &Shared, pair: Pair) -> bool {
-        let (layout, me) = (&shared.ledger.layout, shared.ledger.me());
+    fn is_open(&self, ledger: &Ledger, pair: Pair) -> bool {
+        let (layout, me) = (&ledger.layout, ledger.me());
         // A pledge among the next map's owners would not be asked for at a start before the seal.
         (pair.is_under(layout.origin(), me) || pair.is_under(&layout.map, me)) && self.table.is_whole_beside(pair)
     }
 
     /// Each partner that this node could pledge to, with the third owner that it misses, and whether the partner does too.
-    fn openings(&self, shared: &Shared, links: &Links) -> Vec<(NodeIndex, NodeIndex, bool)> {
-        let partners = || shared.ledger.peers().filter_map(|peer| Some((peer, self.exchange.current(peer)?)));
-        let missed = shared.ledger.peers().filter(|peer| !links.is_linked(*peer));
+    fn openings(&self, ledger: &Ledger, links: &Links) -> Vec<(NodeIndex, NodeIndex, bool)> {
+        let partners = || ledger.peers().filter_map(|peer| Some((peer, self.exchange.current(peer)?)));
+        let missed = ledger.peers().filter(|peer| !links.is_linked(*peer));
         let all = missed.flat_map(|third| partners().map(move |(it, said)| (it, third, said.misses.contains(&third))));
-        all.filter(|&(partner, third, _)| partner != third && self.is_open(shared, Pair::new(partner, third))).collect()
+        all.filter(|&(partner, third, _)| partner != third && self.is_open(ledger, Pair::new(partner, third))).collect()
     }
 
     /// The groups in which it is time to pledge, each with the partner.
-    pub(super) fn due_pledges(&self, shared: &Shared, links: &Links) -> Vec<(Pair, NodeIndex)> {
-        if !self.has_joined(shared) {
+    pub(super) fn due_pledges(&self, ledger: &Ledger, links: &Links, now: Now) -> Vec<(Pair, NodeIndex)> {
+        if !self.has_joined(ledger) {
             return Vec::new();
         }
         let stands = |(pair, pact): (Pair, &Pact)| {
@@ -90,9 +90,9 @@ impl Groups {
         // A change of map can give new co-owners to a node that has not been up for long.
         let left_out: BTreeSet<_> = self.table.pacts().filter_map(stands).collect();
         let mut due = Vec::new();
-        for (partner, third, _) in self.openings(shared, links).into_iter().filter(|(.., misses_it)| *misses_it) {
+        for (partner, third, _) in self.openings(ledger, links).into_iter().filter(|(.., misses_it)| *misses_it) {
             let theirs = self.exchange.current(partner).and_then(|said| said.word(third).pledge);
-            let absence = links.absence(third, shared.now);
+            let absence = links.absence(third, now);
             let is_due = self.stopping.is_some() && absence >= RELINK
                 || absence >= self.pledge_after
                 || theirs == Some(instep_rules::Pledged::Whole)
@@ -114,19 +114,19 @@ impl Groups {
 
     /// Whether a third owner is away, and a peer that could pledge beside this node may be about to have a link again.
     /// A stop allows for one more dial, since a cut may just have healed.
-    fn awaits_partner(&self, shared: &Shared, links: &Links) -> bool {
-        let (peers, absence) = (|| shared.ledger.peers(), |peer| links.absence(peer, shared.now));
-        let has_just_begun = self.stopping.is_some_and(|Stopping(since, _)| shared.now < since + LINKS_UP);
+    fn awaits_partner(&self, ledger: &Ledger, links: &Links, now: Now) -> bool {
+        let (peers, absence) = (|| ledger.peers(), |peer| links.absence(peer, now));
+        let has_just_begun = self.stopping.is_some_and(|Stopping(since, _)| now < since + LINKS_UP);
         let may_come = |peer| self.exchange.current(peer).is_none() && (has_just_begun || absence(peer) < LINKS_UP);
-        let has_note = |pair: Pair| shared.ledger.pledges.kept(pair).notes.0.contains(&true);
+        let has_note = |pair: Pair| ledger.pledges.kept(pair).notes.0.contains(&true);
         peers().filter(|peer| may_come(*peer)).any(|partner| {
             let missed = peers().filter(|third| *third != partner && absence(*third) >= RELINK);
-            missed.map(|third| Pair::new(partner, third)).any(|pair| self.is_open(shared, pair) && !has_note(pair))
+            missed.map(|third| Pair::new(partner, third)).any(|pair| self.is_open(ledger, pair) && !has_note(pair))
         })
     }
 
     /// Whether no exchange is under way that a stop would leave a peer waiting for.
-    pub fn may_stop(&self, shared: &Shared, links: &Links) -> bool {
+    pub fn may_stop(&self, ledger: &Ledger, links: &Links, now: Now) -> bool {
         // A link to a peer that has died silently stands for a few seconds more.
         let is_in_doubt = |follower: &Follower| {
             let heard = follower.link.as_ref().filter(|_| follower.lane == Lane::Kept).map(|link| link.heard);
@@ -134,7 +134,7 @@ impl Groups {
                 heard < since + LULL && follower.pong.as_ref().is_none_or(|pong| pong.number < round)
             })
         };
-        let notes = &shared.ledger.pledges.notes;
+        let notes = &ledger.pledges.notes;
         let lacks_notes = |&(partner, third, misses_it): &(NodeIndex, NodeIndex, bool)| {
             let is_held = self.exchange.current(partner).is_some_and(|said| said.word(third).holds_note);
             (misses_it || self.stopping.is_some()) && !(is_held && notes.contains(&(partner, third)))
@@ -142,8 +142,8 @@ impl Groups {
         let is_needless =
             |(pledger, third): &(NodeIndex, NodeIndex)| links.is_linked(*pledger) && links.is_linked(*third);
         !links.followers.values().any(is_in_doubt)
-            && !self.awaits_partner(shared, links)
-            && !self.openings(shared, links).iter().any(lacks_notes)
+            && !self.awaits_partner(ledger, links, now)
+            && !self.openings(ledger, links).iter().any(lacks_notes)
             && !notes.iter().any(is_needless)
     }
 }

@@ -3,20 +3,22 @@
 use std::collections::BTreeSet;
 
 use instep_model::NodeIndex;
+use instep_wire::Now;
 
 use super::{Groups, group::Event};
 use crate::{
+    ledger::Ledger,
     links::{LINKS_UP, Links, Read},
+    log::Log,
     map::{Firmness, Lane, LaneOf, Pair, Past, Placement, QUORUM},
     protocol::Pong,
-    shared::Shared,
 };
 
 /// A `Pong` names each space that its sender lacks. So a stream that leaves out more than these lets it vote on none.
 const NAMED_SPACES: usize = 256;
 
 impl Groups {
-    pub fn note_read(&mut self, shared: &mut Shared, links: &Links, Read { lane, pong }: Read) {
+    pub fn note_read(&mut self, log: &Log, ledger: &mut Ledger, links: &Links, Read { lane, pong }: Read) {
         self.has_heard_of_loss |= pong.standing.seal.past == Past::Lost;
         if let Some(withheld) = links.followers.get(&lane).map(|it| &it.withheld).filter(|it| !it.is_empty()) {
             if lane.1 == Lane::Kept && withheld.len() <= NAMED_SPACES {
@@ -24,9 +26,9 @@ impl Groups {
             }
             return;
         }
-        self.tell_pacts_of_read(shared, lane, &pong);
+        self.tell_pacts_of_read(log, ledger, lane, &pong);
         let theirs = pong.standing;
-        let (layout, peer, seal) = (&shared.ledger.layout, lane.0, &mut self.standing.seal);
+        let (layout, peer, seal) = (&ledger.layout, lane.0, &mut self.standing.seal);
         let is_old = |node: &NodeIndex| layout.origin().node(*node).is_some();
         let is_news = !theirs.awaited.iter().any(is_old) && !seal.reads.contains(&lane);
         if is_news && theirs.seal.is_firm() {
@@ -40,21 +42,21 @@ impl Groups {
             seal.partial_reads.push((lane, theirs.seal.firmness));
         }
         if lane.1 == Lane::Copy {
-            shared.ledger.copied.insert(peer, pong.covers.into());
+            ledger.copied.insert(peer, pong.covers.into());
         }
-        shared.ledger.floors.remove(&lane);
+        ledger.floors.remove(&lane);
         if self.read_lanes.insert(lane)
-            && shared.ledger.layout.voting_lanes().all(|lane| self.read_lanes.contains(&(peer, lane)))
+            && ledger.layout.voting_lanes().all(|lane| self.read_lanes.contains(&(peer, lane)))
         {
             self.reads.note_read(peer, &BTreeSet::new());
             self.has_news = true;
         }
     }
 
-    fn tell_pacts_of_read(&mut self, shared: &Shared, lane: LaneOf, pong: &Pong) {
-        let (peer, lanes) = (lane.0, shared.ledger.layout.voting_lanes());
+    fn tell_pacts_of_read(&mut self, log: &Log, ledger: &Ledger, lane: LaneOf, pong: &Pong) {
+        let (peer, lanes) = (lane.0, ledger.layout.voting_lanes());
         if lane.1 != Lane::Copy
-            && let Some((log_end, said)) = self.exchange.note_read(lane, (pong.after, shared.log.end()), lanes)
+            && let Some((log_end, said)) = self.exchange.note_read(lane, (pong.after, log.end()), lanes)
         {
             let read = |third| Event::Read { peer, word: said.map(|said| said.word(third)), log_end };
             self.has_news |= self.table.tell_groups_with(peer, read);
@@ -62,20 +64,19 @@ impl Groups {
     }
 
     /// Works out again all that is derived from the pacts.
-    pub fn update_standing(&mut self, shared: &Shared, links: &Links) {
-        let ledger = &shared.ledger;
+    pub fn update_standing(&mut self, ledger: &Ledger, links: &Links, now: Now) {
         self.standing.awaited = self.table.derive(&self.reads);
         self.standing.seal.is_refilling = self.has_late_spaces();
         self.standing.seal.past = if ledger.lossy { Past::Lost } else { self.past };
         let is_firm = |pair: Pair| {
             pair.sides().into_iter().any(|(side, peer, third)| {
                 let has_sealed = self.exchange.at_stage(peer).is_some_and(|said| !said.barred.contains(&third));
-                (has_sealed || self.is_gone(shared, links, peer)) && self.table.pact(pair).is_seal_firmed_by(side)
+                (has_sealed || self.is_gone(ledger, links, peer, now)) && self.table.pact(pair).is_seal_firmed_by(side)
             })
         };
         let others = Pair::all(ledger.layout.origin(), ledger.index).filter(|pair| !is_firm(*pair));
         // While the links come up, the last pairs are usually just a moment behind.
-        let most = if shared.now >= self.stage_began + LINKS_UP { Firmness::EXCEPTIONS } else { 0 };
+        let most = if now >= self.stage_began + LINKS_UP { Firmness::EXCEPTIONS } else { 0 };
         self.standing.seal.firmness = match ledger.layout.is_sealed().then(|| Vec::from_iter(others.take(most + 1))) {
             Some(pairs) if pairs.is_empty() => Firmness::Everywhere,
             Some(pairs) if pairs.len() <= most => Firmness::ExceptBeside(pairs),
@@ -95,28 +96,28 @@ impl Groups {
 
     /// Whether a node is there, and has read all of the old map's nodes that it has to. One that is refilling would have to
     /// read them again after the seal.
-    pub fn is_fit_to_seal(&self, shared: &Shared, links: &Links, node: NodeIndex) -> bool {
-        let theirs = links.followers.get(&(node, Lane::Kept)).filter(|follower| follower.is_lively(shared.now));
-        let standing = if node == shared.ledger.me() {
+    pub fn is_fit_to_seal(&self, ledger: &Ledger, links: &Links, node: NodeIndex, now: Now) -> bool {
+        let theirs = links.followers.get(&(node, Lane::Kept)).filter(|follower| follower.is_lively(now));
+        let standing = if node == ledger.me() {
             Some(&self.standing)
         } else {
             theirs.and_then(|it| Some(&it.pong.as_ref()?.standing))
         };
-        let is_old = |peer: &NodeIndex| shared.ledger.layout.origin().node(*peer).is_some();
+        let is_old = |peer: &NodeIndex| ledger.layout.origin().node(*peer).is_some();
         standing.is_some_and(|it| !it.seal.is_refilling && !it.awaited.iter().any(is_old))
     }
 
     /// Whether the peer has had time to see the other old owners sealed, and has not.
-    pub fn is_cut_off_at_seal(&self, shared: &Shared, peer: NodeIndex) -> bool {
-        let has_had_time = shared.ledger.layout.is_sealed() && shared.now >= self.stage_began + LINKS_UP;
+    pub fn is_cut_off_at_seal(&self, ledger: &Ledger, peer: NodeIndex, now: Now) -> bool {
+        let has_had_time = ledger.layout.is_sealed() && now >= self.stage_began + LINKS_UP;
         has_had_time && *self.exchange.firmness(peer) != Firmness::Everywhere
     }
 
     /// Whether the node is an old one, or two of those have sealed for good. Before that a new node promises nothing, so it
     /// can start again on an empty folder without hearing from all.
-    pub fn has_joined(&self, shared: &Shared) -> bool {
-        let old = shared.ledger.layout.origin();
+    pub fn has_joined(&self, ledger: &Ledger) -> bool {
+        let old = ledger.layout.origin();
         let sealed = old.nodes.iter().filter(|node| *self.exchange.firmness(node.index) != Firmness::Nowhere);
-        old.node(shared.ledger.me()).is_some() || sealed.count() >= QUORUM
+        old.node(ledger.me()).is_some() || sealed.count() >= QUORUM
     }
 }

@@ -31,26 +31,32 @@ use std::{
 };
 
 use answers::Answers;
+use deciding::Admitted;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use room::Doubts;
+pub(crate) use room::RoomAnswer;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling};
 use vouching::Vouched;
 
 use crate::{
+    driver::Remote,
     ledger::Ledger,
-    log::foresight::{Foresight, TURNS_AHEAD},
+    log::{
+        Log,
+        foresight::{Foresight, TURNS_AHEAD},
+    },
     payloads::Payloads,
     protocol::{
         Round,
         incoming::{Offer, Part},
     },
+    ready::Ready,
     replication::{Clearance, Rebuff, Replication},
-    share::{fair_share, turn_limit},
-    shared::Shared,
+    share::{Turn, fair_share, turn_limit},
 };
 
 /// How many bytes of offers may wait for their round, in all and from one connection. More are turned away at once.
@@ -64,6 +70,16 @@ const OFFERS_AHEAD: usize = 2;
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// How long it waits behind a backlog.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// An offer that is all here.
+struct Arrival {
+    from: Remote,
+    space: SpaceId,
+    standing: Option<Standing>,
+    offered: Arc<Offered>,
+    /// The memory that it takes while it waits.
+    cost: usize,
+}
 
 struct Waiting {
     conn: ConnId,
@@ -108,60 +124,60 @@ pub(crate) struct Intake {
 impl Intake {
     pub fn offer(
         &mut self,
-        shared: &mut Shared,
-        peers: &mut Replication,
-        conn: ConnId,
-        sender: DeviceId,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &mut Replication,
+        from: Remote,
         offer: Offer,
+        now: Now,
     ) {
         let Offer { space, standing, signed, forged, bytes } = offer;
         self.answers.offered += (signed.records.len() + forged.records.len()) as u64;
-        self.answers.rebuff_all(conn, space, &forged, Rebuff::Invalid);
+        self.answers.rebuff_all(from.conn, space, &forged, Rebuff::Invalid);
         if signed.records.iter().any(|record| record.ty.is_members())
-            && let Ok(members) = shared.log.members(space)
+            && let Ok(members) = log.members(space)
         {
             self.vouched.note(space, &members.logged, &signed.records);
         }
         let cost = weight(bytes, signed.records.len() + 1);
-        self.enqueue(shared, peers, (conn, sender, standing), space, Arc::new(signed), cost);
+        let arrival = Arrival { from, space, standing, offered: Arc::new(signed), cost };
+        self.enqueue(log, ledger, replication, arrival, now);
     }
 
     /// Takes a part of a long batch, which is offered once all are here.
     pub fn offer_part(
         &mut self,
-        shared: &mut Shared,
-        peers: &mut Replication,
-        conn: ConnId,
-        sender: DeviceId,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &mut Replication,
+        from: Remote,
         part: Part,
+        now: Now,
     ) {
+        let Remote { conn, id: sender } = from;
         let Part { space, standing, batch, .. } = part;
         self.answers.offered += part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
-        let gathered = if is_owner_or_tells(&shared.ledger, &mut self.answers, conn, space) {
-            let is_member = shared.log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
-            self.gathering.add(sender, is_member, part, shared.now)
+        let gathered = if is_owner_or_tells(ledger, &mut self.answers, conn, space) {
+            let is_member = log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
+            self.gathering.add(sender, is_member, part, now)
         } else {
             Gathered::NoRoom
         };
         let why = match gathered {
             // The parts are kept, and the device comes back to them if this node is soon in touch again.
-            Gathered::Some(..) if self.isolation.is_lasting(shared, peers, space, None) => Rebuff::Unavailable,
+            Gathered::Some(..) if self.isolation.is_lasting(ledger, replication, space, None, now) => {
+                Rebuff::Unavailable
+            }
             Gathered::Some(changes, bytes) => {
                 return self.answers.replies.gathered(conn, space, batch, (changes, bytes));
             }
             Gathered::All(all) => {
                 self.answers.replies.gathered(conn, space, batch, (batch.changes, 0));
                 // Its records have their room already.
-                return self.enqueue(
-                    shared,
-                    peers,
-                    (conn, sender, standing),
-                    space,
-                    all,
-                    weight(0, batch.changes as usize),
-                );
+                let arrival = Arrival { from, space, standing, offered: all, cost: weight(0, batch.changes as usize) };
+                return self.enqueue(log, ledger, replication, arrival, now);
             }
-            Gathered::Saved => match Clearance::of(peers, shared, space) {
+            Gathered::Saved => match Clearance::of(replication, ledger, space) {
                 Some(cleared) => {
                     let ruling = Ruling { last: batch.last, changes: batch.changes, verdict: Verdict::Saved };
                     return self.answers.answer(cleared, conn, vec![ruling]);
@@ -174,20 +190,13 @@ impl Intake {
         self.answers.rebuff(conn, space, [(batch.last, batch.changes)], why);
     }
 
-    /// Has an offer wait for its round, if there is room for its `cost`.
-    fn enqueue(
-        &mut self,
-        shared: &mut Shared,
-        peers: &mut Replication,
-        (conn, sender, standing): (ConnId, DeviceId, Option<Standing>),
-        space: SpaceId,
-        offered: Arc<Offered>,
-        cost: usize,
-    ) {
+    /// Has an offer wait for its round, if there is room for it.
+    fn enqueue(&mut self, log: &Log, ledger: &Ledger, replication: &mut Replication, arrival: Arrival, now: Now) {
+        let Arrival { from: Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, waiting_bytes: 0 });
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
-        if !is_owner_or_tells(&shared.ledger, &mut self.answers, conn, space) {
+        if !is_owner_or_tells(ledger, &mut self.answers, conn, space) {
             return self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable);
         } else if !has_room {
             return self.answers.rebuff_all(conn, space, &offered, Rebuff::Crowded);
@@ -195,21 +204,29 @@ impl Intake {
         load.waiting_bytes += cost;
         self.total.waiting_bytes += cost;
         self.offered.insert(space);
-        if !self.waiting.is_empty() || !self.decided.is_empty() || shared.log.has_unsaved(space) {
-            peers.offers_overlap(shared.now, offered.records.len(), self.waiting.is_empty());
+        if !self.waiting.is_empty() || !self.decided.is_empty() || log.has_unsaved(space) {
+            replication.offers_overlap(now, offered.records.len(), self.waiting.is_empty());
         }
-        let round = peers.begin_saving_round(space);
+        let round = replication.begin_saving_round(space);
         let foresight = Foresight::default();
-        let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: shared.now };
+        let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: now };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
     /// Logs the offers whose round has passed, and turns away those that have waited in vain.
-    pub fn admit(&mut self, shared: &mut Shared, peers: &Replication, payloads: &mut Payloads, allowance: usize) {
-        let is_backlogged = shared.log.store.is_backlogged();
+    pub fn admit(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        payloads: &mut Payloads,
+        Turn { allowance, now }: Turn,
+    ) {
+        let is_backlogged = log.store.is_backlogged();
         let passed_round = |space: &SpaceId| {
-            let place = shared.ledger.place(*space);
-            if is_backlogged { 0 } else { peers.passed_round(shared, &place) }
+            let place = ledger.place(*space);
+            if is_backlogged { 0 } else { replication.passed_round(ledger, &place) }
         };
         self.admitted = 0;
         let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
@@ -225,47 +242,67 @@ impl Intake {
         for ((&space, queue), passed) in queues {
             let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { conn, standing, offered, foresight, cost, round, .. }) = queue
-                    .pop_front_if(|it| it.round <= passed || self.has_waited_in_vain(shared, peers, space, it.since))
+                && let Some(Waiting { conn, standing, offered, foresight, cost, round, .. }) =
+                    queue.pop_front_if(|it| {
+                        it.round <= passed || self.has_waited_in_vain(ledger, replication, space, it.since, now)
+                    })
             {
                 budget = budget.saturating_sub(offered.records.len());
                 (self.admitted, self.last_served) = (self.admitted + offered.records.len(), space);
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
-                match Clearance::of(peers, shared, space).filter(|_| round <= passed) {
+                match Clearance::of(replication, ledger, space).filter(|_| round <= passed) {
                     Some(cleared) => {
-                        self.log(shared, payloads, (conn, standing), cleared, (&offered, foresight), Vec::new())
+                        let admitted = Admitted {
+                            conn,
+                            standing,
+                            cleared,
+                            offered: &offered,
+                            foresight,
+                            second_copies: Vec::new(),
+                        };
+                        self.log(log, ledger, ready, payloads, admitted, now);
                     }
                     None => {
-                        self.isolation.note_rebuffed(shared, peers, space, &offered);
+                        self.isolation.note_rebuffed(ledger, replication, space, &offered, now);
                         self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable)
                     }
                 }
             }
-            look_ahead(shared, space, queue, share);
-            shared.ready.busy |= budget == 0 && !queue.is_empty();
+            look_ahead(log, space, queue, share);
+            ready.busy |= budget == 0 && !queue.is_empty();
         }
         waiting.retain(|_, queue| !queue.is_empty());
         self.waiting = waiting;
         for name in std::mem::take(&mut self.uploads.new) {
-            self.begin_upload(shared, peers, payloads, name);
+            self.begin_upload(ledger, ready, replication, payloads, name, now);
         }
         self.answers.turn_away(std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
         let dropped = std::mem::take(&mut self.uploads.dropped);
         dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
     }
 
-    fn has_waited_in_vain(&self, shared: &mut Shared, peers: &Replication, space: SpaceId, since: Now) -> bool {
-        let place = shared.ledger.place(space);
-        let patience = match peers.has_quorum(shared, &place) {
+    fn has_waited_in_vain(
+        &self,
+        ledger: &Ledger,
+        replication: &Replication,
+        space: SpaceId,
+        since: Now,
+        now: Now,
+    ) -> bool {
+        let place = ledger.place(space);
+        let patience = match replication.has_quorum(ledger, &place, now) {
             _ if self.paused => Duration::ZERO,
             true => LONGEST_WAIT,
-            false if peers.awaits_co_owner(shared, &place) || peers.links().is_cut_off(shared, &place) => {
+            false
+                if replication.awaits_co_owner(ledger, &place, now)
+                    || replication.links().is_cut_off(ledger, &place, now) =>
+            {
                 Duration::ZERO
             }
             false => QUORUM_WAIT,
         };
-        shared.now >= since + patience
+        now >= since + patience
     }
 
     /// The spaces that have been offered anything since the last call.
@@ -282,15 +319,15 @@ impl Intake {
 }
 
 /// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.
-fn look_ahead(shared: &mut Shared, space: SpaceId, queue: &mut VecDeque<Waiting>, share: usize) {
+fn look_ahead(log: &mut Log, space: SpaceId, queue: &mut VecDeque<Waiting>, share: usize) {
     let mut left = TURNS_AHEAD * share;
     for (at, Waiting { offered, foresight, .. }) in queue.iter_mut().enumerate() {
         if left == 0 && at >= OFFERS_AHEAD {
             break;
         }
         left = left.saturating_sub(offered.records.len());
-        if foresight.is_wanting(&shared.log.store) {
-            *foresight = shared.log.look_ahead(space, &offered.records);
+        if foresight.is_wanting(&log.store) {
+            *foresight = log.look_ahead(space, &offered.records);
         }
     }
 }

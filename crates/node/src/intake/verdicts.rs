@@ -6,9 +6,9 @@ use instep_wire::{ConnId, Record, ShortName, Verdict};
 
 use super::{Intake, answers::Answers, last_id, second_copies::stands};
 use crate::{
+    ledger::Ledger,
     log::Log,
     replication::{Clearance, Rebuff, Replication},
-    shared::Shared,
 };
 
 /// The verdict on one batch.
@@ -42,16 +42,16 @@ impl Decided {
 
 impl Intake {
     /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
-    pub fn conclude(&mut self, shared: &mut Shared, peers: &Replication) {
+    pub fn conclude(&mut self, log: &Log, ledger: &Ledger, replication: &Replication) {
         let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
-            let Some(cleared) = Clearance::of(peers, shared, *space) else {
+            let Some(cleared) = Clearance::of(replication, ledger, *space) else {
                 queue.drain(..).for_each(|decided| decided.withdraw(&mut self.answers, *space));
                 return false;
             };
-            let visible = shared.log.visible_to(*space);
+            let visible = log.visible_to(*space);
             while let Some(decided) = queue.pop_front_if(|decided| decided.after <= visible) {
-                if !decided.second_copies.iter().all(|link| stands(shared, peers, *space, *link)) {
+                if !decided.second_copies.iter().all(|link| stands(ledger, replication, *space, *link)) {
                     decided.withdraw(&mut self.answers, *space);
                     continue;
                 }

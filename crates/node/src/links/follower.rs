@@ -18,7 +18,7 @@ use super::{
 use crate::{
     ledger::Ledger,
     log::{
-        Placed, Plan,
+        Log, Placed, Plan,
         foresight::{Foresight, TURNS_AHEAD},
     },
     map::{Lane, LaneOf, Past, Placement},
@@ -26,7 +26,7 @@ use crate::{
         Batch, Message, Pong, Round, TreeName,
         incoming::{Frame, Incoming, decode},
     },
-    shared::Shared,
+    ready::Ready,
 };
 
 /// The most frames that wait to be taken in. A shipper that keeps to its window stays well below.
@@ -126,6 +126,15 @@ struct Stall {
     asked: bool,
 }
 
+/// What one follower takes in one turn.
+#[derive(Clone, Copy)]
+pub(super) struct Portion<'a> {
+    /// About how many.
+    pub changes: usize,
+    /// Whether a batch is here already by way of its origin.
+    pub covered: &'a dyn Fn(&Ledger, &Batch) -> bool,
+}
+
 /// What the followers have done in one turn.
 #[derive(Default)]
 pub(super) struct Absorbed {
@@ -143,18 +152,18 @@ pub(crate) struct Read {
 }
 
 impl Follower {
-    pub fn new(shared: &Shared, peer: NodeIndex, lane: Lane) -> Self {
+    pub fn new(log: &Log, ledger: &Ledger, peer: NodeIndex, lane: Lane, now: Now) -> Self {
         let mut marks = Marks::default();
-        if let Some(position) = shared.ledger.cursors.get(&(peer, lane)).and_then(|cursor| cursor.first()) {
-            marks.push(shared.log.end(), *position);
+        if let Some(position) = ledger.cursors.get(&(peer, lane)).and_then(|cursor| cursor.first()) {
+            marks.push(log.end(), *position);
         }
         Self {
             peer,
             lane,
             link: None,
             withheld: BTreeSet::new(),
-            dial_at: shared.now,
-            away_since: shared.now,
+            dial_at: now,
+            away_since: now,
             pong: None,
             marks,
             whole: None,
@@ -163,7 +172,7 @@ impl Follower {
             wants_ping: false,
             pongs: Stopwatch::default(),
             news: Vec::new(),
-            lull: Rhythm::of(&shared.ledger.layout).lull(),
+            lull: Rhythm::of(&ledger.layout).lull(),
         }
     }
 
@@ -188,9 +197,10 @@ impl Follower {
     }
 
     /// Forgets what the stream has shown, since the next leaves out other spaces. It must have ended, or not begun.
-    pub fn start_again(&mut self, shared: &Shared, withheld: BTreeSet<SpaceId>) {
+    pub fn start_again(&mut self, log: &Log, ledger: &Ledger, withheld: BTreeSet<SpaceId>, now: Now) {
         let link = self.link.take();
-        *self = Self { link, withheld, away_since: self.away_since, ..Self::new(shared, self.peer, self.lane) };
+        *self =
+            Self { link, withheld, away_since: self.away_since, ..Self::new(log, ledger, self.peer, self.lane, now) };
     }
 
     pub fn awaits_inventory(&self) -> bool {
@@ -281,7 +291,7 @@ impl Follower {
     }
 
     /// Logs the history that a stalled stream asked for.
-    pub fn history(&mut self, shared: &mut Shared, mut answer: Option<Vec<Record>>, mut more: bool) {
+    pub fn history(&mut self, log: &mut Log, mut answer: Option<Vec<Record>>, mut more: bool, now: Now) {
         let Some(link) = &mut self.link else { return };
         let Some(stall) = &mut link.stall else { return };
         stall.asked = false;
@@ -291,8 +301,8 @@ impl Follower {
             records.truncate(at);
             more = false;
         }
-        if !stall.backfill.take(shared, answer) {
-            link.retry_at = shared.now + RETRY;
+        if !stall.backfill.take(log, answer) {
+            link.retry_at = now + RETRY;
         } else if !more {
             link.stall = None;
         }
@@ -310,16 +320,18 @@ impl Follower {
         self.link.as_ref().map_or(0, |link| link.inbox_changes)
     }
 
-    /// Logs about `budget` of the changes that have arrived, in order. `covered` tells whether a batch is here already
-    /// by way of its origin.
+    /// Logs a portion of the changes that have arrived, in order.
     pub(super) fn absorb(
         &mut self,
-        shared: &mut Shared,
-        mut budget: usize,
-        covered: &dyn Fn(&Ledger, &Batch) -> bool,
+        log: &mut Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        portion: Portion<'_>,
         done: &mut Absorbed,
+        now: Now,
     ) {
-        let Some(link) = self.link.as_mut().filter(|link| link.retry_at <= shared.now) else { return };
+        let Portion { changes: mut budget, covered } = portion;
+        let Some(link) = self.link.as_mut().filter(|link| link.retry_at <= now) else { return };
         let Some(boot) = link.boot else { return };
         while link.stall.is_none()
             && let Some(arrival) = link.inbox.pop_front()
@@ -327,11 +339,11 @@ impl Follower {
             let Ship { mut runs, upto, log_end } = match arrival {
                 Arrival::Ship(ship) => ship,
                 Arrival::Pong(pong) => {
-                    link.due.pop_back_if(|(end, due)| *end == shared.log.end() && matches!(due, Due::Read(_)));
-                    link.due.push_back((shared.log.end(), Due::Read(Box::new(pong.clone()))));
-                    link.is_whole = pong.is_whole_for(shared.ledger.me()) && self.withheld.is_empty();
+                    link.due.pop_back_if(|(end, due)| *end == log.end() && matches!(due, Due::Read(_)));
+                    link.due.push_back((log.end(), Due::Read(Box::new(pong.clone()))));
+                    link.is_whole = pong.is_whole_for(ledger.me()) && self.withheld.is_empty();
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
-                    self.pongs.answered(pong.number, shared.now);
+                    self.pongs.answered(pong.number, now);
                     (self.pong, link.answered) = (Some(pong), true);
                     continue;
                 }
@@ -340,9 +352,9 @@ impl Follower {
             while budget > 0
                 && let Some(run) = runs.front_mut()
             {
-                if !covered(&shared.ledger, &run.batch) {
+                if !covered(ledger, &run.batch) {
                     let (count, before) = (run.records.len(), done.old_repeats);
-                    let is_through = link.log_run(shared, run, position, done);
+                    let is_through = link.log_run(log, ledger, run, position, done, now);
                     let old = (done.old_repeats - before) as usize;
                     budget = budget.saturating_sub(count - old + old.div_ceil(OLD_REPEATS_PER_CHANGE));
                     if !is_through {
@@ -354,90 +366,104 @@ impl Follower {
                 runs.pop_front();
             }
             if !runs.is_empty() {
-                shared.ready.busy |= budget == 0;
+                ready.busy |= budget == 0;
                 link.inbox.push_front(Arrival::Ship(Ship { runs, upto, log_end }));
                 break;
             }
-            self.marks.push(shared.log.end(), position);
+            self.marks.push(log.end(), position);
             self.whole = link.is_whole.then_some(position).or(self.whole);
-            log_end.into_iter().for_each(|offset| self.bounds.push(shared.log.end(), Position { offset, ..position }));
-            link.due.push_back((shared.log.end(), Due::Ack(position)));
+            log_end.into_iter().for_each(|offset| self.bounds.push(log.end(), Position { offset, ..position }));
+            link.due.push_back((log.end(), Due::Ack(position)));
         }
         if let Some(stall) = link.stall.as_mut().filter(|stall| !stall.asked) {
             stall.asked = true;
-            stall.backfill.ask(shared, link.conn, STALL_REQUEST);
+            stall.backfill.ask(ready, link.conn, STALL_REQUEST);
         }
     }
 
-    /// Has jobs look up the trees of the changes that are left for the next turns, which each take about `share`.
-    pub fn look_ahead(&mut self, shared: &mut Shared, share: usize, covered: &dyn Fn(&Ledger, &Batch) -> bool) {
+    /// Has jobs look up the trees of the changes that are left for the next turns.
+    pub(super) fn look_ahead(&mut self, log: &mut Log, ledger: &Ledger, Portion { changes, covered }: Portion<'_>) {
         let arrivals = self.link.iter_mut().flat_map(|link| &mut link.inbox);
         let ships = arrivals.filter_map(|arrival| if let Arrival::Ship(ship) = arrival { Some(ship) } else { None });
-        let mut left = TURNS_AHEAD * share;
+        let mut left = TURNS_AHEAD * changes;
         for Run { batch, records, foresight } in ships.flat_map(|ship| &mut ship.runs) {
             if left == 0 {
                 break;
             }
-            if !covered(&shared.ledger, batch) {
+            if !covered(ledger, batch) {
                 left = left.saturating_sub(records.len());
-                if foresight.is_wanting(&shared.log.store) {
-                    *foresight = shared.log.look_ahead(batch.space, records);
+                if foresight.is_wanting(&log.store) {
+                    *foresight = log.look_ahead(batch.space, records);
                 }
             }
         }
     }
 
     /// Acknowledges what has become durable, and again when that comes to count in other spaces.
-    pub(super) fn acknowledge(&mut self, shared: &mut Shared, barred: &[NodeIndex], done: &mut Absorbed) {
+    pub(super) fn acknowledge(
+        &mut self,
+        log: &Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        barred: &[NodeIndex],
+        done: &mut Absorbed,
+    ) {
         let Some(link) = &mut self.link else { return };
-        let (synced, mut durable) = (shared.log.synced(), None);
+        let (synced, mut durable) = (log.synced(), None);
         while let Some((_, due)) = link.due.pop_front_if(|(end, _)| *end <= synced) {
             match due {
                 Due::Ack(position) => durable = Some(position),
                 Due::Read(pong) => done.reads.push(Read { lane: (self.peer, self.lane), pong: *pong }),
             }
         }
-        durable
-            .filter(|_| self.withheld.is_empty())
-            .into_iter()
-            .for_each(|it| shared.ledger.advance_cursor(self.lane, it));
+        durable.filter(|_| self.withheld.is_empty()).into_iter().for_each(|it| ledger.advance_cursor(self.lane, it));
         let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
         if let Some(upto) = durable.map(|position| position.offset).or(again) {
             link.acked = Some((upto, barred.to_vec()));
-            shared.ready.send(link.conn, &Message::Ack { upto, synced, barred: barred.to_vec() });
+            ready.send(link.conn, &Message::Ack { upto, synced, barred: barred.to_vec() });
         }
     }
 }
 
 impl Link {
     /// Logs the new changes of a run, and returns whether it got through all of them.
-    fn log_run(&mut self, shared: &mut Shared, run: &mut Run, from: Position, done: &mut Absorbed) -> bool {
-        let (space, start) = (run.batch.space, shared.log.end());
-        let place = shared.ledger.place(space);
-        if !place.is_holder(shared.ledger.me()) {
+    fn log_run(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        run: &mut Run,
+        from: Position,
+        done: &mut Absorbed,
+        now: Now,
+    ) -> bool {
+        let (space, start) = (run.batch.space, log.end());
+        let place = ledger.place(space);
+        if !place.is_holder(ledger.me()) {
             return true;
         }
-        done.news
-            .extend(place.co_owners(shared.ledger.me()).filter(|it| *it != from.node).map(|third| (third, from.node)));
-        let log = if run.batch.is_whole { Self::log_batch } else { Self::log_records };
-        if let Err(error) = log(self, shared, run, from.boot, done) {
+        done.news.extend(place.co_owners(ledger.me()).filter(|it| *it != from.node).map(|third| (third, from.node)));
+        let outcome = match run.batch.is_whole {
+            true => self.log_batch(log, run, from.boot, done),
+            false => self.log_records(log, run, from.boot, done),
+        };
+        if let Err(error) = outcome {
             tracing::debug!(%space, %error, "a peer's changes have to wait");
-            self.retry_at = shared.now + RETRY;
+            self.retry_at = now + RETRY;
         }
-        if run.batch.is_remnant && shared.log.end() > start {
-            shared.log.arrivals.remnants.push(space);
+        if run.batch.is_remnant && log.end() > start {
+            log.arrivals.remnants.push(space);
         }
         // Only a run that is all here can be passed on as it came. For a part, shippers read the log.
         if run.records.is_empty() {
             let origin = run.batch.origin.unwrap_or(from);
-            shared.log.keep_for_shipping(start, run.batch.clone(), Some((from.boot, origin)));
+            log.keep_for_shipping(start, run.batch.clone(), Some((from.boot, origin)));
         }
         run.records.is_empty()
     }
 
     /// Logs all of a run's records that are new and empties it, or logs none.
-    fn log_batch(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
-        let (space, log, Run { records, foresight, .. }) = (run.batch.space, &mut shared.log, &mut *run);
+    fn log_batch(&mut self, log: &mut Log, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
+        let (space, Run { records, foresight, .. }) = (run.batch.space, &mut *run);
         // A batch that has come from the other co-owner is known by its ids.
         if !records.iter().all(|record| log.is_repeat(record)) {
             match log.plan(space, records, foresight.from(0))? {
@@ -451,7 +477,7 @@ impl Link {
                         it.change.tree() == tree.id && !matches!(log.place(space, it, None), Ok(Placed::Held))
                     };
                     let until = records.iter().find(is_waiting).unwrap_or(orphan).change.id();
-                    self.stall = Some(Stall { backfill: Backfill::new(shared, tree)?, until, asked: false });
+                    self.stall = Some(Stall { backfill: Backfill::new(log, tree)?, until, asked: false });
                     return Ok(());
                 }
             }
@@ -461,14 +487,14 @@ impl Link {
     }
 
     /// Logs a run's records, and takes out those that it gets past.
-    fn log_records(&mut self, shared: &mut Shared, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
+    fn log_records(&mut self, log: &mut Log, run: &mut Run, via: BootId, done: &mut Absorbed) -> Result<()> {
         let (space, Run { records, foresight, .. }) = (run.batch.space, run);
-        let is_new: Vec<_> = records.iter().map(|it| !shared.log.is_repeat(it)).collect();
+        let is_new: Vec<_> = records.iter().map(|it| !log.is_repeat(it)).collect();
         let new: Vec<_> = (0..records.len()).filter(|at| is_new[*at]).collect();
         let foreseen = foresight.from(0);
         let stop = new.iter().enumerate().find_map(|(step, &at)| {
-            shared.log.warm(space, step, new[step..].iter().map(|at| &records[*at]));
-            match self.pass(shared, space, (&records[at], foreseen.get(at).and_then(Option::as_ref)), via, done) {
+            log.warm(space, step, new[step..].iter().map(|at| &records[*at]));
+            match self.pass(log, space, (&records[at], foreseen.get(at).and_then(Option::as_ref)), via, done) {
                 Ok(true) => None,
                 outcome => Some((at, outcome.map(drop))),
             }
@@ -483,17 +509,17 @@ impl Link {
     /// Logs a record if it is new, and returns whether the stream can go on.
     fn pass(
         &mut self,
-        shared: &mut Shared,
+        log: &mut Log,
         space: SpaceId,
         (record, foreseen): (&Record, Option<&Foreseen>),
         via: BootId,
         done: &mut Absorbed,
     ) -> Result<bool> {
-        let placed = shared.log.take_in(space, record, foreseen, Some(via))?;
+        let placed = log.take_in(space, record, foreseen, Some(via))?;
         done.old_repeats += u64::from(matches!(placed, Placed::Held));
         let is_here = !placed.is_orphan();
         if !is_here {
-            let backfill = Backfill::new(shared, TreeName { space, ty: record.ty.clone(), id: record.change.tree() })?;
+            let backfill = Backfill::new(log, TreeName { space, ty: record.ty.clone(), id: record.change.tree() })?;
             self.stall = Some(Stall { backfill, until: record.change.id(), asked: false });
         }
         Ok(is_here)

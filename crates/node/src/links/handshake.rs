@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use instep_model::{DeviceId, NodeIndex, NodeInfo};
 use instep_store::Offset;
-use instep_wire::{BootId, ConnId, Position};
+use instep_wire::{BootId, ConnId, Now, Position};
 
 use super::{Follower, LINKS_UP, Links, need::Need, shipper::Shipper};
 use crate::{
-    driver::Dial,
+    driver::{Dial, PeerConn},
+    ledger::Ledger,
+    log::Log,
     map::{Lane, LaneOf},
     protocol::{Follow, Inventory, Message, View},
-    shared::Shared,
+    ready::Ready,
 };
 
 /// The pause after a link has ended or a dial has failed.
@@ -20,113 +22,122 @@ pub(super) const REDIAL: Duration = Duration::from_millis(100);
 const DIAL_WAIT: Duration = Duration::from_secs(1);
 
 impl Links {
-    pub(super) fn dial(&mut self, shared: &mut Shared) {
-        let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= shared.now);
-        let due: Vec<_> = due.map(|(lane, follower)| (*lane, follower.dial_at = shared.now + DIAL_WAIT).0).collect();
-        due.into_iter().for_each(|lane| self.dial_for(shared, lane.0, Dial::Stream(lane)));
+    pub(super) fn dial(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {
+        let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now);
+        let due: Vec<_> = due.map(|(lane, follower)| (*lane, follower.dial_at = now + DIAL_WAIT).0).collect();
+        due.into_iter().for_each(|lane| self.dial_for(ledger, ready, lane.0, Dial::Stream(lane)));
     }
 
-    pub fn dial_for(&mut self, shared: &mut Shared, peer: NodeIndex, purpose: Dial) {
-        let Some(node) = shared.ledger.layout.nodes().find(|node| node.index == peer) else { return };
+    pub fn dial_for(&mut self, ledger: &Ledger, ready: &mut Ready, peer: NodeIndex, purpose: Dial) {
+        let Some(node) = ledger.layout.nodes().find(|node| node.index == peer) else { return };
         // An operator may have corrected an address in the cluster file.
-        let file = Some(&self.cluster_file).filter(|map| map.version >= shared.ledger.layout.map.version);
+        let file = Some(&self.cluster_file).filter(|map| map.version >= ledger.layout.map.version);
         let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
-        self.dial_node(shared, purpose, node);
+        self.dial_node(ready, purpose, node);
     }
 
-    pub fn dial_node(&mut self, shared: &mut Shared, purpose: Dial, node: NodeInfo) {
+    pub fn dial_node(&mut self, ready: &mut Ready, purpose: Dial, node: NodeInfo) {
         self.dials += 1;
-        shared.ready.dial(purpose.id(self.dials), node);
+        ready.dial(purpose.id(self.dials), node);
     }
 
     /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.
-    pub fn dial_failed(&mut self, shared: &Shared, lane: LaneOf, is_awaited: bool) {
+    pub fn dial_failed(&mut self, lane: LaneOf, is_awaited: bool, now: Now) {
         let follower = self.followers.get_mut(&lane);
-        if let Some(follower) = follower.filter(|follower| is_awaited && shared.now < follower.away_since + LINKS_UP) {
-            follower.dial_at = follower.dial_at.min(shared.now + REDIAL);
+        if let Some(follower) = follower.filter(|follower| is_awaited && now < follower.away_since + LINKS_UP) {
+            follower.dial_at = follower.dial_at.min(now + REDIAL);
         }
     }
 
     /// Asks for a stream on a connection that this node has opened.
-    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, id: DeviceId, lane: LaneOf) {
-        let lane = Some(lane).filter(|(peer, _)| shared.ledger.layout.index_of(&id) == Some(*peer));
+    pub fn dialled(&mut self, ledger: &Ledger, ready: &mut Ready, conn: ConnId, id: DeviceId, lane: LaneOf, now: Now) {
+        let lane = Some(lane).filter(|(peer, _)| ledger.layout.index_of(&id) == Some(*peer));
         let Some(follower) = lane.and_then(|lane| self.followers.get_mut(&lane)).filter(|it| it.link.is_none()) else {
-            return shared.ready.close(conn);
+            return ready.close(conn);
         };
         let (peer, lane) = (follower.peer, follower.lane);
-        follower.connected(conn, shared.now);
+        follower.connected(conn, now);
         self.conns.insert(conn, ((peer, lane), true));
-        let has_cursor = shared.ledger.cursors.get(&(peer, lane)).is_some_and(|cursor| !cursor.is_empty());
-        self.follow(shared, (peer, lane), !has_cursor && !shared.ledger.layout.is_sealed());
+        let has_cursor = ledger.cursors.get(&(peer, lane)).is_some_and(|cursor| !cursor.is_empty());
+        self.follow(ledger, ready, (peer, lane), !has_cursor && !ledger.layout.is_sealed());
     }
 
     /// Asks for the stream whose inventory has come.
-    pub fn follow_after(&mut self, shared: &mut Shared, lane: LaneOf, inventory: &Inventory) {
-        self.note_inventory(shared, lane, inventory);
-        self.follow(shared, lane, false);
+    pub fn follow_after(&mut self, ledger: &mut Ledger, ready: &mut Ready, lane: LaneOf, inventory: &Inventory) {
+        self.note_inventory(ledger, lane, inventory);
+        self.follow(ledger, ready, lane, false);
     }
 
-    fn follow(&mut self, shared: &mut Shared, (peer, lane): LaneOf, wants_inventory: bool) {
+    fn follow(&mut self, ledger: &Ledger, ready: &mut Ready, (peer, lane): LaneOf, wants_inventory: bool) {
         let Some(Follower { link: Some(link), withheld, .. }) = self.followers.get_mut(&(peer, lane)) else { return };
         link.awaits_inventory = wants_inventory;
         let (conn, withheld) = (link.conn, withheld.clone());
-        let copies = shared.ledger.copied.iter().filter(|_| lane == Lane::Moving);
+        let copies = ledger.copied.iter().filter(|_| lane == Lane::Moving);
         let follow = Follow {
-            view: View::of(&shared.ledger),
+            view: View::of(ledger),
             lane,
-            boot: shared.ledger.boot(),
-            cursor: shared.ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
+            boot: ledger.boot(),
+            cursor: ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
             wants_inventory,
-            floors: shared.ledger.floors.get(&(peer, lane)).cloned().unwrap_or_default(),
+            floors: ledger.floors.get(&(peer, lane)).cloned().unwrap_or_default(),
             withheld,
             absorbed: self.whole_positions(),
             copied: copies
                 .filter_map(|(source, covers)| Some((*source, *covers.iter().find(|upto| upto.node == peer)?)))
                 .collect(),
-            witnessed: shared.ledger.witnessed.get(&peer).copied(),
+            witnessed: ledger.witnessed.get(&peer).copied(),
         };
-        shared.ready.send(conn, &Message::Follow(Box::new(follow)));
+        ready.send(conn, &Message::Follow(Box::new(follow)));
         self.asks_address((peer, lane));
     }
 
     /// The stream that a node asks for, if the two are at the same stage.
-    pub fn agreed_lane(&self, shared: &Shared, id: DeviceId, follow: &Follow) -> Option<LaneOf> {
-        let (ledger, theirs) = (&shared.ledger, &follow.view);
+    pub fn agreed_lane(&self, ledger: &Ledger, id: DeviceId, follow: &Follow) -> Option<LaneOf> {
+        let theirs = &follow.view;
         let agreed = ledger.confirmed && theirs.confirmed && ledger.layout.is_same_stage(&theirs.layout);
         let lane = ledger.layout.index_of(&id).map(|peer| (peer, follow.lane));
         lane.filter(|lane| agreed && self.followers.contains_key(lane))
     }
 
     /// Ends the links that a `Follow` from this boot makes out of date, and has the peer dialled back.
-    pub fn make_way(&mut self, shared: &mut Shared, lane: LaneOf, boot: BootId) {
+    pub fn make_way(&mut self, ready: &mut Ready, lane: LaneOf, boot: BootId, now: Now) {
         if let Some(earlier) = self.shippers.get(&lane).map(|shipper| shipper.conn) {
-            self.close(shared, earlier);
+            self.close(ready, earlier, now);
         }
         let link = self.followers.get(&lane).and_then(|follower| follower.link.as_ref());
         if let Some(stale) = link.filter(|link| link.boot.is_some_and(|known| known != boot)) {
-            self.close(shared, stale.conn);
+            self.close(ready, stale.conn, now);
         }
-        self.followers.entry(lane).and_modify(|follower| follower.dial_at = shared.now);
+        self.followers.entry(lane).and_modify(|follower| follower.dial_at = now);
     }
 
     /// Answers a `Follow` with a stream.
-    pub fn begin_shipping(&mut self, shared: &mut Shared, conn: ConnId, lane: LaneOf, follow: &Follow) {
-        let trust = self.trust(lane.0, follow.boot, shared.now);
-        let need = Need::new(shared, lane.0, follow);
-        let mut shipper = Shipper::new(conn, need, trust, self.copy_bytes_per_s, shared.now);
-        shipper.welcome(shared, follow);
+    pub fn begin_shipping(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        PeerConn { conn, peer }: PeerConn,
+        follow: &Follow,
+        now: Now,
+    ) {
+        let lane = (peer, follow.lane);
+        let trust = self.trust(lane.0, follow.boot, now);
+        let need = Need::new(log, ledger, lane.0, follow);
+        let mut shipper = Shipper::new(conn, need, trust, self.copy_bytes_per_s, now);
+        shipper.welcome(log, ledger, ready, follow);
         let earlier = self.shippers.insert(lane, shipper);
         assert!(earlier.is_none(), "a lane has one shipper");
         self.conns.insert(conn, (lane, false));
         self.changes.is_any = true;
-        self.tell_of_barred(shared, conn);
+        self.tell_of_barred(ready, conn);
     }
 
     /// Remembers how much of its log a follower says is durable. It has been told what was remembered before.
-    pub fn witness(&self, shared: &mut Shared, lane: LaneOf, synced: Offset) {
+    pub fn witness(&self, ledger: &mut Ledger, lane: LaneOf, synced: Offset) {
         let Some(shipper) = self.shippers.get(&lane).filter(|it| it.is_counted()) else { return };
         let durable = Position { node: lane.0, boot: shipper.need.boot, offset: synced };
-        let known = shared.ledger.witnessed.entry(lane.0).or_insert(durable);
+        let known = ledger.witnessed.entry(lane.0).or_insert(durable);
         if known.boot != durable.boot || known.offset < durable.offset {
             *known = durable;
         }

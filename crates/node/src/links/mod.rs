@@ -30,15 +30,17 @@ use instep_wire::{ConnId, Cut, Now, Position};
 pub(crate) use parts::Parts;
 pub use rhythm::TICK;
 pub(crate) use rhythm::{HEARTBEAT, LINKS_UP, LULL, Rhythm, SILENCE, floor};
-pub(crate) use shipper::{Shipper, Spared};
+pub(crate) use shipper::{Haste, Shipper, Spared};
 pub(crate) use streaming::Budget;
 use twins::{Identity, Trust};
 pub(crate) use withholding::inventory;
 
 use crate::{
     driver::Config,
+    ledger::Ledger,
+    log::Log,
     map::{Lane, LaneOf, Placement},
-    shared::Shared,
+    ready::Ready,
 };
 
 /// The end of a peer's log that devices' cursors are likely to lie in: over a minute of a busy space.
@@ -74,7 +76,7 @@ pub(crate) struct LinkChanges {
 }
 
 impl Links {
-    pub fn new(config: &Config, shared: &Shared) -> Self {
+    pub fn new(config: &Config, ledger: &Ledger) -> Self {
         Self {
             followers: BTreeMap::new(),
             shippers: BTreeMap::new(),
@@ -83,7 +85,7 @@ impl Links {
             withheld: BTreeSet::new(),
             changes: LinkChanges::default(),
             ended: Vec::new(),
-            rhythm: Rhythm::of(&shared.ledger.layout),
+            rhythm: Rhythm::of(&ledger.layout),
             dials: 0,
             cluster_file: config.map.clone(),
             copy_bytes_per_s: config.copy_bytes_per_s,
@@ -92,17 +94,17 @@ impl Links {
     }
 
     /// Sets up the lanes of a new stage.
-    pub fn restart(&mut self, shared: &Shared) {
+    pub fn restart(&mut self, log: &Log, ledger: &Ledger, now: Now) {
         assert!(self.conns.is_empty(), "no link outlives a stage of the map, or the index");
-        let lanes = || [Some(Lane::Kept), shared.ledger.layout.extra_lane()].into_iter().flatten();
-        let peers: BTreeSet<_> = shared.ledger.peers().filter(|_| !shared.ledger.is_removed()).collect();
+        let lanes = || [Some(Lane::Kept), ledger.layout.extra_lane()].into_iter().flatten();
+        let peers: BTreeSet<_> = ledger.peers().filter(|_| !ledger.is_removed()).collect();
         let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
         let follower = |(peer, lane)| {
-            let away_since = self.followers.get(&(peer, Lane::Kept)).map_or(shared.now, |it| it.away_since);
-            ((peer, lane), Follower { away_since, ..Follower::new(shared, peer, lane) })
+            let away_since = self.followers.get(&(peer, Lane::Kept)).map_or(now, |it| it.away_since);
+            ((peer, lane), Follower { away_since, ..Follower::new(log, ledger, peer, lane, now) })
         };
         self.followers = all.map(follower).collect();
-        self.rhythm = Rhythm::of(&shared.ledger.layout);
+        self.rhythm = Rhythm::of(&ledger.layout);
         self.withheld.clear();
     }
 
@@ -131,16 +133,16 @@ impl Links {
     }
 
     /// Whether no co-owner has been heard for a while. A link that is only being made again does not count as that.
-    pub fn is_cut_off(&self, shared: &Shared, place: &Placement) -> bool {
+    pub fn is_cut_off(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
         let heard = |follower: &Follower| follower.link.as_ref().map_or(follower.away_since, |link| link.heard);
-        self.sources(shared.ledger.me(), place).all(|follower| shared.now >= heard(follower) + self.rhythm.lull())
+        self.sources(ledger.me(), place).all(|follower| now >= heard(follower) + self.rhythm.lull())
     }
 
     /// Where each owner would go on from, for a device that has the space as far as `offset` in this log.
-    pub fn cut(&self, shared: &Shared, space: SpaceId, offset: Offset) -> Cut {
-        let place = shared.ledger.place(space);
-        let others = self.sources(shared.ledger.me(), &place).filter_map(|follower| follower.marks.at(offset));
-        Cut(std::iter::once(shared.ledger.position(offset)).chain(others).collect())
+    pub fn cut(&self, ledger: &Ledger, space: SpaceId, offset: Offset) -> Cut {
+        let place = ledger.place(space);
+        let others = self.sources(ledger.me(), &place).filter_map(|follower| follower.marks.at(offset));
+        Cut(std::iter::once(ledger.position(offset)).chain(others).collect())
     }
 
     /// Whether some peer's log is being read far from its end.
@@ -176,19 +178,19 @@ impl Links {
         away.map_or(Duration::ZERO, |follower| now.saturating_sub(follower.away_since))
     }
 
-    pub fn close(&mut self, shared: &mut Shared, conn: ConnId) {
-        shared.ready.close(conn);
-        self.closed(shared, conn);
+    pub fn close(&mut self, ready: &mut Ready, conn: ConnId, now: Now) {
+        ready.close(conn);
+        self.closed(conn, now);
     }
 
-    pub fn close_all(&mut self, shared: &mut Shared) {
+    pub fn close_all(&mut self, ready: &mut Ready, now: Now) {
         while let Some((&conn, _)) = self.conns.first_key_value() {
-            self.close(shared, conn);
+            self.close(ready, conn, now);
         }
     }
 
     /// Forgets a link. Its acknowledgements go with it, so none from a peer's earlier boot can count.
-    pub fn closed(&mut self, shared: &Shared, conn: ConnId) {
+    pub fn closed(&mut self, conn: ConnId, now: Now) {
         let Some((lane, following)) = self.conns.remove(&conn) else { return };
         self.ended.push((conn, lane));
         self.changes.is_any = true;
@@ -196,22 +198,22 @@ impl Links {
             self.shippers.remove(&lane);
         } else if let Some(follower) = self.followers.get_mut(&lane) {
             if follower.link.take().is_some_and(|link| link.boot.is_some()) {
-                follower.away_since = shared.now;
+                follower.away_since = now;
             }
-            follower.dial_at = shared.now + handshake::REDIAL;
+            follower.dial_at = now + handshake::REDIAL;
             self.changes.lost.push(lane);
         }
     }
 
     /// Closes silent links, and dials.
-    pub fn keep_time(&mut self, shared: &mut Shared) {
+    pub fn keep_time(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {
         let following = self.followers.values().filter_map(|follower| follower.link.as_ref());
         let links = following.map(|link| (link.conn, link.heard));
         let links = links.chain(self.shippers.values().map(|shipper| (shipper.conn, shipper.heard)));
-        let silent: Vec<_> = links.filter(|(_, heard)| shared.now >= *heard + self.rhythm.silence()).collect();
-        silent.into_iter().for_each(|(conn, _)| self.close(shared, conn));
-        self.end_doubts(shared);
-        self.dial(shared);
+        let silent: Vec<_> = links.filter(|(_, heard)| now >= *heard + self.rhythm.silence()).collect();
+        silent.into_iter().for_each(|(conn, _)| self.close(ready, conn, now));
+        self.end_doubts(ready, now);
+        self.dial(ledger, ready, now);
     }
 
     /// When a dial, a retry or a shipment is next due, if the last turn was at `now`.

@@ -10,7 +10,7 @@ use instep_store::{Logged, Offset};
 use instep_wire::{BootId, Position};
 
 use super::{Follower, LaneOf};
-use crate::{ledger::Ledger, map::Lane, protocol::Follow, shared::Shared};
+use crate::{ledger::Ledger, log::Log, map::Lane, protocol::Follow};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Need {
@@ -28,13 +28,10 @@ pub(crate) struct Need {
 }
 
 impl Need {
-    pub fn new(shared: &Shared, follower: NodeIndex, follow: &Follow) -> Self {
-        let copied = follow
-            .copied
-            .iter()
-            .filter_map(|(source, upto)| Some((*source, shared.ledger.resolve(upto, shared.log.end())?)));
-        let resolve =
-            |upto: &Option<Position>| upto.and_then(|upto| shared.ledger.resolve(&upto, shared.log.end())).unwrap_or(0);
+    pub fn new(log: &Log, ledger: &Ledger, follower: NodeIndex, follow: &Follow) -> Self {
+        let copied =
+            follow.copied.iter().filter_map(|(source, upto)| Some((*source, ledger.resolve(upto, log.end())?)));
+        let resolve = |upto: &Option<Position>| upto.and_then(|upto| ledger.resolve(&upto, log.end())).unwrap_or(0);
         let floors = follow.floors.spaces.iter().map(|(space, upto)| (*space, resolve(upto))).collect();
         let (withheld, floors) = (follow.withheld.clone().into(), (Arc::new(floors), resolve(&follow.floors.others)));
         Self {
@@ -49,8 +46,13 @@ impl Need {
     }
 
     /// How far from `offset` the log is a copy that the follower needs nothing of. It has `absorbed` other logs.
-    pub fn end_of_needless_copy(&self, shared: &mut Shared, offset: Offset, absorbed: &[Position]) -> Option<Offset> {
-        let Shared { log, ledger, .. } = shared;
+    pub fn end_of_needless_copy(
+        &self,
+        log: &Log,
+        ledger: &Ledger,
+        offset: Offset,
+        absorbed: &[Position],
+    ) -> Option<Offset> {
         let copy = log.spliced.get(log.spliced.partition_point(|copy| copy.extent.end <= offset))?;
         let origin = copy.origin.filter(|_| copy.extent.start <= offset)?;
         let read = absorbed.iter().map(|read| copy.covered_by(read)).max().unwrap_or(0);

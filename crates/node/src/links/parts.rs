@@ -8,7 +8,7 @@ use instep_disk::{Job, Ticket};
 use instep_payload::Files;
 use instep_wire::{ConnId, PayloadKey, PayloadPart, RequestId};
 
-use crate::{protocol::Message, shared::Shared};
+use crate::{protocol::Message, ready::Ready};
 
 /// How many parts one job reads. The follower's window holds several jobs' worth, so reading and sending overlap.
 const JOB_PARTS: usize = 8;
@@ -26,10 +26,10 @@ impl Parts {
     }
 
     /// Sends what has been read, and begins to read more.
-    pub fn serve(&mut self, shared: &mut Shared, conn: ConnId, files: &Files) {
+    pub fn serve(&mut self, ready: &mut Ready, conn: ConnId, files: &Files) {
         if let Some(frames) = self.job.as_ref().and_then(Ticket::take) {
             self.job = None;
-            frames.into_iter().for_each(|frame| shared.ready.send_frame(conn, frame));
+            frames.into_iter().for_each(|frame| ready.send_frame(conn, frame));
         }
         if self.job.is_none() && !self.wanted.is_empty() {
             let (wanted, files) =
@@ -39,7 +39,7 @@ impl Parts {
                 move || wanted.into_iter().flat_map(answer).map(|answer| Message::Payload(answer).frame()).collect();
             let (job, ticket) = Job::new("read payloads", frames);
             self.job = Some(ticket);
-            shared.ready.start(job);
+            ready.start(job);
         }
     }
 }

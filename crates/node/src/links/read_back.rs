@@ -11,11 +11,11 @@ use instep_store::{Entry, Error, Logged, Offset, Record, Result, Ties};
 use super::{backfill::BACKFILLED, need::Need};
 use crate::{
     ledger::Ledger,
-    log::{BATCH_BYTES, record_of},
+    log::{BATCH_BYTES, Log, record_of},
     map::Placements,
     protocol::{Batch, Message},
+    ready::Ready,
     share::TURN_CHANGES,
-    shared::Shared,
 };
 
 /// How much of the log one job reads.
@@ -51,8 +51,15 @@ impl ReadBack {
     }
 
     /// Begins to read the start of `range`, which must lie between records.
-    pub fn begin(&mut self, shared: &mut Shared, need: &Need, range: Range<Offset>) -> Result<()> {
-        let (Shared { log, ledger, .. }, from) = (&mut *shared, range.start);
+    pub fn begin(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        need: &Need,
+        range: Range<Offset>,
+    ) -> Result<()> {
+        let from = range.start;
         let (durable_end, log_end) = (range.end.min(log.synced()), log.end());
         if durable_end <= from + QUICK_BYTES {
             let (records, range) = (log.store.read_log(from), from..range.end.min(from + QUICK_BYTES));
@@ -67,7 +74,7 @@ impl ReadBack {
             (frame(durable.read(from), range, log_end, is_needed), ledger.places)
         });
         self.job = Some(ticket);
-        shared.ready.start(job);
+        ready.start(job);
         Ok(())
     }
 

@@ -20,10 +20,11 @@ use super::{
     stopwatch::Stopwatch,
 };
 use crate::{
-    log::BATCH_BYTES,
+    ledger::Ledger,
+    log::{BATCH_BYTES, Log},
     map::Lane,
     protocol::{Batch, Follow, Message, Pong},
-    shared::Shared,
+    ready::Ready,
 };
 
 /// The most that is sent and not yet acknowledged. It also bounds what the follower buffers if its disk stalls.
@@ -46,6 +47,13 @@ const LAZY_GAP: Duration = Duration::from_millis(20);
 
 /// For the spaces whose offers have been logged in this turn: the co-owner that need not get them at once.
 pub(crate) type Spared = BTreeMap<SpaceId, NodeIndex>;
+
+/// What may wait for company in this turn.
+pub(crate) struct Haste {
+    pub spared: Spared,
+    /// A reader waits for all of the log, so nothing does.
+    pub hurry: bool,
+}
 
 pub(crate) struct Shipper {
     pub conn: ConnId,
@@ -126,21 +134,15 @@ impl Shipper {
     }
 
     /// Answers the `Follow`.
-    pub(super) fn welcome(&mut self, shared: &mut Shared, follow: &Follow) {
+    pub(super) fn welcome(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, follow: &Follow) {
         self.absorbed.clone_from(&follow.absorbed);
-        let cursor = follow
-            .cursor
-            .iter()
-            .filter_map(|position| shared.ledger.resolve(position, shared.log.end()))
-            .max()
-            .unwrap_or(0);
-        let first_needed =
-            shared.log.spaces().into_iter().filter_map(|space| self.need.floor(&shared.ledger, space)).min();
-        let start = cursor.max(first_needed.unwrap_or(shared.log.end()));
+        let cursor = follow.cursor.iter().filter_map(|position| ledger.resolve(position, log.end())).max().unwrap_or(0);
+        let first_needed = log.spaces().into_iter().filter_map(|space| self.need.floor(ledger, space)).min();
+        let start = cursor.max(first_needed.unwrap_or(log.end()));
         self.next = start;
         self.told = start;
-        let witnessed = shared.ledger.witnessed.get(&self.need.follower).copied();
-        shared.ready.send(self.conn, &Message::Welcome { boot: shared.ledger.boot(), start, witnessed });
+        let witnessed = ledger.witnessed.get(&self.need.follower).copied();
+        ready.send(self.conn, &Message::Welcome { boot: ledger.boot(), start, witnessed });
     }
 
     /// Whether the follower is the process at its node's address. Nothing that another one says counts.
@@ -153,11 +155,11 @@ impl Shipper {
     }
 
     /// How far the stream may go. A copy takes saved changes only, so the follower can index them at once.
-    pub fn limit(&self, shared: &Shared) -> Offset {
+    pub fn limit(&self, log: &Log) -> Offset {
         match self.need.lane {
             Lane::Copy if self.is_held_back => self.next,
-            Lane::Copy => shared.log.all_visible_to(),
-            Lane::Kept | Lane::Moving => shared.log.end(),
+            Lane::Copy => log.all_visible_to(),
+            Lane::Kept | Lane::Moving => log.end(),
         }
     }
 
@@ -185,8 +187,8 @@ impl Shipper {
     }
 
     /// How much of the log is not yet looked at, or sent and not yet acknowledged.
-    pub fn unacknowledged_bytes(&self, shared: &Shared) -> u64 {
-        shared.log.end() - self.next + (self.load.bytes + self.in_flight_bytes) as u64
+    pub fn unacknowledged_bytes(&self, log: &Log) -> u64 {
+        log.end() - self.next + (self.load.bytes + self.in_flight_bytes) as u64
     }
 
     /// Whether the follower has acknowledged all that was sent a moment ago. One with a full disk still answers `Ping`s.
@@ -213,81 +215,80 @@ impl Shipper {
         self.load.due = self.load.due.map(|_| now);
     }
 
-    /// Sends what it can, then the answers that are due. No save depends on the follower in the spaces that it is
-    /// `spared`. In a `hurry`, nothing waits for company.
+    /// Sends what it can, then the answers that are due.
     pub fn pump(
         &mut self,
-        shared: &mut Shared,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
         sources: &BTreeMap<LaneOf, Follower>,
-        spared: &Spared,
-        mut hurry: bool,
+        haste: &Haste,
+        now: Now,
     ) -> Result<()> {
-        let limit = self.limit(shared);
-        let mut may_read = !(self.need.lane == Lane::Copy && shared.ready.busy && shared.now < self.shipped_at + YIELD);
-        while self.has_room() && self.paced_until <= shared.now {
+        let (spared, mut hurry) = (&haste.spared, haste.hurry);
+        let limit = self.limit(log);
+        let mut may_read = !(self.need.lane == Lane::Copy && ready.busy && now < self.shipped_at + YIELD);
+        while self.has_room() && self.paced_until <= now {
             if let Some(part) = self.read_back.take()? {
-                self.ship_part(shared, part);
+                self.ship_part(log, ledger, ready, part, now);
                 // A follower that has been behind is waiting for the rest.
                 hurry = true;
             } else if self.read_back.is_under_way() || self.next >= limit {
                 break;
-            } else if self.load_kept(shared, limit, spared) {
+            } else if self.load_kept(log, ledger, limit, spared, now) {
                 if self.load.bytes >= BATCH_BYTES {
-                    self.ship(shared);
+                    self.ship(log, ledger, ready, now);
                 }
-            } else if let Some(end) = self.need.end_of_needless_copy(shared, self.next, &self.absorbed) {
+            } else if let Some(end) = self.need.end_of_needless_copy(log, ledger, self.next, &self.absorbed) {
                 self.next = end;
             } else if may_read {
-                let next_copy = shared
-                    .log
-                    .store
-                    .extent_from(self.next)
-                    .map(|it| if it.start > self.next { it.start } else { it.end });
-                let gap = self.next..limit.min(shared.log.next_shipment(self.next)).min(next_copy.unwrap_or(limit));
+                let next_copy =
+                    log.store.extent_from(self.next).map(|it| if it.start > self.next { it.start } else { it.end });
+                let gap = self.next..limit.min(log.next_shipment(self.next)).min(next_copy.unwrap_or(limit));
                 self.need.review(&self.absorbed, sources);
-                self.read_back.begin(shared, &self.need, gap)?;
+                self.read_back.begin(log, ledger, ready, &self.need, gap)?;
                 may_read = !self.read_back.is_ready();
             } else {
-                shared.ready.busy = true;
+                ready.busy = true;
                 break;
             }
         }
-        if self.load.due.is_some_and(|due| hurry || due <= shared.now) && self.has_room() {
-            self.ship(shared);
+        if self.load.due.is_some_and(|due| hurry || due <= now) && self.has_room() {
+            self.ship(log, ledger, ready, now);
         }
         let is_due = |(after, _): &mut (Offset, Pong)| *after <= self.next && !matches!(self.trust, Trust::Doubted(_));
         if let Some((_, pong)) = std::iter::from_fn(|| self.pongs.pop_front_if(is_due)).last() {
             // A load that would leave soon anyway shares the write, and spares both nodes a wake-up. One that has passed only other
             // nodes' spaces just moves the cursor, which a busy link does soon enough.
-            let is_busy = self.need.lane == Lane::Kept && shared.now < self.shipped_at + HEARTBEAT / 2;
+            let is_busy = self.need.lane == Lane::Kept && now < self.shipped_at + HEARTBEAT / 2;
             if self.told < self.next && (self.load.due.is_some() || !is_busy) {
-                self.ship(shared);
+                self.ship(log, ledger, ready, now);
             }
-            shared.ready.send(self.conn, &Message::Pong(Box::new(pong)));
-            self.spoke = shared.now;
-        } else if shared.now >= self.spoke + 2 * Rhythm::of(&shared.ledger.layout).heartbeat() {
-            shared.ready.send_frame(self.conn, Bytes::new());
-            self.spoke = shared.now;
+            ready.send(self.conn, &Message::Pong(Box::new(pong)));
+            self.spoke = now;
+        } else if now >= self.spoke + 2 * Rhythm::of(&ledger.layout).heartbeat() {
+            ready.send_frame(self.conn, Bytes::new());
+            self.spoke = now;
         }
         Ok(())
     }
 
     /// Takes the next run of records from memory, if it is there.
-    fn load_kept(&mut self, shared: &mut Shared, limit: Offset, spared: &Spared) -> bool {
-        let Some(kept) = shared.log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
+    fn load_kept(&mut self, log: &Log, ledger: &Ledger, limit: Offset, spared: &Spared, now: Now) -> bool {
+        let Some(kept) = log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
-        let Some(first_needed) = self.need.floor(&shared.ledger, space) else { return true };
+        let Some(first_needed) = self.need.floor(ledger, space) else { return true };
         let is_urgent =
             self.need.lane != Lane::Kept || via.is_none() && spared.get(&space) != Some(&self.need.follower);
         self.load.leave_by(match via {
-            _ if is_urgent => shared.now,
+            _ if is_urgent => now,
             // This node shows the changes only once a co-owner has answered, and their sender has the least to do for it.
-            Some(via) if via == self.need.boot => floor(shared.now + LINGER, TICK),
-            _ => floor((shared.now + LINGER).max(self.shipped_at + LAZY_GAP), TICK),
+            Some(via) if via == self.need.boot => floor(now + LINGER, TICK),
+            _ => floor((now + LINGER).max(self.shipped_at + LAZY_GAP), TICK),
         });
         if self.next > first_needed
             && via != Some(self.need.boot)
-            && let Some(kept) = shared.log.shipment(start).filter(|kept| !self.has_by_origin(shared, &kept.batch))
+            && let Some(kept) = log.shipment(start).filter(|kept| !self.has_by_origin(ledger, &kept.batch))
         {
             self.load.bytes += kept.batch.records.len();
             self.load.batches.push(kept.batch.clone());
@@ -296,63 +297,70 @@ impl Shipper {
     }
 
     /// Whether the follower is known to have a batch from the node that first logged it.
-    fn has_by_origin(&self, shared: &Shared, batch: &Batch) -> bool {
+    fn has_by_origin(&self, ledger: &Ledger, batch: &Batch) -> bool {
         batch.origin.is_some_and(|origin| {
             origin.boot == self.need.boot
                 || self.absorbed.iter().any(|has| has.boot == origin.boot && has.offset >= origin.offset)
-                    && shared.ledger.place(batch.space).lane(self.need.follower, origin.node) == Some(Lane::Kept)
+                    && ledger.place(batch.space).lane(self.need.follower, origin.node) == Some(Lane::Kept)
         })
     }
 
     /// Takes out of the load what the follower has got from elsewhere while it waited.
-    fn drop_needless(&mut self, shared: &Shared) {
+    fn drop_needless(&mut self, ledger: &Ledger) {
         let mut batches = std::mem::take(&mut self.load.batches);
-        batches.retain(|batch| !self.has_by_origin(shared, batch));
+        batches.retain(|batch| !self.has_by_origin(ledger, batch));
         self.load.bytes = batches.iter().map(|batch| batch.records.len()).sum();
         self.load.batches = batches;
     }
 
-    fn ship(&mut self, shared: &mut Shared) {
-        self.drop_needless(shared);
+    fn ship(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
+        self.drop_needless(ledger);
         let Load { batches, bytes, .. } = std::mem::take(&mut self.load);
-        let ship = Message::Ship { batches, upto: self.next, log_end: shared.log.end() };
-        self.send(shared, ship.frame(), bytes);
+        let ship = Message::Ship { batches, upto: self.next, log_end: log.end() };
+        self.send(ready, ship.frame(), bytes, now);
     }
 
-    fn ship_part(&mut self, shared: &mut Shared, Part { frame, covers, bytes }: Part) {
+    fn ship_part(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        Part { frame, covers, bytes }: Part,
+        now: Now,
+    ) {
         if !self.load.batches.is_empty() {
-            self.ship(shared);
+            self.ship(log, ledger, ready, now);
         }
         (self.next, self.load) = (covers.end, Load::default());
-        self.send(shared, frame, bytes);
+        self.send(ready, frame, bytes, now);
         let read = covers.end - covers.start;
         if bytes as u64 <= read / 4 && read >= BATCH_BYTES as u64 {
-            self.pace(shared.now, read, SKIP_BYTES_PER_S);
+            self.pace(now, read, SKIP_BYTES_PER_S);
         }
     }
 
     /// Sends a `Ship` that reaches `next`, with this many bytes of records.
-    fn send(&mut self, shared: &mut Shared, frame: Bytes, bytes: usize) {
+    fn send(&mut self, ready: &mut Ready, frame: Bytes, bytes: usize, now: Now) {
         if frame.len() <= FRAGMENT_BYTES {
-            shared.ready.send_frame(self.conn, frame);
+            ready.send_frame(self.conn, frame);
         } else {
             for start in (0..frame.len()).step_by(FRAGMENT_BYTES) {
                 let end = frame.len().min(start + FRAGMENT_BYTES);
-                shared.ready.send(
+                ready.send(
                     self.conn,
                     &Message::Fragment { bytes: frame.slice(start..end), is_last: end == frame.len() },
                 );
             }
         }
-        shared.ready.counters.shipped_bytes += bytes as u64;
-        (self.told, self.spoke, self.shipped_at) = (self.next, shared.now, shared.now);
+        ready.counters.shipped_bytes += bytes as u64;
+        (self.told, self.spoke, self.shipped_at) = (self.next, now, now);
         if bytes > 0 {
-            self.acks.asked(self.next, shared.now);
+            self.acks.asked(self.next, now);
         }
-        self.in_flight.push_back((self.next, bytes, shared.now));
+        self.in_flight.push_back((self.next, bytes, now));
         self.in_flight_bytes += bytes;
         if self.need.lane == Lane::Copy {
-            self.pace(shared.now, bytes as u64, self.copy_bytes_per_s);
+            self.pace(now, bytes as u64, self.copy_bytes_per_s);
         }
     }
 

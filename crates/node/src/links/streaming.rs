@@ -1,16 +1,19 @@
 //! A turn's work on all streams: logging what the peers have shipped, and shipping what has been logged.
 
 use instep_model::NodeIndex;
-use instep_wire::Position;
+use instep_wire::{Now, Position};
 
-use super::{Follower, Links, Read, Spared, follower::Absorbed};
+use super::{
+    Follower, Haste, Links, Read,
+    follower::{Absorbed, Portion},
+};
 use crate::{
     ledger::Ledger,
-    log::{damage::is_damage, second_look::Urgency},
+    log::{Log, damage::is_damage, second_look::Urgency},
     map::{Lane, LaneOf},
     protocol::{Batch, Message, Round},
+    ready::Ready,
     share::{fair_share, keeping_up},
-    shared::Shared,
 };
 
 /// How much one turn takes from the peers.
@@ -36,9 +39,12 @@ impl Links {
     /// the third owners that are `barred` for it.
     pub fn take_in<'a>(
         &mut self,
-        shared: &mut Shared,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
         budget: Budget,
         barred: impl Fn(NodeIndex) -> &'a [NodeIndex],
+        now: Now,
     ) -> TakenIn {
         let latest = self.whole_positions();
         let covered = |ledger: &Ledger, batch: &Batch| {
@@ -49,19 +55,20 @@ impl Links {
         };
         let waiting = self.followers.values().map(Follower::waiting_changes);
         let share = fair_share(budget.changes, waiting).max(keeping_up(budget.admitted));
+        let portion = Portion { changes: share, covered: &covered };
         let (mut absorbed, mut caught_up_at) = (Absorbed::default(), None);
         for (lane, follower) in &mut self.followers {
             // Holding back only a peer that is not there to acknowledge bounds memory, and cannot deadlock.
-            let crowded = shared.log.has_too_much_unsaved() && !self.shippers.contains_key(lane);
-            if !crowded && !shared.log.store.is_backlogged() {
+            let crowded = log.has_too_much_unsaved() && !self.shippers.contains_key(lane);
+            if !crowded && !log.store.is_backlogged() {
                 let was_behind = !follower.has_answered(budget.recent);
-                follower.absorb(shared, share, &covered, &mut absorbed);
+                follower.absorb(log, ledger, ready, portion, &mut absorbed, now);
                 if was_behind && follower.has_answered(budget.recent) {
-                    caught_up_at = Some(shared.log.end());
+                    caught_up_at = Some(log.end());
                 }
             }
-            follower.look_ahead(shared, share, &covered);
-            follower.acknowledge(shared, barred(lane.0), &mut absorbed);
+            follower.look_ahead(log, ledger, portion);
+            follower.acknowledge(log, ledger, ready, barred(lane.0), &mut absorbed);
         }
         for (third, source) in absorbed.news {
             if let Some(follower) = self.followers.get_mut(&(third, Lane::Kept)).filter(|it| !it.news.contains(&source))
@@ -72,13 +79,13 @@ impl Links {
         TakenIn { reads: absorbed.reads, caught_up_at }
     }
 
-    /// Ships what has been logged. See [`super::Shipper::pump`].
-    pub fn ship(&mut self, shared: &mut Shared, spared: &Spared, hurry: bool) {
+    /// Ships what has been logged.
+    pub fn ship(&mut self, log: &mut Log, ledger: &Ledger, ready: &mut Ready, haste: &Haste, now: Now) {
         let mut failed = Vec::new();
         for shipper in self.shippers.values_mut() {
-            let outcome = shipper.pump(shared, &self.followers, spared, hurry);
+            let outcome = shipper.pump(log, ledger, ready, &self.followers, haste, now);
             if is_damage(&outcome) {
-                shared.log.suspect(shipper.next_to_read(), Urgency::AtOnce);
+                log.suspect(shipper.next_to_read(), Urgency::AtOnce);
             }
             if let Err(error) = outcome {
                 tracing::error!(peer = shipper.need.follower, %error, "cannot read the log to ship it");
@@ -86,7 +93,7 @@ impl Links {
             }
         }
         for conn in failed {
-            self.close(shared, conn);
+            self.close(ready, conn, now);
         }
     }
 
@@ -98,26 +105,34 @@ impl Links {
     }
 
     /// Sends the `Ping` of a `round` to the peers that somebody waits for, or with the `heartbeat` to all.
-    pub fn ping(&mut self, shared: &mut Shared, round: Round, heartbeat: bool) {
+    pub fn ping(&mut self, log: &Log, ready: &mut Ready, round: Round, heartbeat: bool, now: Now) {
         let due = self
             .followers
             .iter_mut()
             .filter_map(|(lane, follower)| (std::mem::take(&mut follower.wants_ping) || heartbeat).then_some(*lane));
         let (due, all): (Vec<_>, _) = (due.collect(), heartbeat.then(|| self.whole_positions()));
         for lane in due {
-            self.ping_one(shared, lane, round, all.clone());
+            self.ping_one(log, ready, lane, round, all.clone(), now);
         }
     }
 
     /// The peer is told how far this node has `all` logs, or else those that it could pass on, so that its `Pong` need
     /// not come behind a second copy of those.
-    pub fn ping_one(&mut self, shared: &mut Shared, lane: LaneOf, round: Round, all: Option<Vec<Position>>) {
+    pub fn ping_one(
+        &mut self,
+        log: &Log,
+        ready: &mut Ready,
+        lane: LaneOf,
+        round: Round,
+        all: Option<Vec<Position>>,
+        now: Now,
+    ) {
         let Some(follower) = self.followers.get_mut(&lane) else { return };
         let Some(conn) = follower.conn() else { return };
-        follower.pongs.asked(round, shared.now);
+        follower.pongs.asked(round, now);
         let news = std::mem::take(&mut follower.news);
         let latest = |source: &NodeIndex| self.followers.get(&(*source, Lane::Kept))?.whole;
         let absorbed = all.unwrap_or_else(|| news.iter().filter_map(latest).collect());
-        shared.ready.send(conn, &Message::Ping { number: round, synced: shared.log.synced(), absorbed });
+        ready.send(conn, &Message::Ping { number: round, synced: log.synced(), absorbed });
     }
 }

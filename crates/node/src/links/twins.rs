@@ -13,7 +13,7 @@ use instep_model::NodeIndex;
 use instep_wire::{BootId, ConnId, Now};
 
 use super::{LaneOf, Links, SILENCE};
-use crate::{map::Lane, protocol::Message, shared::Shared};
+use crate::{map::Lane, protocol::Message, ready::Ready};
 
 /// How many boots of one peer are remembered in each list.
 const BOOTS: usize = 64;
@@ -60,51 +60,51 @@ impl Identity {
 
 impl Links {
     /// Closes the connection of a boot that is barred, and returns whether it is.
-    pub fn turns_away(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, boot: BootId) -> bool {
+    pub fn turns_away(&mut self, ready: &mut Ready, conn: ConnId, peer: NodeIndex, boot: BootId, now: Now) -> bool {
         let is_at_address = self.conns.get(&conn).is_some_and(|(_, following)| *following);
         let has_rival_at_address = self.is_linked(peer);
         let Identity { barred, twin_seen_at, .. } = self.identities.entry(peer).or_default();
         let Some((_, since)) = barred.iter_mut().find(|(barred, _)| *barred == boot) else { return false };
         // The last frames of a process can arrive after its successor's first.
-        if shared.now >= *since.get_or_insert(shared.now) + SILENCE && (is_at_address || has_rival_at_address) {
+        if now >= *since.get_or_insert(now) + SILENCE && (is_at_address || has_rival_at_address) {
             tracing::error!(peer, "a second process has run with this node's key; only the one at its address goes on");
-            *twin_seen_at = Some(shared.now);
-            shared.ready.send(conn, &Message::Twin { boot, is_at_address });
+            *twin_seen_at = Some(now);
+            ready.send(conn, &Message::Twin { boot, is_at_address });
         }
-        self.close(shared, conn);
+        self.close(ready, conn, now);
         true
     }
 
     /// Tells a new follower of the boots that have been barred last, if there are any.
-    pub fn tell_of_barred(&self, shared: &mut Shared, conn: ConnId) {
+    pub fn tell_of_barred(&self, ready: &mut Ready, conn: ConnId) {
         let last = self
             .identities
             .iter()
             .flat_map(|(peer, it)| it.barred.iter().take(TOLD_BOOTS).map(|(boot, _)| (*peer, *boot)));
         let boots = Vec::from_iter(last);
         if !boots.is_empty() {
-            shared.ready.send(conn, &Message::Barred(boots));
+            ready.send(conn, &Message::Barred(boots));
         }
     }
 
     /// Bars the boots that a peer has barred.
-    pub fn hear_of_barred(&mut self, shared: &mut Shared, boots: &[(NodeIndex, BootId)]) {
+    pub fn hear_of_barred(&mut self, ready: &mut Ready, boots: &[(NodeIndex, BootId)], now: Now) {
         for &(peer, boot) in boots.iter().rev() {
             let identity = self.identities.entry(peer).or_default();
             if identity.barred.iter().all(|(barred, _)| *barred != boot) {
                 identity.at_address.take_if(|it| *it == boot);
                 identity.bar(boot);
-                self.close_links_of(shared, peer, |other| other == boot);
+                self.close_links_of(ready, peer, |other| other == boot, now);
             }
         }
     }
 
-    fn close_links_of(&mut self, shared: &mut Shared, peer: NodeIndex, is_chosen: impl Fn(BootId) -> bool) {
+    fn close_links_of(&mut self, ready: &mut Ready, peer: NodeIndex, is_chosen: impl Fn(BootId) -> bool, now: Now) {
         let lanes = || (peer, Lane::Kept)..=(peer, Lane::Moving);
         let following = self.followers.range(lanes()).filter_map(|(_, it)| it.link.as_ref());
         let following = following.filter(|it| it.boot.is_some_and(&is_chosen)).map(|it| it.conn);
         let shipping = self.shippers.range(lanes()).filter(|(_, it)| is_chosen(it.need.boot)).map(|(_, it)| it.conn);
-        Vec::from_iter(following.chain(shipping)).into_iter().for_each(|conn| self.close(shared, conn));
+        Vec::from_iter(following.chain(shipping)).into_iter().for_each(|conn| self.close(ready, conn, now));
     }
 
     /// Takes the boot in a `Follow`.
@@ -127,7 +127,7 @@ impl Links {
     }
 
     /// Takes the boot in a `Welcome`. One lane decides, since the answers on two may overtake each other.
-    pub fn found_at_address(&mut self, shared: &mut Shared, (peer, lane): LaneOf, boot: BootId) {
+    pub fn found_at_address(&mut self, ready: &mut Ready, (peer, lane): LaneOf, boot: BootId, now: Now) {
         if lane != Lane::Kept {
             return;
         }
@@ -138,17 +138,17 @@ impl Links {
                 identity.bar(claimant);
             }
         }
-        self.close_links_of(shared, peer, |other| other != boot);
+        self.close_links_of(ready, peer, |other| other != boot, now);
         self.shippers.values_mut().filter(|it| it.need.follower == peer).for_each(|it| it.trust = Trust::Counted);
         self.changes.is_any = true;
     }
 
     /// Lets a follower read although its address does not answer, so that a cut in one direction does not keep it from
     /// starting. Its `Ping` shows that it has outlived the boot that was there, which therefore counts no more.
-    pub(super) fn end_doubts(&mut self, shared: &mut Shared) {
+    pub(super) fn end_doubts(&mut self, ready: &mut Ready, now: Now) {
         let mut superseded = Vec::new();
         for shipper in self.shippers.values_mut() {
-            if matches!(shipper.trust, Trust::Doubted(since) if shared.now >= since + SILENCE) && shipper.is_pinged() {
+            if matches!(shipper.trust, Trust::Doubted(since) if now >= since + SILENCE) && shipper.is_pinged() {
                 shipper.trust = Trust::Unproven;
                 self.identities.entry(shipper.need.follower).or_default().set_at_address(None);
                 superseded.push(shipper.need.follower);
@@ -156,7 +156,7 @@ impl Links {
         }
         let is_superseded = |it: &&super::Shipper| it.trust == Trust::Counted && superseded.contains(&it.need.follower);
         let conns: Vec<_> = self.shippers.values().filter(is_superseded).map(|it| it.conn).collect();
-        conns.into_iter().for_each(|conn| self.close(shared, conn));
+        conns.into_iter().for_each(|conn| self.close(ready, conn, now));
     }
 
     /// Whether a second process with the peer's key has lately been seen.

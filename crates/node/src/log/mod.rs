@@ -16,6 +16,7 @@ mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
 use foresight::{Foresight, Scouts};
 use instep_disk::Job;
@@ -25,12 +26,10 @@ use instep_store::{
 };
 use instep_wire::{BootId, Now, PayloadKey, Position, Record};
 use lately::Lately;
-use second_look::SecondLook;
-use unsaved::Unsaved;
-
-pub(crate) use batch::{News, Plan};
 pub(crate) use reveal::Revealed;
+use second_look::SecondLook;
 pub(crate) use spliced::Spliced;
+use unsaved::Unsaved;
 
 use crate::protocol::{Batch, TreeName};
 

@@ -16,7 +16,6 @@ use crate::{
     ledger::Ledger,
     log::Log,
     map::{Owners, Pair, Placement},
-    shared::Shared,
 };
 
 /// The `chosen` ones among the nodes that keep a space.
@@ -155,9 +154,9 @@ impl<'a> Lacking<'a> {
     }
 
     /// Whether all records have theirs in the spaces that this node owns under the map that is being entered.
-    pub fn has_all_under_next_map(&self, shared: &Shared) -> bool {
+    pub fn has_all_under_next_map(&self, ledger: &Ledger) -> bool {
         self.unknown_from.is_none()
-            && self.places(&shared.ledger).all(|place| self.lacks.owed(shared.ledger.me(), &place, place.new).is_none())
+            && self.places(ledger).all(|place| self.lacks.owed(ledger.me(), &place, place.new).is_none())
     }
 }
 

@@ -37,16 +37,18 @@ pub(crate) use orphans::Claims;
 use orphans::Orphans;
 use patrol::Patrol;
 use roll::Roll;
+pub(crate) use searches::Testimony;
 use stocktaking::Stocktaking;
 use third_copies::ThirdCopies;
 use witness::Witness;
 
 use crate::{
     driver::Config,
-    log::{second_look::Urgency, start_of},
+    ledger::Ledger,
+    log::{Log, second_look::Urgency, start_of},
     protocol::Message,
+    ready::Ready,
     replication::{Replication, Replies},
-    shared::Shared,
 };
 
 /// How many missing payloads are being fetched at once. As many again may be for those that cannot wait their turn.
@@ -70,6 +72,13 @@ struct Missing {
     is_stuck: bool,
     /// The devices that have said that they have it.
     bringers: BTreeSet<ConnId>,
+}
+
+/// A device's answer to an appeal: which of the page's payloads it has.
+pub(crate) struct Found {
+    pub conn: ConnId,
+    pub space: SpaceId,
+    pub held: Vec<bool>,
 }
 
 pub(crate) struct Payloads {
@@ -110,14 +119,14 @@ pub(crate) fn large_payload(entry: &Entry) -> Option<(PayloadKey, Offset)> {
 }
 
 /// The large payload of the record at `start`, if it has one and its space has not been given up.
-pub(crate) fn payload_at(shared: &mut Shared, start: Offset) -> Result<Option<PayloadKey>> {
-    let record = shared.log.store.read_log(start).next().transpose()?;
+pub(crate) fn payload_at(log: &mut Log, ledger: &Ledger, start: Offset) -> Result<Option<PayloadKey>> {
+    let record = log.store.read_log(start).next().transpose()?;
     if record.as_ref().is_some_and(|record| record.entry == Entry::Damaged) {
-        shared.log.suspect(start..start + 1, Urgency::AtOnce);
+        log.suspect(start..start + 1, Urgency::AtOnce);
         return Err(instep_store::Error::Damaged("a record fails its checksum"));
     }
     let key = record.and_then(|record| large_payload(&record.entry)).map(|(key, _)| key);
-    Ok(key.filter(|key| !shared.ledger.is_dropped(key.space, start + 1)))
+    Ok(key.filter(|key| !ledger.is_dropped(key.space, start + 1)))
 }
 
 /// Where the log has a change with some payload.
@@ -130,9 +139,9 @@ enum Naming {
 }
 
 /// Looks for that among the `most` latest changes of the payload's tree. Also gives how many it has read.
-fn naming(shared: &Shared, key: &PayloadKey, most: usize) -> (Naming, usize) {
-    let Ok(tip) = shared.log.tip(key.space, &key.ty, key.tree) else { return (Naming::Unknown, 1) };
-    let (mut history, mut read) = (shared.log.store.history(key.space, &key.ty, key.tree, &tip), 0);
+fn naming(log: &Log, key: &PayloadKey, most: usize) -> (Naming, usize) {
+    let Ok(tip) = log.tip(key.space, &key.ty, key.tree) else { return (Naming::Unknown, 1) };
+    let (mut history, mut read) = (log.store.history(key.space, &key.ty, key.tree, &tip), 0);
     let found = history.find_map(|stored| {
         read += 1;
         match stored {
@@ -147,13 +156,13 @@ fn naming(shared: &Shared, key: &PayloadKey, most: usize) -> (Naming, usize) {
 }
 
 impl Payloads {
-    pub fn new(files: Files, config: &Config, shared: &Shared) -> Self {
+    pub fn new(files: Files, config: &Config, log: &Log, ledger: &Ledger, now: Now) -> Self {
         Self {
             fetcher: Fetcher::new(files.clone()),
-            files,
-            roll: Roll::open(shared),
-            patrol: Patrol::new(config.scrub_trees_per_s),
-            stocktaking: Some(Stocktaking::begin(shared)),
+            files: files.clone(),
+            roll: Roll::open(log),
+            patrol: Patrol::new(files, config.scrub_trees_per_s),
+            stocktaking: Some(Stocktaking::begin(ledger)),
             third_copies: ThirdCopies::default(),
             orphans: Orphans::default(),
             failures: Failures::default(),
@@ -168,7 +177,7 @@ impl Payloads {
             put_aside: Vec::new(),
             holds: BTreeMap::new(),
             newly_lost: 0,
-            warn_at: shared.now,
+            warn_at: now,
         }
     }
 
@@ -178,31 +187,31 @@ impl Payloads {
     }
 
     /// Sees to it that the payload of the logged change at `start` gets here.
-    pub fn need(&mut self, shared: &mut Shared, peers: &Replication, key: PayloadKey, start: Offset) {
+    pub fn need(&mut self, ledger: &Ledger, replication: &Replication, key: PayloadKey, start: Offset, now: Now) {
         self.roll.note(&key, start);
-        if !self.is_newly_missing(shared, &key, start) {
+        if !self.is_newly_missing(ledger, &key, start) {
             return;
         }
         self.stocktaking.iter_mut().for_each(|it| it.note_absent(start));
         self.lacks.set(key.space, start, Finding::Owed);
         if self.missing.len() < MISSING || self.fetcher.is_wanted(&key) && self.missing.len() < 2 * MISSING {
-            self.fetch(shared, peers, key, start);
+            self.fetch(ledger, replication, key, start, now);
         } else {
             self.untried.push_back((key.space, start));
         }
     }
 
-    fn is_newly_missing(&self, shared: &mut Shared, key: &PayloadKey, start: Offset) -> bool {
-        shared.ledger.place(key.space).is_holder(shared.ledger.me())
+    fn is_newly_missing(&self, ledger: &Ledger, key: &PayloadKey, start: Offset) -> bool {
+        ledger.place(key.space).is_holder(ledger.me())
             && self.lacks.finding(key.space, start).is_none()
             && self.files.holds(key) != Some(true)
     }
 
     /// Looks for the payload of a record that the scrub or the patrol has come to. If that has gone, others may have gone with it.
-    pub fn look_for(&mut self, shared: &mut Shared, key: &PayloadKey, start: Offset) {
-        if self.roll.unknown_from().is_none_or(|from| start < from) && self.is_newly_missing(shared, key, start) {
+    pub fn look_for(&mut self, ledger: &Ledger, ready: &mut Ready, key: &PayloadKey, start: Offset) {
+        if self.roll.unknown_from().is_none_or(|from| start < from) && self.is_newly_missing(ledger, key, start) {
             tracing::warn!(tree = %key.tree, "a large payload has gone from the disk; looking for all the others");
-            shared.ready.counters.repaired_trees += 1;
+            ready.counters.repaired_trees += 1;
             self.roll.doubt_all();
         }
     }
@@ -213,36 +222,33 @@ impl Payloads {
     }
 
     /// Begins to fetch one of the `lacks`.
-    fn fetch(&mut self, shared: &mut Shared, peers: &Replication, key: PayloadKey, start: Offset) {
+    fn fetch(&mut self, ledger: &Ledger, replication: &Replication, key: PayloadKey, start: Offset, now: Now) {
         let finding = self.lacks.finding(key.space, start).unwrap_or_default();
         if !self.missing.contains_key(&key) {
             let is_uploading = self.fetcher.is_wanted(&key) && !self.holds.contains_key(&key);
-            let first = ask_holders(&mut self.fetcher, shared, peers, &key, false);
+            let first = ask_holders(&mut self.fetcher, ledger, replication, &key, false);
             // Another owner has logged the change, so the device need not send its payload a second time.
             first.filter(|_| is_uploading).into_iter().for_each(|conn| self.fetcher.turn_to(&key, conn));
         }
         let (starts, bringers, search) = (BTreeSet::new(), BTreeSet::new(), Search::after(finding));
-        let missing = self.missing.entry(key).or_insert(Missing {
-            starts,
-            search,
-            search_at: shared.now,
-            is_stuck: false,
-            bringers,
-        });
+        let missing =
+            self.missing.entry(key).or_insert(Missing { starts, search, search_at: now, is_stuck: false, bringers });
         missing.starts.insert(start);
     }
 
     /// [`Payloads::fetch`], by the record alone. Gives the payload, if that is still missing.
     fn take_up(
         &mut self,
-        shared: &mut Shared,
-        peers: &Replication,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &Replication,
         (space, start): (SpaceId, Offset),
+        now: Now,
     ) -> Option<PayloadKey> {
         self.lacks.finding(space, start)?;
-        match payload_at(shared, start) {
+        match payload_at(log, ledger, start) {
             Ok(Some(key)) if self.files.holds(&key) != Some(true) => {
-                self.fetch(shared, peers, key.clone(), start);
+                self.fetch(ledger, replication, key.clone(), start, now);
                 return Some(key);
             }
             Ok(_) => self.lacks.remove(space, start),
@@ -272,14 +278,14 @@ impl Payloads {
     }
 
     /// Takes a peer's `Hold`.
-    pub fn hold(&mut self, shared: &mut Shared, conn: ConnId, key: PayloadKey) {
+    pub fn hold(&mut self, ledger: &Ledger, ready: &mut Ready, conn: ConnId, key: PayloadKey) {
         self.orphans.suspects.remove(&key);
         self.third_copies.keep(&key);
         // A fetch that waits for room meets no further setback, which would bring this answer.
         if self.fetcher.waits_for_room(&key) {
-            shared.ready.send(conn, &Message::NoRoomFor(key));
+            ready.send(conn, &Message::NoRoomFor(key));
         } else if self.holds.len() < HOLDS
-            && shared.ledger.place(key.space).is_owner(shared.ledger.me())
+            && ledger.place(key.space).is_owner(ledger.me())
             && self.fetcher.want(&key, conn, true)
             && self.holds.entry(key.clone()).or_default().insert(conn)
         {
@@ -289,27 +295,34 @@ impl Payloads {
     }
 
     /// Takes a peer's `Uploading`.
-    pub fn follow(&mut self, shared: &mut Shared, conn: ConnId, key: &PayloadKey) {
-        if shared.ledger.place(key.space).is_owner(shared.ledger.me()) {
+    pub fn follow(&mut self, ledger: &Ledger, conn: ConnId, key: &PayloadKey) {
+        if ledger.place(key.space).is_owner(ledger.me()) {
             self.fetcher.follow(key, conn);
         }
     }
 
     /// Tells the co-owners of the slow uploads from devices that have moved on.
-    fn share_uploads(&mut self, shared: &mut Shared, peers: &Replication) {
+    fn share_uploads(&mut self, ledger: &Ledger, ready: &mut Ready, replication: &Replication) {
         for key in self.fetcher.take_progress(|key| !self.missing.contains_key(key) && !self.holds.contains_key(key)) {
-            for shipper in peers.sinks(shared.ledger.me(), &shared.ledger.place(key.space)) {
-                shared.ready.send(shipper.conn, &Message::Uploading(key.clone()));
+            for shipper in replication.sinks(ledger.me(), &ledger.place(key.space)) {
+                ready.send(shipper.conn, &Message::Uploading(key.clone()));
             }
         }
     }
 
     /// Takes a device's answer to an appeal.
-    pub fn found(&mut self, shared: &mut Shared, peers: &Replication, conn: ConnId, space: SpaceId, held: &[bool]) {
-        for start in self.appeals.answered(conn, space, held, shared.now) {
+    pub fn found(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &Replication,
+        Found { conn, space, held }: Found,
+        now: Now,
+    ) {
+        for start in self.appeals.answered(conn, space, &held, now) {
             if self.missing.len() >= 2 * MISSING {
                 return self.appeals.repeat(space);
-            } else if let Some(key) = self.take_up(shared, peers, (space, start)) {
+            } else if let Some(key) = self.take_up(log, ledger, replication, (space, start), now) {
                 self.fetcher.want(&key, conn, false);
                 self.missing.entry(key).and_modify(|missing| _ = missing.bringers.insert(conn));
             }
@@ -317,19 +330,19 @@ impl Payloads {
     }
 
     /// Asks again for what is missing, since there is a new link.
-    pub fn relink(&mut self, shared: &mut Shared, peers: &Replication) {
-        self.missing.keys().for_each(|key| _ = ask_holders(&mut self.fetcher, shared, peers, key, false));
+    pub fn relink(&mut self, ledger: &Ledger, replication: &Replication, now: Now) {
+        self.missing.keys().for_each(|key| _ = ask_holders(&mut self.fetcher, ledger, replication, key, false));
         self.untried.append(&mut self.stuck);
         // What was found without this holder may have been too little for an excuse.
-        self.missing.values_mut().for_each(|missing| missing.search_at = shared.now);
+        self.missing.values_mut().for_each(|missing| missing.search_at = now);
     }
 
     /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
-    pub fn enter_stage(&mut self, shared: &Shared) {
-        let is_kept = |space| shared.ledger.place(space).is_holder(shared.ledger.me());
+    pub fn enter_stage(&mut self, ledger: &Ledger, now: Now) {
+        let is_kept = |space| ledger.place(space).is_holder(ledger.me());
         self.lacks.start_over(is_kept);
         self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
-        self.missing.values_mut().for_each(|it| (it.search, it.search_at) = (Search::default(), shared.now));
+        self.missing.values_mut().for_each(|it| (it.search, it.search_at) = (Search::default(), now));
         self.untried.append(&mut self.excused);
     }
 
@@ -353,29 +366,37 @@ impl Payloads {
         }
     }
 
-    pub fn fetched(&mut self, shared: &mut Shared, peers: &Replication, key: &PayloadKey) {
+    pub fn fetched(&mut self, ledger: &Ledger, ready: &mut Ready, replication: &Replication, key: &PayloadKey) {
         self.missing.remove(key).into_iter().flat_map(|it| it.starts).for_each(|it| self.lacks.remove(key.space, it));
         self.witness.forget(key);
         self.failures.note_stored(key);
-        Self::tell_of_arrival(shared, peers, key);
-        let (me, place) = (shared.ledger.me(), shared.ledger.place(key.space));
+        Self::tell_of_arrival(ledger, ready, replication, key);
+        let (me, place) = (ledger.me(), ledger.place(key.space));
         let may_hear = |conn: &ConnId| {
-            peers
+            replication
                 .links()
                 .sources(me, &place)
-                .any(|it| it.conn() == Some(*conn) && peers.groups().works_with(it.peer, &place))
+                .any(|it| it.conn() == Some(*conn) && replication.groups().works_with(it.peer, &place))
         };
         for conn in self.holds.remove(key).unwrap_or_default().into_iter().filter(may_hear) {
-            shared.ready.send(conn, &Message::Held(key.clone()));
+            ready.send(conn, &Message::Held(key.clone()));
         }
     }
 
-    pub fn set_back(&mut self, shared: &mut Shared, peers: &Replication, key: &PayloadKey, setback: &Setback) {
+    pub fn set_back(
+        &mut self,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        key: &PayloadKey,
+        setback: &Setback,
+        now: Now,
+    ) {
         let is_full = matches!(setback, Setback::Disk(error) if error.kind() == ErrorKind::StorageFull);
         if is_full {
-            self.fetcher.give_way(key, shared.now);
+            self.fetcher.give_way(key, now);
         } else if let Setback::Disk(error) = setback {
-            self.failures.note(key, error, shared.now);
+            self.failures.note(key, error, now);
         }
         if is_full || matches!(setback, Setback::NoRoom) {
             self.orphans.is_room_wanted = true;
@@ -383,7 +404,7 @@ impl Payloads {
                 .remove(key)
                 .into_iter()
                 .flatten()
-                .for_each(|it| shared.ready.send(it, &Message::NoRoomFor(key.clone())));
+                .for_each(|it| ready.send(it, &Message::NoRoomFor(key.clone())));
         }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
@@ -394,56 +415,75 @@ impl Payloads {
                 self.appeals.repeat(key.space);
             }
         }
-        self.search(shared, peers, key);
+        self.search(ledger, ready, replication, key, now);
     }
 
     /// Shares uploads, looks for what is missing, and takes up more of that if there is room. Call it once the turn's new
     /// records have been [needed](Payloads::need). If the node `doubts_all`, any payload of the log may be missing.
-    pub fn find_missing(&mut self, shared: &mut Shared, peers: &Replication, doubts_all: bool) {
-        self.share_uploads(shared, peers);
+    pub fn find_missing(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        doubts_all: bool,
+        now: Now,
+    ) {
+        self.share_uploads(ledger, ready, replication);
         let damaged = self.files.take_damaged();
         if let Some(key) = damaged.first() {
             tracing::warn!(count = damaged.len(), tree = %key.tree, "large payloads are damaged, and will be fetched again");
-            shared.ready.counters.repaired_trees += damaged.len() as u64;
+            ready.counters.repaired_trees += damaged.len() as u64;
         }
         if doubts_all || !damaged.is_empty() {
             self.roll.doubt_all();
         }
-        for (key, start) in self.roll.advance(shared, &self.files) {
-            self.need(shared, peers, key, start);
+        for (key, start) in self.roll.advance(log, ledger, ready, &self.files) {
+            self.need(ledger, replication, key, start, now);
         }
-        self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()).into_iter().for_each(|it| it.end(shared));
-        self.roll.write(shared);
-        self.note_losses(shared, false);
+        self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()).into_iter().for_each(|it| it.end(ready));
+        self.roll.write(log, now);
+        self.note_losses(ledger, ready, false);
         for _ in 0..TAKEN_UP {
             let Some(record) = self.untried.pop_front_if(|_| self.missing.len() < MISSING) else { break };
-            self.take_up(shared, peers, record);
-            shared.ready.busy = true;
+            self.take_up(log, ledger, replication, record, now);
+            ready.busy = true;
         }
     }
 
     /// Asks the `devices` for what is lost.
     pub fn appeal(
         &mut self,
-        shared: &mut Shared,
-        peers: &Replication,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &Replication,
         devices: &BTreeMap<ConnId, DeviceId>,
-        replies: &mut Replies,
-    ) {
-        self.appeals.muster(shared, peers, &self.lacks, devices);
-        self.appeals.advance(shared, peers, &self.lacks, devices, replies);
+
+        now: Now,
+    ) -> Replies {
+        self.appeals.muster(log, ledger, replication, &self.lacks, devices, now);
+        self.appeals.advance(log, ledger, replication, &self.lacks, devices, now)
     }
 
     /// Tries again what has made no headway.
-    pub fn on_beat(&mut self, shared: &mut Shared, peers: &Replication) {
+    pub fn on_beat(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        now: Now,
+    ) {
         let has_room = |missing: &BTreeMap<_, _>| missing.len() < MISSING;
-        for (key, start) in self.patrol.advance(shared, &self.roll, &self.files, |key| self.missing.contains_key(key)) {
-            self.look_for(shared, &key, start);
+        for (key, start) in
+            self.patrol.advance(log, ledger, ready, &self.roll, |key| self.missing.contains_key(key), now)
+        {
+            self.look_for(ledger, ready, &key, start);
         }
-        let is_room_needed = self.make_room(shared, peers);
+        let is_room_needed = self.make_room(log, ledger, ready, replication, now);
         if is_room_needed {
             let is_third = |(key, it): &(&PayloadKey, &Missing)| {
-                it.bringers.is_empty() && it.starts.iter().all(|start| self.is_third_copy(shared, (key.space, *start)))
+                it.bringers.is_empty() && it.starts.iter().all(|start| self.is_third_copy(ledger, (key.space, *start)))
             };
             let thirds = Vec::from_iter(self.missing.iter().filter(is_third).map(|(key, _)| key.clone()));
             thirds.iter().for_each(|key| self.put_aside(key, true));
@@ -451,45 +491,43 @@ impl Payloads {
         for _ in 0..TAKEN_UP {
             let next = [&mut self.stuck, &mut self.excused].map(|it| it.pop_front_if(|_| has_room(&self.missing)));
             for record in next.into_iter().flatten() {
-                match is_room_needed && self.is_third_copy(shared, record) {
+                match is_room_needed && self.is_third_copy(ledger, record) {
                     true => self.excused.push_back(record),
-                    false => _ = self.take_up(shared, peers, record),
+                    false => _ = self.take_up(log, ledger, replication, record, now),
                 }
             }
         }
-        if peers.groups().is_short_of_payloads() {
-            self.hurry_unsaved(shared, peers);
+        if replication.groups().is_short_of_payloads() {
+            self.hurry_unsaved(log, ledger, replication, now);
         }
         // A fetch that has no room, or nobody to ask, meets no further setbacks. One of a lost payload meets few.
-        let is_idle =
-            |key: &&PayloadKey| self.fetcher.is_idle(key) || self.witness.testifies(key, &shared.ledger.layout);
+        let is_idle = |key: &&PayloadKey| self.fetcher.is_idle(key) || self.witness.testifies(key, &ledger.layout);
         let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
-        idle.iter().for_each(|key| self.search(shared, peers, key));
+        idle.iter().for_each(|key| self.search(ledger, ready, replication, key, now));
 
-        self.note_losses(shared, true);
-        self.failures.forget_old(shared.now);
-        let known = self.roll.unknown_from().into_iter().fold(shared.ledger.saved, Offset::min);
-        shared.ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
-        if self.newly_lost > 0 && shared.now >= self.warn_at {
+        self.note_losses(ledger, ready, true);
+        self.failures.forget_old(now);
+        let known = self.roll.unknown_from().into_iter().fold(ledger.saved, Offset::min);
+        ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
+        if self.newly_lost > 0 && now >= self.warn_at {
             tracing::error!(count = self.newly_lost, "no node has these large payloads; asking the devices for them");
-            (self.newly_lost, self.warn_at) = (0, shared.now + WARN_EVERY);
+            (self.newly_lost, self.warn_at) = (0, now + WARN_EVERY);
         }
     }
 
     /// See [`Appeals::calls`].
-    pub fn calls(&mut self, shared: &Shared) -> Vec<(SpaceId, u64)> {
-        self.appeals.calls(shared, &self.lacks)
+    pub fn calls(&mut self, ledger: &Ledger, now: Now) -> Vec<(SpaceId, u64)> {
+        self.appeals.calls(ledger, &self.lacks, now)
     }
 
     /// A pledged node confirms nothing while it lacks an unsaved change's payload, so those go ahead of any backlog.
-    fn hurry_unsaved(&mut self, shared: &mut Shared, peers: &Replication) {
-        let unsaved =
-            |space| self.lacks.with(space, Finding::Owed, shared.log.visible_to(space)).map(move |it| (space, it));
+    fn hurry_unsaved(&mut self, log: &mut Log, ledger: &Ledger, replication: &Replication, now: Now) {
+        let unsaved = |space| self.lacks.with(space, Finding::Owed, log.visible_to(space)).map(move |it| (space, it));
         for record in Vec::from_iter(self.lacks.spaces().flat_map(unsaved).take(TAKEN_UP)) {
             if self.missing.len() < 2 * MISSING
-                && let Some(key) = self.take_up(shared, peers, record)
+                && let Some(key) = self.take_up(log, ledger, replication, record, now)
             {
-                ask_holders(&mut self.fetcher, shared, peers, &key, true);
+                ask_holders(&mut self.fetcher, ledger, replication, &key, true);
             }
         }
     }
@@ -522,12 +560,12 @@ impl Payloads {
 /// Gives a fetch every holder in reach as a source, and returns the first.
 fn ask_holders(
     fetcher: &mut Fetcher,
-    shared: &mut Shared,
-    peers: &Replication,
+    ledger: &Ledger,
+    replication: &Replication,
     key: &PayloadKey,
     is_urgent: bool,
 ) -> Option<ConnId> {
-    let mut conns: Vec<_> = peers.links().holders(&shared.ledger.place(key.space)).collect();
+    let mut conns: Vec<_> = replication.links().holders(&ledger.place(key.space)).collect();
     // Payloads are spread over the sources by their hashes.
     let first = usize::from(key.hash.0[0]) % conns.len().max(1);
     conns.rotate_left(first);

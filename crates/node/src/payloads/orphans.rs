@@ -15,10 +15,12 @@ use instep_wire::{Backoff, ConnId, Now, PayloadKey};
 
 use super::{Naming, Payloads, naming};
 use crate::{
+    ledger::Ledger,
+    log::Log,
     map::Lane,
     protocol::{Message, Round},
+    ready::Ready,
     replication::Replication,
-    shared::Shared,
 };
 
 /// How many changes are read on one beat, and of one tree. The payloads of a longer history are kept.
@@ -80,37 +82,48 @@ pub(crate) struct Claims<'a> {
 
 impl Payloads {
     /// Whether the node owns the space, and no record of it can be anywhere but in the three owners' logs.
-    fn has_settled(shared: &Shared, peers: &Replication, claims: Claims<'_>, space: SpaceId) -> bool {
-        let (place, ledger) = (shared.ledger.place(space), &shared.ledger);
+    fn has_settled(ledger: &Ledger, replication: &Replication, claims: Claims<'_>, space: SpaceId) -> bool {
+        let place = ledger.place(space);
         ledger.layout.extra_lane().is_none()
             && !ledger.lossy
             && !claims.has_old_logs
-            && peers.groups().is_clear(shared, &place)
-            && !shared.ledger.is_closed_to(DeviceId::default(), space)
+            && replication.groups().is_clear(ledger, &place)
+            && !ledger.is_closed_to(DeviceId::default(), space)
     }
 
     /// Takes the next step, on a beat.
-    pub fn free_orphans(&mut self, shared: &mut Shared, peers: &mut Replication, claims: Claims<'_>) {
-        let (now, orphans) = (shared.now, &mut self.orphans);
+    pub fn free_orphans(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        claims: Claims<'_>,
+        now: Now,
+    ) {
+        let orphans = &mut self.orphans;
         self.orphans.step = match std::mem::take(&mut orphans.step) {
             Step::Idle if now >= orphans.look_at && std::mem::take(&mut orphans.is_room_wanted) => {
                 orphans.suspects.clear();
                 let files = self.files.clone();
                 let (job, ticket) = Job::new("list payloads", move || files.whole_keys());
-                shared.ready.start(job);
+                ready.start(job);
                 Step::Listing(ticket)
             }
             Step::Idle => return,
             Step::Listing(ticket) => ticket.take().map_or_else(|| Step::Listing(ticket), Step::Sifting),
-            Step::Sifting(keys) => self.sift(shared, peers, claims, keys),
+            Step::Sifting(mut keys) => match self.sift(log, ledger, replication, claims, &mut keys) {
+                true => self.ask_about_suspects(ledger, ready, replication, claims, now),
+                false => Step::Sifting(keys),
+            },
             Step::Asking { until, .. } if now >= until => Step::Idle,
             Step::Asking { links, unanswered, round, until } => match round {
-                Some(round) if self.has_read_co_owners(shared, peers, &links, round) && !shared.ready.is_held() => {
-                    self.give_up_orphans(shared, peers, claims)
+                Some(round) if self.has_read_co_owners(ledger, replication, &links, round) && !ready.is_held() => {
+                    self.give_up_orphans(log, ledger, replication, claims)
                 }
                 None if unanswered.is_empty() => {
-                    let places = self.orphans.suspects.iter().map(|key| shared.ledger.place(key.space));
-                    let round = places.map(|place| peers.begin_round(shared.ledger.me(), &place)).max();
+                    let places = self.orphans.suspects.iter().map(|key| ledger.place(key.space));
+                    let round = places.map(|place| replication.begin_round(ledger.me(), &place)).max();
                     round.map_or(Step::Idle, |round| Step::Asking { links, unanswered, round: Some(round), until })
                 }
                 _ => Step::Asking { links, unanswered, round, until },
@@ -123,42 +136,53 @@ impl Payloads {
         }
     }
 
+    /// Looks up some of the `keys`. Returns whether it is time to ask about those that no record names.
     fn sift(
         &mut self,
-        shared: &mut Shared,
-        peers: &Replication,
+        log: &Log,
+        ledger: &Ledger,
+
+        replication: &Replication,
         claims: Claims<'_>,
-        mut keys: Vec<PayloadKey>,
-    ) -> Step {
+        keys: &mut Vec<PayloadKey>,
+    ) -> bool {
         let mut read = 0;
         while self.orphans.suspects.len() < ORPHANS
             && let Some(key) = keys.pop()
         {
-            let (naming, reads) = naming(shared, &key, READS);
-            if naming == Naming::Nowhere && Self::has_settled(shared, peers, claims, key.space) {
+            let (naming, reads) = naming(log, &key, READS);
+            if naming == Naming::Nowhere && Self::has_settled(ledger, replication, claims, key.space) {
                 self.orphans.suspects.insert(key);
             }
             read += reads;
             if read >= READS {
-                return Step::Sifting(keys);
+                return false;
             }
         }
-        self.ask_about_suspects(shared, peers, claims)
+        true
     }
 
-    fn ask_about_suspects(&mut self, shared: &mut Shared, peers: &Replication, claims: Claims<'_>) -> Step {
-        let (suspects, until) = (&mut self.orphans.suspects, shared.now + PATIENCE);
+    fn ask_about_suspects(
+        &mut self,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        claims: Claims<'_>,
+        now: Now,
+    ) -> Step {
+        let (suspects, until) = (&mut self.orphans.suspects, now + PATIENCE);
         (claims.take_used)(suspects);
-        let co_owners = |key: &PayloadKey| shared.ledger.place(key.space).co_owners(shared.ledger.me());
+        let co_owners = |key: &PayloadKey| ledger.place(key.space).co_owners(ledger.me());
         // A word that it is held must not follow the question.
         suspects.retain(|key| {
-            !self.holds.contains_key(key) && co_owners(key).all(|it| peers.links().link_to(it).is_some())
+            !self.holds.contains_key(key) && co_owners(key).all(|it| replication.links().link_to(it).is_some())
         });
-        let links = suspects.iter().flat_map(co_owners).filter_map(|peer| Some((peer, peers.links().link_to(peer)?)));
+        let links =
+            suspects.iter().flat_map(co_owners).filter_map(|peer| Some((peer, replication.links().link_to(peer)?)));
         let links = BTreeMap::from_iter(links);
         for (peer, link) in &links {
-            let keys = suspects.iter().filter(|key| shared.ledger.place(key.space).is_owner(*peer)).cloned().collect();
-            shared.ready.send(*link, &Message::WhetherUsed { question: until, keys });
+            let keys = suspects.iter().filter(|key| ledger.place(key.space).is_owner(*peer)).cloned().collect();
+            ready.send(*link, &Message::WhetherUsed { question: until, keys });
         }
         Step::Asking { unanswered: links.values().copied().collect(), links, round: None, until }
     }
@@ -166,27 +190,27 @@ impl Payloads {
     /// Whether the log has all that each co-owner had logged when it answered.
     fn has_read_co_owners(
         &self,
-        shared: &Shared,
-        peers: &Replication,
+        ledger: &Ledger,
+        replication: &Replication,
         links: &BTreeMap<NodeIndex, ConnId>,
         round: Round,
     ) -> bool {
         let is_read = |peer: NodeIndex| {
-            peers.links().followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
+            replication.links().followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
                 follower.conn() == links.get(&peer).copied()
                     && follower.withheld.is_empty()
                     && follower.pong.as_ref().is_some_and(|pong| pong.number >= round)
             })
         };
-        let places = self.orphans.suspects.iter().map(|key| shared.ledger.place(key.space));
-        places.flat_map(|place| place.co_owners(shared.ledger.me())).all(is_read)
+        let places = self.orphans.suspects.iter().map(|key| ledger.place(key.space));
+        places.flat_map(|place| place.co_owners(ledger.me())).all(is_read)
     }
 
-    fn give_up_orphans(&mut self, shared: &mut Shared, peers: &Replication, claims: Claims<'_>) -> Step {
+    fn give_up_orphans(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, claims: Claims<'_>) -> Step {
         let mut suspects = std::mem::take(&mut self.orphans.suspects);
         (claims.take_used)(&mut suspects);
         suspects.retain(|key| {
-            naming(shared, key, READS).0 == Naming::Nowhere && Self::has_settled(shared, peers, claims, key.space)
+            naming(log, key, READS).0 == Naming::Nowhere && Self::has_settled(ledger, replication, claims, key.space)
         });
         if !suspects.is_empty() {
             tracing::info!(count = suspects.len(), "uploads whose batch never came will give way to others");

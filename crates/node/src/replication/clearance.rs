@@ -7,12 +7,12 @@
 use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_store::{Result, Store};
-use instep_wire::{BatchName, ConnId, PayloadKey, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
+use instep_wire::{BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
 
 use super::Replication;
 use crate::{
+    ledger::Ledger,
     log::{Log, Membership},
-    shared::Shared,
 };
 
 /// Shows that the node owns a space, has all that it has ever vouched for there, and has indexed only what is saved.
@@ -20,18 +20,19 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) struct Clearance<'a> {
     space: SpaceId,
-    peers: &'a Replication,
+    replication: &'a Replication,
 }
 
 impl<'a> Clearance<'a> {
-    pub fn of(peers: &'a Replication, shared: &Shared, space: SpaceId) -> Option<Self> {
-        let (me, place) = (shared.ledger.me(), shared.ledger.place(space));
+    pub fn of(replication: &'a Replication, ledger: &Ledger, space: SpaceId) -> Option<Self> {
+        let (me, place) = (ledger.me(), ledger.place(space));
         // Around a seal, a start can end on acknowledgements under a map that is not yet safe to save under.
-        let may_answer = match place.is_gained_by(me) || place.has_moved() && !peers.groups().has_entered_whole() {
-            true => peers.groups().is_clear(shared, &place),
-            false => shared.ledger.confirmed && place.is_owner(me) && peers.groups().is_whole(me, &place),
+        let may_answer = match place.is_gained_by(me) || place.has_moved() && !replication.groups().has_entered_whole()
+        {
+            true => replication.groups().is_clear(ledger, &place),
+            false => ledger.confirmed && place.is_owner(me) && replication.groups().is_whole(me, &place),
         };
-        may_answer.then_some(Self { space, peers })
+        may_answer.then_some(Self { space, replication })
     }
 
     pub fn space(self) -> SpaceId {
@@ -39,8 +40,8 @@ impl<'a> Clearance<'a> {
     }
 
     /// [`Replication::is_crowded`].
-    pub fn is_crowded(self, shared: &Shared) -> bool {
-        self.peers.is_crowded(shared, self.space)
+    pub fn is_crowded(self, log: &Log, ledger: &Ledger, now: Now) -> bool {
+        self.replication.is_crowded(log, ledger, self.space, now)
     }
 
     pub fn store(self, log: &Log) -> &Store {
@@ -119,6 +120,10 @@ impl Replies {
     /// Answers an operator, who is told of each space whether the node serves it.
     pub fn admin(&mut self, conn: ConnId, reply: Bytes) {
         self.0.push((conn, ToDevice::Admin(reply)));
+    }
+
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
     }
 
     pub fn take(&mut self) -> Vec<(ConnId, ToDevice)> {

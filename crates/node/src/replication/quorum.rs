@@ -2,13 +2,15 @@
 
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
+use instep_wire::Now;
 
 use super::Replication;
 use crate::{
+    ledger::Ledger,
     links::{Follower, Shipper},
+    log::Log,
     map::Placement,
     protocol::Round,
-    shared::Shared,
 };
 
 impl Replication {
@@ -26,40 +28,37 @@ impl Replication {
     }
 
     /// The last round in which the own log has been brought to hold all that two clear owners had logged.
-    pub fn passed_round(&self, shared: &Shared, place: &Placement) -> Round {
+    pub fn passed_round(&self, ledger: &Ledger, place: &Placement) -> Round {
         let answer = |follower: &Follower| {
             let pong = follower.pong.as_ref()?;
             pong.counts(follower.peer, place).then_some(pong.number)
         };
-        let best = self.voters(shared.ledger.me(), place).filter_map(answer).max();
-        best.filter(|_| self.groups.is_clear(shared, place)).unwrap_or(0)
+        let best = self.voters(ledger.me(), place).filter_map(answer).max();
+        best.filter(|_| self.groups.is_clear(ledger, place)).unwrap_or(0)
     }
 
     /// Whether a round begun now can be expected to pass.
-    pub fn has_quorum(&self, shared: &Shared, place: &Placement) -> bool {
-        self.groups.is_clear(shared, place)
-            && self.voters(shared.ledger.me(), place).any(|it| it.can_answer(shared.now, place))
+    pub fn has_quorum(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        self.groups.is_clear(ledger, place) && self.voters(ledger.me(), place).any(|it| it.can_answer(now, place))
     }
 
     /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
-    pub fn awaits_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
-        !self.groups.is_whole(shared.ledger.me(), place)
-            || self.links.sources(shared.ledger.me(), place).any(Follower::is_catching_up)
-                && !self.has_quorum(shared, place)
+    pub fn awaits_co_owner(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        !self.groups.is_whole(ledger.me(), place)
+            || self.links.sources(ledger.me(), place).any(Follower::is_catching_up)
+                && !self.has_quorum(ledger, place, now)
     }
 
     /// Whether a co-owner is there to acknowledge changes of the space.
-    pub fn has_sink(&self, shared: &Shared, place: &Placement) -> bool {
-        self.sinks(shared.ledger.me(), place).any(|shipper| shared.now < shipper.heard + self.links.rhythm.lull())
+    pub fn has_sink(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        self.sinks(ledger.me(), place).any(|shipper| now < shipper.heard + self.links.rhythm.lull())
     }
 
     /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget
     /// for good, so those that can have half as much again to themselves.
-    pub fn is_crowded(&self, shared: &Shared, space: SpaceId) -> bool {
-        let can_save =
-            || self.sinks(shared.ledger.me(), &shared.ledger.place(space)).any(|it| it.is_acknowledging(shared.now));
-        shared.log.has_too_much_unsaved()
-            && (shared.log.unsaved_bytes() > shared.log.most_unsaved_bytes / 2 * 3 || !can_save())
+    pub fn is_crowded(&self, log: &Log, ledger: &Ledger, space: SpaceId, now: Now) -> bool {
+        let can_save = || self.sinks(ledger.me(), &ledger.place(space)).any(|it| it.is_acknowledging(now));
+        log.has_too_much_unsaved() && (log.unsaved_bytes() > log.most_unsaved_bytes / 2 * 3 || !can_save())
     }
 
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.

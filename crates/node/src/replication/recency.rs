@@ -10,9 +10,10 @@ use instep_wire::Now;
 
 use super::Replication;
 use crate::{
+    ledger::Ledger,
+    log::Log,
     map::Placement,
     protocol::{Pong, Round},
-    shared::Shared,
 };
 
 /// A current copy has all that was saved this long ago.
@@ -29,9 +30,9 @@ pub(super) struct Recency {
 }
 
 impl Recency {
-    pub fn note_beat(&mut self, shared: &Shared, round: Round) {
-        self.beats.retain(|(at, ..)| shared.now < *at + CURRENT_WITHIN);
-        self.beats.push_back((shared.now, round, shared.log.end()));
+    pub fn note_beat(&mut self, log: &Log, round: Round, now: Now) {
+        self.beats.retain(|(at, ..)| now < *at + CURRENT_WITHIN);
+        self.beats.push_back((now, round, log.end()));
     }
 
     pub fn note_caught_up(&mut self, log_end: Offset) {
@@ -62,31 +63,28 @@ impl Replication {
     }
 
     /// Whether the node passes rounds in the space, and saves what it logs, in good time. A co-owner with a full disk does only the first.
-    pub fn keeps_up(&self, shared: &Shared, place: &Placement) -> bool {
-        self.passed_round(shared, place) >= self.first_recent_round(shared.now)
-            && self.rounds.recency.oldest(shared.now).is_some_and(|(_, end)| shared.log.visible_to(place.space) >= end)
+    pub fn keeps_up(&self, log: &Log, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        self.passed_round(ledger, place) >= self.first_recent_round(now)
+            && self.rounds.recency.oldest(now).is_some_and(|(_, end)| log.visible_to(place.space) >= end)
     }
 
     /// Whether a co-owner that the node may save with has lately said that its disk takes writes.
-    pub fn has_writing_co_owner(&self, shared: &Shared, place: &Placement) -> bool {
-        let recent = self.first_recent_round(shared.now);
+    pub fn has_writing_co_owner(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        let recent = self.first_recent_round(now);
         let can_write = |pong: &Pong| pong.number >= recent && !pong.cannot_write;
-        self.voters(shared.ledger.me(), place).filter_map(|voter| voter.pong.as_ref()).any(can_write)
+        self.voters(ledger.me(), place).filter_map(|voter| voter.pong.as_ref()).any(can_write)
     }
 
     /// Whether it would also keep up with only its slower co-owner left, and shows what it has taken in.
-    pub fn is_current(&self, shared: &Shared, place: &Placement) -> bool {
-        let mut heard = self.links.sources(shared.ledger.me(), place).filter(|it| it.is_lively(shared.now));
-        self.keeps_up(shared, place)
-            && shared.log.visible_to(place.space) >= self.recent_from(shared)
-            && heard.all(|it| it.has_answered(self.first_recent_round(shared.now)))
+    pub fn is_current(&self, log: &Log, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        let mut heard = self.links.sources(ledger.me(), place).filter(|it| it.is_lively(now));
+        self.keeps_up(log, ledger, place, now)
+            && log.visible_to(place.space) >= self.recent_from(log, now)
+            && heard.all(|it| it.has_answered(self.first_recent_round(now)))
     }
 
     /// A current copy has the payloads of all records before this.
-    pub fn recent_from(&self, shared: &Shared) -> Offset {
-        self.rounds
-            .recency
-            .oldest(shared.now)
-            .map_or(shared.log.end(), |(_, end)| end.max(self.rounds.recency.caught_up_at))
+    pub fn recent_from(&self, log: &Log, now: Now) -> Offset {
+        self.rounds.recency.oldest(now).map_or(log.end(), |(_, end)| end.max(self.rounds.recency.caught_up_at))
     }
 }

@@ -8,10 +8,12 @@ use instep_wire::{Now, Position};
 use super::{Replication, pace::Pace, recency::Recency, round_starts::RoundStarts, standby::Standby};
 use crate::{
     groups::Salvaged,
+    ledger::Ledger,
     links::{Follower, TICK, floor},
+    log::Log,
     map::{Lane, LaneOf, Placement},
     protocol::{Pong, Round},
-    shared::Shared,
+    ready::Ready,
 };
 
 pub(super) struct Rounds {
@@ -39,18 +41,18 @@ impl Rounds {
 
 impl Replication {
     /// Sends the turn's `Ping`, if one is due.
-    pub(super) fn ping(&mut self, shared: &mut Shared) {
-        let heartbeat = shared.now >= self.rounds.heartbeat_at;
-        if heartbeat || self.ping_at().is_some_and(|at| at <= shared.now) {
+    pub(super) fn ping(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
+        let heartbeat = now >= self.rounds.heartbeat_at;
+        if heartbeat || self.ping_at().is_some_and(|at| at <= now) {
             self.rounds.pinged += 1;
-            self.rounds.round_starts.note(self.rounds.pinged, shared.now);
-            self.rounds.pace.round_began(shared.now);
-            self.choose_co_owners(shared);
-            self.links.ping(shared, self.rounds.pinged, heartbeat);
+            self.rounds.round_starts.note(self.rounds.pinged, now);
+            self.rounds.pace.round_began(now);
+            self.choose_co_owners(ledger, now);
+            self.links.ping(log, ready, self.rounds.pinged, heartbeat, now);
         }
         if heartbeat {
-            self.rounds.recency.note_beat(shared, self.rounds.pinged);
-            self.rounds.heartbeat_at = floor(shared.now + self.links.rhythm.heartbeat(), TICK);
+            self.rounds.recency.note_beat(log, self.rounds.pinged, now);
+            self.rounds.heartbeat_at = floor(now + self.links.rhythm.heartbeat(), TICK);
         }
     }
 
@@ -88,7 +90,8 @@ impl Replication {
     /// Takes a `Ping` from the follower on `lane`.
     pub fn pinged(
         &mut self,
-        shared: &mut Shared,
+        log: &Log,
+        ledger: &Ledger,
         lane: LaneOf,
         number: Round,
         absorbed: Vec<Position>,
@@ -98,11 +101,11 @@ impl Replication {
         if salvaged == Salvaged::NotYet && !self.links.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
             return;
         }
-        self.hold_back_copies(shared);
+        self.hold_back_copies(log, ledger);
         let shipper = self.links.shippers.get(&lane).filter(|shipper| lane.1 != Lane::Copy || !shipper.is_held_back);
-        let Some(after) = shipper.map(|shipper| shipper.limit(shared)) else { return };
+        let Some(after) = shipper.map(|shipper| shipper.limit(log)) else { return };
         let covers = match lane.1 {
-            Lane::Copy => self.links.covers(after).chain([shared.ledger.position(after)]).collect(),
+            Lane::Copy => self.links.covers(after).chain([ledger.position(after)]).collect(),
 
             Lane::Kept | Lane::Moving => Box::default(),
         };
@@ -113,16 +116,15 @@ impl Replication {
     }
 
     /// A new owner takes all that it is sent as saved, so it gets nothing while some space of its lane is not whole here.
-    pub(super) fn hold_back_copies(&mut self, shared: &Shared) {
-        if shared.ledger.layout.extra_lane() != Some(Lane::Copy) {
+    pub(super) fn hold_back_copies(&mut self, log: &Log, ledger: &Ledger) {
+        if ledger.layout.extra_lane() != Some(Lane::Copy) {
             return;
         }
-        let spaces = if self.groups.is_all_whole() { BTreeSet::new() } else { shared.log.spaces() };
-        let places = spaces.into_iter().map(|space| shared.ledger.place(space));
-        let doubted: Vec<_> = places.filter(|place| !self.groups.is_whole(shared.ledger.me(), place)).collect();
+        let spaces = if self.groups.is_all_whole() { BTreeSet::new() } else { log.spaces() };
+        let places = spaces.into_iter().map(|space| ledger.place(space));
+        let doubted: Vec<_> = places.filter(|place| !self.groups.is_whole(ledger.me(), place)).collect();
         for ((peer, _), shipper) in &mut self.links.shippers {
-            shipper.is_held_back =
-                doubted.iter().any(|place| place.lane(*peer, shared.ledger.me()) == Some(Lane::Copy));
+            shipper.is_held_back = doubted.iter().any(|place| place.lane(*peer, ledger.me()) == Some(Lane::Copy));
         }
     }
 }

@@ -11,7 +11,7 @@ use instep_store::Offset;
 use instep_wire::Now;
 
 use super::Replication;
-use crate::{links::Spared, map::Lane, protocol::Round, shared::Shared};
+use crate::{ledger::Ledger, links::Spared, log::Log, map::Lane, protocol::Round, ready::Ready};
 
 /// For how long one co-owner is preferred, before it is the other's turn.
 const SHIFT: Duration = Duration::from_secs(1);
@@ -56,26 +56,25 @@ struct Candidate {
 
 impl Replication {
     /// Decides whom to ping for the offers that wait for the round that is beginning.
-    pub(super) fn choose_co_owners(&mut self, shared: &mut Shared) {
+    pub(super) fn choose_co_owners(&mut self, ledger: &Ledger, now: Now) {
         for space in std::mem::take(&mut self.rounds.standby.wanted) {
-            let Some([first, spare]) = self.rank_co_owners(shared, space) else {
-                self.begin_round(shared.ledger.me(), &shared.ledger.place(space));
+            let Some([first, spare]) = self.rank_co_owners(ledger, space, now) else {
+                self.begin_round(ledger.me(), &ledger.place(space));
                 continue;
             };
             self.links.followers.entry((first.peer, Lane::Kept)).and_modify(|follower| follower.wants_ping = true);
-            let (awaited, until) =
-                (Awaited::Pong(self.rounds.pinged, first.ack_patience), shared.now + first.pong_patience);
+            let (awaited, until) = (Awaited::Pong(self.rounds.pinged, first.ack_patience), now + first.pong_patience);
             self.rounds.standby.watches.push(Watch { space, spare: spare.peer, awaited, until });
         }
     }
 
     /// The co-owner to ask and the one to stand by, or `None` to ask both.
-    fn rank_co_owners(&self, shared: &mut Shared, space: SpaceId) -> Option<[Candidate; 2]> {
-        let (place, now) = (shared.ledger.place(space), shared.now);
-        if !self.rounds.pace.is_streaming(now) || shared.ledger.layout.extra_lane().is_some() {
+    fn rank_co_owners(&self, ledger: &Ledger, space: SpaceId, now: Now) -> Option<[Candidate; 2]> {
+        let place = ledger.place(space);
+        if !self.rounds.pace.is_streaming(now) || ledger.layout.extra_lane().is_some() {
             return None;
         }
-        let mut candidates = place.co_owners(shared.ledger.me()).filter_map(|peer| {
+        let mut candidates = place.co_owners(ledger.me()).filter_map(|peer| {
             let follower = self.links.followers.get(&(peer, Lane::Kept)).filter(|it| it.can_answer(now, &place))?;
             let (pongs, acks) = (&follower.pongs, &self.links.shippers.get(&(peer, Lane::Kept))?.acks);
             Some(Candidate {
@@ -94,19 +93,18 @@ impl Replication {
     }
 
     /// Turns to the spare co-owners where an answer is overdue. Call it after the turn's offers are logged.
-    pub(super) fn watch_rounds(&mut self, shared: &mut Shared) -> Spared {
-        let (mut watches, mut spared, now) =
-            (std::mem::take(&mut self.rounds.standby.watches), Spared::new(), shared.now);
+    pub(super) fn watch_rounds(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) -> Spared {
+        let (mut watches, mut spared) = (std::mem::take(&mut self.rounds.standby.watches), Spared::new());
         let mut unanswered = BTreeSet::new();
         watches.retain_mut(|watch| {
-            let place = shared.ledger.place(watch.space);
+            let place = ledger.place(watch.space);
             match watch.awaited {
-                Awaited::Pong(round, patience) if self.passed_round(shared, &place) >= round => {
+                Awaited::Pong(round, patience) if self.passed_round(ledger, &place) >= round => {
                     spared.insert(watch.space, watch.spare);
-                    (watch.awaited, watch.until) = (Awaited::Ack(shared.log.end()), now + patience);
+                    (watch.awaited, watch.until) = (Awaited::Ack(log.end()), now + patience);
                     return true;
                 }
-                Awaited::Ack(end) if self.frontier(shared.ledger.me(), end, &place) >= end => {}
+                Awaited::Ack(end) if self.frontier(ledger.me(), end, &place) >= end => {}
                 _ if now < watch.until => return true,
                 Awaited::Pong(..) => _ = unanswered.insert(watch.spare),
                 Awaited::Ack(_) => {
@@ -118,7 +116,7 @@ impl Replication {
         self.rounds.standby.watches = watches;
         // A `Ping` that goes later than its number says only proves more.
         for peer in unanswered {
-            self.links.ping_one(shared, (peer, Lane::Kept), self.rounds.pinged, None);
+            self.links.ping_one(log, ready, (peer, Lane::Kept), self.rounds.pinged, None, now);
         }
         spared
     }

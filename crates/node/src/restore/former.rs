@@ -17,9 +17,10 @@ use crate::{
         losses::{LossId, Offer},
     },
     links::Parts,
+    log::Log,
     protocol::{Message, handover::Note},
+    ready::Ready,
     replication::Replication,
-    shared::Shared,
     status::FormerNode,
 };
 
@@ -80,8 +81,8 @@ impl Former {
     }
 
     /// Those whose backups may have what this node's cluster lacks.
-    pub fn waiting(&self, shared: &Shared) -> Vec<FormerNode> {
-        let losses = &shared.ledger.losses;
+    pub fn waiting(&self, ledger: &Ledger) -> Vec<FormerNode> {
+        let losses = &ledger.losses;
         let calling =
             self.callers.iter().filter(|(_, it)| losses.wants_backup(it.offer)).map(|(id, it)| (*id, it.index));
         let describe = |(id, index)| FormerNode {
@@ -94,17 +95,25 @@ impl Former {
         all.into_iter().filter(|(id, _)| !losses.has_taken_in(id)).map(describe).collect()
     }
 
-    pub fn trust(&self, shared: &mut Shared, peers: &mut Replication, id: DeviceId) {
+    pub fn trust(
+        &self,
+        log: &Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        id: DeviceId,
+        now: Now,
+    ) {
         if let Some(&Caller { index, offer, .. }) = self.callers.get(&id) {
-            peers.change_losses(shared, |losses| losses.trust((id, index), offer));
+            replication.change_losses(log, ledger, ready, |losses| losses.trust((id, index), offer), now);
         }
     }
 
-    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, node: (NodeIndex, DeviceId)) {
+    pub fn dialled(&mut self, ready: &mut Ready, conn: ConnId, node: (NodeIndex, DeviceId), now: Now) {
         if self.calls.values().any(|call| call.node == node) {
-            return shared.ready.close(conn);
+            return ready.close(conn);
         }
-        self.calls.insert(conn, Call { node, heard: shared.now, is_trusted: false, parts: Parts::default() });
+        self.calls.insert(conn, Call { node, heard: now, is_trusted: false, parts: Parts::default() });
     }
 
     /// Returns whether it was one of these links.
@@ -116,36 +125,37 @@ impl Former {
     /// Asks and dials. Returns the links that are to be closed.
     pub fn advance(
         &mut self,
-        shared: &mut Shared,
-        peers: &mut Replication,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
         files: &Files,
         has_any_log: bool,
+        now: Now,
     ) -> Vec<ConnId> {
-        self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(shared, *conn, files));
-        let (now, losses) = (shared.now, &shared.ledger.losses);
+        self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(ready, *conn, files));
+        let losses = &ledger.losses;
         if now < self.ask_at {
             return Vec::new();
         }
         self.ask_at = now + ASK_EVERY;
-        let nodes = map_to_call(&shared.ledger, &peers.links().cluster_file, has_any_log)
+        let nodes = map_to_call(ledger, &replication.links().cluster_file, has_any_log)
             .map(|map| map.nodes.clone())
             .unwrap_or_default();
-        if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
-            let offer = Offer { loss: offered_loss(&shared.ledger, has_any_log), is_late: losses.missed.is_some() };
+        if let Some(map) = ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
+            let offer = Offer { loss: offered_loss(ledger, has_any_log), is_late: losses.missed.is_some() };
             let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
             let frame = Message::Former(Box::new(Note::Ask { map, offer, closure, is_done })).frame();
-            self.calls.keys().for_each(|conn| shared.ready.send_frame(*conn, frame.clone()));
+            self.calls.keys().for_each(|conn| ready.send_frame(*conn, frame.clone()));
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
-        let is_wanted =
-            |node: &NodeInfo| shared.ledger.is_removed() || shared.ledger.layout.index_of(&node.id).is_none();
+        let is_wanted = |node: &NodeInfo| ledger.is_removed() || ledger.layout.index_of(&node.id).is_none();
         let nodes = Vec::from_iter(nodes.into_iter().filter(is_wanted));
         let is_over = |call: &Call| now >= call.heard + SILENCE || nodes.iter().all(|node| node.id != call.node.1);
         let over = self.calls.iter().filter(|(_, call)| is_over(call)).map(|(conn, _)| *conn);
         let silent = self.callers.values().filter(|caller| now >= caller.heard + SILENCE);
         let ended = over.chain(silent.map(|caller| caller.conn)).collect();
         for node in nodes.into_iter().filter(|node| self.calls.values().all(|call| call.node.1 != node.id)) {
-            peers.dial_node(shared, Dial::Former(node.index), node);
+            replication.dial_node(ready, Dial::Former(node.index), node);
         }
         ended
     }

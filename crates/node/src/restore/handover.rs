@@ -30,14 +30,14 @@ use crate::{
         Ledger,
         losses::{Closure, LossId},
     },
-    log::{BATCH_BYTES, damage::is_damage, record_of, second_look::Urgency},
+    log::{BATCH_BYTES, Log, damage::is_damage, record_of, second_look::Urgency},
     protocol::{
         Batch, Message,
         handover::{Answer, Parcel},
     },
+    ready::Ready,
     salvage::{Salvage, Stranded, note_stranded, salvages},
     share::TURN_CHANGES,
-    shared::Shared,
 };
 
 /// How much of the log one job reads. The next is not read until all of it is saved, so parents go first.
@@ -85,11 +85,11 @@ pub(crate) struct Handover {
 
 impl Handover {
     /// How many spaces have yet to be handed over. A log that was set apart counts as one.
-    pub fn spaces_left(&self, shared: &Shared, salvaged: Salvaged) -> usize {
-        let has_old_logs = salvaged != Salvaged::All && shared.ledger.losses.asks_for_handover();
-        match self.is_current(&shared.ledger) {
+    pub fn spaces_left(&self, log: &Log, ledger: &Ledger, salvaged: Salvaged) -> usize {
+        let has_old_logs = salvaged != Salvaged::All && ledger.losses.asks_for_handover();
+        match self.is_current(ledger) {
             true => self.spaces.len() + self.old_logs.len(),
-            false => due_leftovers(shared).len() + usize::from(has_old_logs),
+            false => due_leftovers(log, ledger).len() + usize::from(has_old_logs),
         }
     }
 
@@ -108,60 +108,53 @@ impl Handover {
         self.spaces.is_empty() && self.old_logs.is_empty()
     }
 
-    /// Takes a turn's steps, on the `link` that there is to each owner.
-    pub fn advance(
-        &mut self,
-        shared: &mut Shared,
-        link: impl Fn(NodeIndex) -> Option<ConnId>,
-        files: &Files,
-        salvage: &Salvage,
-    ) {
-        shared.ledger.forget_dropped_leftovers();
-        if !self.is_current(&shared.ledger) {
-            let spaces = due_leftovers(shared);
+    /// Takes a turn's steps, short of the offers.
+    pub fn advance(&mut self, log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, salvage: &Salvage, now: Now) {
+        ledger.forget_dropped_leftovers();
+        if !self.is_current(ledger) {
+            let spaces = due_leftovers(log, ledger);
             if !spaces.is_empty() {
                 tracing::info!(spaces = spaces.len(), "handing spaces over to their present owners");
             }
             let next = spaces.values().map(|records| records.start).min().unwrap_or(0);
-            let (losses, stage) = (&shared.ledger.losses, shared.ledger.layout.stage());
+            let (losses, stage) = (&ledger.losses, ledger.layout.stage());
             let old_logs = if losses.asks_for_handover() { salvage.logs().to_vec() } else { Vec::new() };
             let has_old_logs = !old_logs.is_empty();
             let begun_for =
                 Some(Purpose { closure: losses.closure().clone(), missed: losses.missed, stage, has_old_logs });
             // The last process may have stopped before it could tell.
-            let is_resumed =
-                self.begun_for.is_none() && losses.is_handing_over && !losses.has_taken_in(&shared.ledger.id);
+            let is_resumed = self.begun_for.is_none() && losses.is_handing_over && !losses.has_taken_in(&ledger.id);
             *self =
                 Self { begun_for, has_added: self.has_added || is_resumed, spaces, old_logs, next, ..Self::default() };
         }
         if self.unsaved.is_empty() && !self.spaces.is_empty() {
-            self.read_on(shared);
+            self.read_on(log, ready, now);
         } else if self.unsaved.is_empty() {
-            self.read_old_log(shared);
+            self.read_old_log(ledger, ready, now);
         }
-        self.offer(shared, &link, files);
+
         if self.is_through() && std::mem::take(&mut self.has_added) {
-            shared.ledger.note_addition(shared.now);
+            ledger.note_addition(now);
         }
         if self.is_through() && !self.stranded.is_empty() {
-            note_stranded(shared, &std::mem::take(&mut self.stranded));
+            note_stranded(ledger, ready, &std::mem::take(&mut self.stranded));
         }
         // Until the node has passed on the spaces that it owns, a change of map may make those due too.
-        let has_passed_on = shared.ledger.losses.own.is_none()
+        let has_passed_on = ledger.losses.own.is_none()
             && salvage.salvaged() != Salvaged::NotYet
-            && shared.ledger.layout.extra_lane().is_none();
-        if has_passed_on && self.spaces_left(shared, salvage.salvaged()) == 0 {
-            shared.ledger.losses.missed = None;
+            && ledger.layout.extra_lane().is_none();
+        if has_passed_on && self.spaces_left(log, ledger, salvage.salvaged()) == 0 {
+            ledger.losses.missed = None;
         }
     }
 
-    fn read_on(&mut self, shared: &mut Shared) {
+    fn read_on(&mut self, log: &mut Log, ready: &mut Ready, now: Now) {
         let end = self.spaces.values().map(|records| records.end).max().unwrap_or(0);
         let part = self.next..end.min(self.next + JOB_BYTES);
         match self.reading.as_ref().map(Ticket::take) {
             None if part.is_empty() => (self.spaces, self.next) = Default::default(),
-            None if shared.now >= self.read_at && shared.log.synced() >= end => {
-                let (log, spaces) = (shared.log.store.durable_log(), self.spaces.clone());
+            None if now >= self.read_at && log.synced() >= end => {
+                let (log, spaces) = (log.store.durable_log(), self.spaces.clone());
                 let (job, ticket) = Job::new("read to hand over", move || {
                     pack(
                         log.read(part.start),
@@ -171,45 +164,47 @@ impl Handover {
                     )
                 });
                 self.reading = Some(ticket);
-                shared.ready.start(job);
+                ready.start(job);
             }
             None | Some(None) => {}
             Some(Some(outcome)) => {
-                (self.reading, shared.ready.busy) = (None, true);
+                (self.reading, ready.busy) = (None, true);
                 if is_damage(&outcome) {
-                    shared.log.suspect(part, Urgency::AtOnce);
+                    log.suspect(part, Urgency::AtOnce);
                 }
                 match outcome {
-                    Ok(read) => self.take_read(read, shared.now),
+                    Ok(read) => self.take_read(read, now),
                     Err(error) => {
                         tracing::error!(%error, "cannot read the log to hand spaces over");
-                        self.read_at = shared.now + PAUSES.end;
+                        self.read_at = now + PAUSES.end;
                     }
                 }
             }
         }
     }
 
-    fn read_old_log(&mut self, shared: &mut Shared) {
-        let Some(log) = self.old_logs.last().cloned() else { return };
-        let part = self.next..log.end.min(self.next + JOB_BYTES);
+    fn read_old_log(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {
+        let Some(old) = self.old_logs.last().cloned() else { return };
+        let part = self.next..old.end.min(self.next + JOB_BYTES);
         match self.reading.as_ref().map(Ticket::take) {
-            None if part.is_empty() => (_, self.next, shared.ready.busy) = (self.old_logs.pop(), 0, true),
+            None if part.is_empty() => {
+                self.old_logs.pop();
+                self.next = 0;
+                ready.busy = true;
+            }
             None => {
                 let (job, ticket) =
-                    Job::new("read to hand over", move || pack(log.read(part.start), part, |_, _| true, true));
+                    Job::new("read to hand over", move || pack(old.read(part.start), part, |_, _| true, true));
                 self.reading = Some(ticket);
-                shared.ready.start(job);
+                ready.start(job);
             }
             Some(None) => {}
             Some(Some(outcome)) => {
-                (self.reading, shared.ready.busy) = (None, true);
+                (self.reading, ready.busy) = (None, true);
                 // Damage is no error there. As for the salvage, nothing is to be had after one.
-                let (mut parcels, next) = outcome.unwrap_or((Vec::new(), log.end));
-                parcels.retain(|Parcel { batch, .. }| {
-                    is_due(shared, batch.space) && !salvages(&shared.ledger, batch.space)
-                });
-                self.take_read((parcels, next), shared.now);
+                let (mut parcels, next) = outcome.unwrap_or((Vec::new(), old.end));
+                parcels.retain(|Parcel { batch, .. }| is_due(ledger, batch.space) && !salvages(ledger, batch.space));
+                self.take_read((parcels, next), now);
             }
         }
     }
@@ -219,29 +214,36 @@ impl Handover {
         (self.unsaved, self.next) = (parcels.into_iter().map(unsaved).collect(), next);
     }
 
-    fn offer(&mut self, shared: &mut Shared, link: &impl Fn(NodeIndex) -> Option<ConnId>, files: &Files) {
+    /// Offers the parcels that are due, on the `link` that there is to each owner.
+    pub fn offer(
+        &mut self,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        link: &impl Fn(NodeIndex) -> Option<ConnId>,
+        files: &Files,
+        now: Now,
+    ) {
         let mut spaces = BTreeSet::new();
         // Ahead of its turn, all of a salvaged parcel would pass for changes that have lost their parents.
         let is_next = |it: &&mut Unsaved| spaces.insert(it.parcel.batch.space) || !it.parcel.is_salvaged;
         for unsaved in self.unsaved.iter_mut().filter(is_next) {
-            let links = || shared.ledger.place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
+            let links = || ledger.place(unsaved.parcel.batch.space).owners().into_iter().filter_map(link);
             unsaved.asked.take_if(|asked| links().all(|conn| conn != *asked));
-            if unsaved.asked.is_some() || shared.now < unsaved.due {
+            if unsaved.asked.is_some() || now < unsaved.due {
                 continue;
             }
             // One owner may be unable to save. So once the pauses are at their longest, they take turns.
-            let turn =
-                if unsaved.pause < PAUSES.end { 0 } else { shared.now.as_secs() as usize % links().count().max(1) };
+            let turn = if unsaved.pause < PAUSES.end { 0 } else { now.as_secs() as usize % links().count().max(1) };
             unsaved.asked = links().nth(turn);
             if let Some(conn) = unsaved.asked {
                 unsaved.parcel.payloads.retain(|key| files.has(key));
-                shared.ready.send(conn, &Message::HandOver(Box::new(unsaved.parcel.clone())));
+                ready.send(conn, &Message::HandOver(Box::new(unsaved.parcel.clone())));
             }
         }
     }
 
     /// Takes an owner's answer.
-    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, Answer { name, is_saved, has_added, stranded }: Answer) {
+    pub fn hear(&mut self, conn: ConnId, Answer { name, is_saved, has_added, stranded }: Answer, now: Now) {
         self.has_added |= has_added;
         let Some(at) = self.unsaved.iter().position(|it| it.parcel.name == name && it.asked == Some(conn)) else {
             return;
@@ -253,7 +255,7 @@ impl Handover {
             }
         } else {
             let unsaved = &mut self.unsaved[at];
-            (unsaved.asked, unsaved.due) = (None, shared.now + unsaved.pause);
+            (unsaved.asked, unsaved.due) = (None, now + unsaved.pause);
             unsaved.pause = PAUSES.end.min(2 * unsaved.pause);
         }
     }
@@ -265,19 +267,19 @@ impl Handover {
 }
 
 /// Whether the node has to hand over what it has left of a space.
-fn is_due(shared: &Shared, space: SpaceId) -> bool {
-    shared.ledger.is_closed(space) || shared.ledger.losses.missed.is_some()
+fn is_due(ledger: &Ledger, space: SpaceId) -> bool {
+    ledger.is_closed(space) || ledger.losses.missed.is_some()
 }
 
 /// Those spaces, if the log has records of them that no stream ships.
-fn due_leftovers(shared: &Shared) -> BTreeMap<SpaceId, Range<Offset>> {
-    let ledger = &shared.ledger;
+fn due_leftovers(log: &Log, ledger: &Ledger) -> BTreeMap<SpaceId, Range<Offset>> {
     if !ledger.losses.asks_for_handover() {
         return BTreeMap::new();
     }
-    let unowned = shared.log.spaces().into_iter().filter(|space| !shared.ledger.place(*space).is_holder(ledger.index));
-    let unowned = unowned.map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0)..shared.log.end()));
-    unowned.chain(ledger.leftovers.clone()).filter(|(space, _)| is_due(shared, *space)).collect()
+    let unowned = log.spaces().into_iter().filter(|space| !ledger.place(*space).is_holder(ledger.index));
+    let end = log.end();
+    let unowned = unowned.map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0)..end));
+    unowned.chain(ledger.leftovers.clone()).filter(|(space, _)| is_due(ledger, *space)).collect()
 }
 
 /// Packs the wanted records that start in `part`. If the log `is_salvaged`, it passes over damage.

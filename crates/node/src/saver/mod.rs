@@ -16,36 +16,37 @@ use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::{Feed, Notice};
 use instep_model::DeviceId;
 use instep_payload::Files;
+use instep_store::Store;
 use instep_wire::{Capabilities, ConnId, Now, PayloadMessage, Record, ToNode};
+pub use report::Report;
 use serving::Serving;
 use turn::Timers;
-
-pub use report::Report;
 
 use crate::{
     audit::{self, Audit},
     copying::{Giving, Taking},
-    driver::{Config, Dial, DialId, Error, Output},
+    driver::{Config, Dial, DialId, Error, Output, PeerConn, Remote},
     durability::{
         Birthmark, Persister,
         disk_watch::{DiskWatch, Health},
         opening::{self, Opened},
     },
-    intake::Intake,
-    ledger::Closure,
+    intake::{Intake, RoomAnswer},
+    ledger::{Closure, Ledger},
     links::STALL_REQUEST,
+    log::Log,
     map::{Lane, LaneOf},
-    payloads::Payloads,
+    payloads::{Found, Payloads, Testimony},
     protocol::{
         Follow, Inventory, Message, copy,
         incoming::{Frame, Incoming},
     },
-    replication::{Clearance, Rebuff, Replication, Replies},
+    ready::Ready,
+    replication::{Clearance, Rebuff, Replication, Replies, Welcome},
     restore::{Former, Handover},
     salvage::Salvage,
     scrub::Scrub,
     sessions::Barriers,
-    shared::Shared,
     transition::MapChange,
 };
 
@@ -54,39 +55,43 @@ const LONG_HOLD: Duration = Duration::from_millis(750);
 
 /// All of a node but its [`Feed`]: it saves changes, and keeps the store. It is `Send`.
 pub struct Saver {
-    pub(crate) shared: Shared,
-    pub(crate) config: Config,
-    pub(crate) birthmark: Birthmark,
+    log: Log,
+    ledger: Ledger,
+    ready: Ready,
+    /// The time of the last call.
+    now: Now,
+    config: Config,
+    birthmark: Birthmark,
     /// The size of the node's folder, as the driver has last measured it.
-    pub(crate) disk_bytes: u64,
+    disk_bytes: u64,
     /// Messages for devices, other than the answers to their offers.
-    pub(crate) replies: Replies,
-    pub(crate) persister: Persister,
-    pub(crate) peers: Replication,
-    pub(crate) intake: Intake,
-    pub(crate) barriers: Barriers,
-    pub(crate) serving: Serving,
-    pub(crate) payloads: Payloads,
-    pub(crate) salvage: Salvage,
-    pub(crate) handover: Handover,
-    pub(crate) former: Former,
+    replies: Replies,
+    persister: Persister,
+    replication: Replication,
+    intake: Intake,
+    barriers: Barriers,
+    serving: Serving,
+    payloads: Payloads,
+    salvage: Salvage,
+    handover: Handover,
+    former: Former,
     /// The closure for which sessions were last ended.
-    pub(crate) enforced: Closure,
-    pub(crate) giving: Giving,
-    pub(crate) taking: Taking,
-    pub(crate) scrub: Scrub,
-    pub(crate) audit: Audit,
-    pub(crate) map_change: MapChange,
-    pub(crate) timers: Timers,
-    pub(crate) disk_watch: DiskWatch,
+    enforced: Closure,
+    giving: Giving,
+    taking: Taking,
+    scrub: Scrub,
+    audit: Audit,
+    map_change: MapChange,
+    timers: Timers,
+    disk_watch: DiskWatch,
     /// The connections that others have opened, unless they have turned out to be followers'.
-    pub(crate) devices: BTreeMap<ConnId, DeviceId>,
+    devices: BTreeMap<ConnId, DeviceId>,
     /// Those of them whose devices have been refused as no members. They give way when the node is full.
-    pub(crate) strangers: BTreeSet<ConnId>,
+    strangers: BTreeSet<ConnId>,
     /// What the other end of each connection can do, unless that is nothing special.
     capabilities: BTreeMap<ConnId, Capabilities>,
     /// An input has come since the last turn.
-    pub(crate) stirred: bool,
+    stirred: bool,
     /// What was held is leaving. It goes before the next turn, which might hold it again.
     is_draining: bool,
     stopped: bool,
@@ -96,27 +101,29 @@ impl Saver {
     /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
-        let Opened { mut shared, persister, birthmark } = opening::open(&disk, &config, seed, now)?;
+        let Opened { log, ledger, persister, birthmark } = opening::open(&disk, &config, seed)?;
+        let mut ready = Ready::default();
+        ready.busy = true;
         let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(config.reserve_bytes);
         // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
         files.sync_folders();
-        let feed = Feed::new(config.feed.clone(), shared.ledger.layout.map.clone());
+        let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone());
         let saver = Self {
-            peers: Replication::new(&config, &shared),
+            replication: Replication::new(&config, &log, &ledger, now),
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
-            payloads: Payloads::new(files.clone(), &config, &shared),
-            salvage: Salvage::new(&mut shared)?,
+            payloads: Payloads::new(files.clone(), &config, &log, &ledger, now),
+            salvage: Salvage::new(&log, &mut ready, now)?,
             handover: Handover::default(),
             former: Former::default(),
             enforced: Closure::default(),
             giving: Giving::new(files.clone(), config.copy_bytes_per_s),
             taking: Taking::new(disk.clone(), files),
-            scrub: Scrub::new(&config, &shared),
+            scrub: Scrub::new(&config, &log, now),
             audit: Audit::default(),
             map_change: MapChange::default(),
-            timers: Timers::new(&shared),
+            timers: Timers::new(now),
             disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),
             strangers: BTreeSet::new(),
@@ -126,7 +133,10 @@ impl Saver {
             stopped: false,
             disk_bytes: 0,
             replies: Replies::default(),
-            shared,
+            log,
+            ledger,
+            ready,
+            now,
             persister,
             birthmark,
             config,
@@ -137,8 +147,8 @@ impl Saver {
     /// A connection is up, and `peer` has proved its key. `dial` is `None` if the other end opened it, and the
     /// feed must then have been told first.
     pub fn connected(&mut self, conn: ConnId, peer: DeviceId, dial: Option<DialId>, now: Now) {
-        self.shared.now = now;
-        let layout = &self.shared.ledger.layout;
+        self.now = now;
+        let layout = &self.ledger.layout;
         let (is_admin, is_peer) = (peer == layout.map.admin, layout.index_of(&peer).is_some());
         let is_unfit = self.disk_watch.health() == Health::Hung || self.is_held_for_long() && !is_peer;
         if is_unfit && !is_admin {
@@ -148,20 +158,24 @@ impl Saver {
             }
             // A peer would dial again at once, so it is left to time out.
             if dial.is_some() || !is_peer {
-                self.shared.ready.close(conn);
+                self.ready.close(conn);
             }
         } else if let Some(dial) = dial {
             match Dial::of(dial) {
-                Some(Dial::Stream(lane)) => self.peers.dialled(&mut self.shared, conn, peer, lane),
-                Some(Dial::Copy(number)) => self.taking.dialled(&mut self.shared, number, conn, peer),
-                Some(Dial::Former(index)) => self.former.dialled(&mut self.shared, conn, (index, peer)),
-                None => self.shared.ready.close(conn),
+                Some(Dial::Stream(lane)) => {
+                    self.replication.dialled(&self.ledger, &mut self.ready, conn, peer, lane, self.now)
+                }
+                Some(Dial::Copy(number)) => {
+                    self.taking.dialled(&self.ledger, &mut self.ready, number, conn, peer, self.now)
+                }
+                Some(Dial::Former(index)) => self.former.dialled(&mut self.ready, conn, (index, peer), self.now),
+                None => self.ready.close(conn),
             }
         } else if is_admin || is_peer || self.make_room() {
             self.devices.insert(conn, peer);
         } else {
             self.tell(Notice::Closed(conn));
-            self.shared.ready.close(conn);
+            self.ready.close(conn);
         }
     }
 
@@ -181,7 +195,7 @@ impl Saver {
     fn make_room(&mut self) -> bool {
         while self.devices.len() >= self.config.max_devices {
             let Some(conn) = self.strangers.pop_first() else { return false };
-            self.shared.ready.close(conn);
+            self.ready.close(conn);
             self.forget_device(conn);
         }
         true
@@ -189,29 +203,31 @@ impl Saver {
 
     /// An attempt to connect has failed.
     pub fn dial_failed(&mut self, dial: DialId, now: Now) {
-        self.shared.now = now;
+        self.now = now;
         match Dial::of(dial) {
-            Some(Dial::Stream(lane)) => self.peers.dial_failed(&self.shared, lane),
-            Some(Dial::Copy(number)) => self.taking.lost(&mut self.shared, &mut self.peers, number),
+            Some(Dial::Stream(lane)) => self.replication.dial_failed(lane, self.now),
+            Some(Dial::Copy(number)) => {
+                self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
+            }
             Some(Dial::Former(_)) | None => {}
         }
     }
 
     /// A frame has arrived that is [not the feed's](Incoming::sides). Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
-        self.shared.now = now;
+        self.now = now;
         let understood = if let Some(&id) = self.devices.get(&conn) {
             if incoming.is_offer() {
                 self.tell(Notice::Offered(conn));
             }
             self.hear_device(conn, id, incoming.0)
-        } else if let Some((lane, following)) = self.peers.heard(conn, now) {
+        } else if let Some((lane, following)) = self.replication.heard(conn, now) {
             self.stirred = true;
             match incoming.0 {
                 Frame::Heartbeat => true,
                 Frame::Peer(Message::Twin { boot, is_at_address }, _) => {
-                    if boot == self.shared.ledger.boot() {
-                        self.shared.ready.fatal = Some(if is_at_address { Error::Superseded } else { Error::Twin });
+                    if boot == self.ledger.boot() {
+                        self.ready.fatal = Some(if is_at_address { Error::Superseded } else { Error::Twin });
                     }
                     true
                 }
@@ -230,29 +246,43 @@ impl Saver {
         };
         if !understood {
             tracing::debug!(?conn, "closing a connection that has broken the protocol");
-            self.shared.ready.close(conn);
+            self.ready.close(conn);
             self.closed(conn, now);
         }
     }
 
     fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
-        let now = self.shared.now;
+        let now = self.now;
         self.stirred |= !matches!(frame, Frame::Heartbeat);
         match frame {
             Frame::Heartbeat => {}
-            Frame::Offer(offer) if self.shared.ledger.is_closed_to(id, offer.space) => {
+            Frame::Offer(offer) if self.ledger.is_closed_to(id, offer.space) => {
                 self.intake.answers.rebuff_all(conn, offer.space, &offer.signed, Rebuff::Unavailable);
             }
-            Frame::Part(part) if self.shared.ledger.is_closed_to(id, part.space) => {
+            Frame::Part(part) if self.ledger.is_closed_to(id, part.space) => {
                 self.intake.answers.replies.rebuff(conn, part.space, [part.batch.last], Rebuff::Unavailable);
             }
-            Frame::Offer(offer) => self.intake.offer(&mut self.shared, &mut self.peers, conn, id, offer),
-            Frame::Part(part) => self.intake.offer_part(&mut self.shared, &mut self.peers, conn, id, part),
+            Frame::Offer(offer) => self.intake.offer(
+                &mut self.log,
+                &self.ledger,
+                &mut self.replication,
+                Remote { conn, id },
+                offer,
+                self.now,
+            ),
+            Frame::Part(part) => self.intake.offer_part(
+                &mut self.log,
+                &self.ledger,
+                &mut self.replication,
+                Remote { conn, id },
+                part,
+                self.now,
+            ),
             Frame::Device(ToNode::Recall { space, request, changes }) => {
-                if !self.shared.ledger.is_closed_to(id, space)
-                    && let Some(cleared) = Clearance::of(&self.peers, &self.shared, space)
+                if !self.ledger.is_closed_to(id, space)
+                    && let Some(cleared) = Clearance::of(&self.replication, &self.ledger, space)
                 {
-                    self.intake.recall(&self.shared.log, cleared, conn, &changes);
+                    self.intake.recall(&self.log, cleared, conn, &changes);
                 }
                 self.intake.answers.replies.recalled(conn, space, request);
             }
@@ -264,18 +294,31 @@ impl Saver {
                 self.payloads.fetcher.received_from(conn, |other| self.devices.get(&other) == Some(&id), answer, now);
             }
             Frame::Device(ToNode::Found { space, held }) => {
-                self.payloads.found(&mut self.shared, &self.peers, conn, space, &held);
+                self.payloads.found(
+                    &mut self.log,
+                    &self.ledger,
+                    &self.replication,
+                    Found { conn, space, held },
+                    self.now,
+                );
             }
             Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
             Frame::Peer(Message::Copy(copy::Note::Want(want)), _) => {
-                let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
+                let Some(peer) = self.ledger.layout.index_of(&id) else { return false };
                 self.forget_device(conn);
-                self.giving.begin(&mut self.shared, conn, peer, &want);
+                self.giving.begin(&self.log, &self.ledger, &mut self.ready, PeerConn { conn, peer }, &want, self.now);
             }
             Frame::Peer(Message::Copy(copy::Note::WantHeads(want)), _) => {
-                let Some(peer) = self.shared.ledger.layout.index_of(&id) else { return false };
+                let Some(peer) = self.ledger.layout.index_of(&id) else { return false };
                 self.forget_device(conn);
-                self.giving.begin_heads(&mut self.shared, conn, peer, &want);
+                self.giving.begin_heads(
+                    &self.log,
+                    &self.ledger,
+                    &mut self.ready,
+                    PeerConn { conn, peer },
+                    &want,
+                    self.now,
+                );
             }
             Frame::Peer(Message::Former(note), _) => {
                 self.forget_device(conn);
@@ -288,78 +331,112 @@ impl Saver {
 
     fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
         let is_node = self.compare_views(id, &follow.view);
-        if is_node && !self.peers.answer_with_inventory(&mut self.shared, conn, id, follow) {
+        if is_node
+            && !self.replication.answer_with_inventory(
+                &self.log,
+                &self.ledger,
+                &mut self.ready,
+                Remote { conn, id },
+                follow,
+            )
+        {
             self.forget_device(conn);
-            self.peers.followed(&mut self.shared, conn, id, follow);
+            self.replication.followed(
+                &self.log,
+                &mut self.ledger,
+                &mut self.ready,
+                Remote { conn, id },
+                follow,
+                self.now,
+            );
         }
         is_node
     }
 
     /// Wants copies of what the node has nothing of, and then asks for a stream without them.
     fn take_inventory(&mut self, lane: LaneOf, inventory: &Inventory) {
-        let Self { shared, peers, taking, .. } = self;
-        taking.listed(shared, peers, lane, inventory);
-        peers.follow_after(shared, lane, inventory);
+        let now = self.now;
+        let Self { log, ledger, ready, replication, taking, .. } = self;
+        taking.listed(log, ledger, replication, lane, inventory, now);
+        replication.follow_after(log, ledger, ready, lane, inventory, now);
     }
 
     /// Takes a frame on a connection that is neither a device's nor a stream's.
     fn hear_of_copy(&mut self, conn: ConnId, frame: Frame) -> bool {
         self.stirred = true;
         match (self.taking.number_of(conn), frame) {
-            (Some(number), frame) => self.taking.received(&mut self.shared, number, frame),
-            (None, Frame::Peer(Message::Copy(note), _)) => return self.giving.hear(conn, &note, self.shared.now),
+            (Some(number), frame) => self.taking.received(&self.log, &mut self.ready, number, frame, self.now),
+            (None, Frame::Peer(Message::Copy(note), _)) => return self.giving.hear(conn, &note, self.now),
             (None, frame) => return matches!(frame, Frame::Heartbeat) || !self.giving.has(conn),
         }
         true
     }
 
     fn hear_shipper(&mut self, conn: ConnId, lane: LaneOf, message: Message, mut records: Vec<Vec<Record>>) -> bool {
-        let (shared, peers) = (&mut self.shared, &mut self.peers);
-        let Some(follower) = peers.follower_mut(lane) else { return false };
+        let now = self.now;
+        let Self { log, ledger, ready, replication, .. } = self;
+        let Some(follower) = replication.follower_mut(lane) else { return false };
         match message {
             Message::Welcome { boot, start, witnessed } if follower.conn().is_none() => {
-                peers.welcomed(shared, lane, boot, start, witnessed);
-                self.payloads.relink(shared, peers);
+                replication.welcomed(log, ledger, ready, Welcome { lane, boot, start, witnessed }, now);
+                self.payloads.relink(ledger, replication, now);
             }
             Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),
             Message::Differ(view) => {
-                peers.close(shared, conn);
-                let sender = shared.ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
+                replication.close(ready, conn, now);
+                let sender = ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
                 sender.into_iter().for_each(|sender| _ = self.compare_views(sender, &view));
             }
-            Message::Agreement(agreement) => self.map_change.hear(shared, peers.links(), agreement),
+            Message::Agreement(agreement) => self.map_change.hear(ledger, ready, replication.links(), agreement, now),
             Message::Losses(losses) => {
-                let has_log = self.salvage.has_any_log(&shared.log);
-                peers.hear_losses(shared, lane.0, &losses, has_log);
+                let has_log = self.salvage.has_any_log(log);
+                let me = ledger.me();
+                replication.change_losses(
+                    log,
+                    ledger,
+                    ready,
+                    |own| own.compare_pasts(me, has_log, (lane.0, &losses)),
+                    now,
+                );
+                replication.hear_losses(log, ledger, ready, lane.0, &losses, now);
                 self.enforce_closure();
             }
-            Message::Barred(boots) => peers.hear_of_barred(shared, &boots),
+            Message::Barred(boots) => replication.hear_of_barred(ready, &boots, now),
             Message::HandOver(parcel) => return self.take_parcel(conn, *parcel),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {
-                    peers.groups().is_all_whole() && shared.ledger.pledges.notes.contains(&(lane.0, third))
+                    replication.groups().is_all_whole() && ledger.pledges.notes.contains(&(lane.0, third))
                 }) {
-                    self.payloads.doubt_losses(shared);
+                    self.payloads.doubt_losses(now);
                 }
-                peers.hear_words(shared, lane.0, *words);
+                replication.hear_words(ledger, lane.0, *words);
             }
-            Message::Uploading(key) => self.payloads.follow(shared, conn, &key),
+            Message::Uploading(key) => self.payloads.follow(ledger, conn, &key),
             Message::WhetherFits { batch, keys } => {
-                shared.ready.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });
+                ready.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });
             }
-            Message::Hold(key) => self.payloads.hold(shared, conn, key),
+            Message::Hold(key) => self.payloads.hold(ledger, ready, conn, key),
             Message::Holding(key, holding, recalls_loss) => {
-                self.payloads.hear_holder(shared, peers, lane.0, &key, (holding, recalls_loss));
+                self.payloads.hear_holder(
+                    log,
+                    ledger,
+                    ready,
+                    replication,
+                    Testimony { peer: lane.0, key: &key, holding, recalls_loss },
+                    now,
+                );
             }
             Message::Used { question, keys } => self.payloads.orphans.answered(conn, question, &keys),
             Message::Kept { question, keys } => self.payloads.hear_of_kept(conn, question, &keys),
-            Message::Arrived(key) => self.payloads.hear_of_arrival(shared, lane.0, &key),
-            Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, shared.now),
+            Message::Arrived(key) => self.payloads.hear_of_arrival(ledger, lane.0, &key),
+            Message::Payload(answer) => self.payloads.fetcher.received(conn, answer, now),
             Message::History { request: STALL_REQUEST, more, .. } => {
-                follower.history(shared, records.pop(), more);
+                follower.history(log, records.pop(), more, now);
             }
-            Message::History { request: audit::REQUEST, .. } => self.audit.history(shared, conn, records.pop()),
-            Message::Audit(note) => self.audit.hear(shared, conn, lane.0, note),
+            Message::History { request: audit::REQUEST, .. } => {
+                self.audit.history(log, ready, conn, records.pop(), now)
+            }
+            Message::Audit(note) => self.audit.hear(log, ledger, conn, lane.0, note, now),
             Message::Relay(note) => self.tell(Notice::FromNode(lane.0, note)),
             message => return follower.arrived(message, records),
         }
@@ -367,47 +444,57 @@ impl Saver {
     }
 
     fn hear_follower(&mut self, conn: ConnId, lane: LaneOf, message: Message) -> bool {
-        let (shared, peers) = (&mut self.shared, &mut self.peers);
+        let now = self.now;
+        let Self { log, ledger, ready, replication, .. } = self;
         match message {
             Message::Ack { upto, synced, barred } => {
-                if let Some(shipper) = peers.shipper_mut(lane) {
-                    shipper.acknowledged(upto, barred, shared.now);
+                if let Some(shipper) = replication.shipper_mut(lane) {
+                    shipper.acknowledged(upto, barred, now);
                 }
-                peers.links().witness(shared, lane, synced);
+                replication.links().witness(ledger, lane, synced);
             }
             Message::Ping { number, synced, absorbed } => {
-                peers.pinged(shared, lane, number, absorbed, self.salvage.salvaged());
-                peers.links().witness(shared, lane, synced);
+                replication.pinged(log, ledger, lane, number, absorbed, self.salvage.salvaged());
+                replication.links().witness(ledger, lane, synced);
             }
-            Message::Held(_) if !peers.links().shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
-            Message::Held(key) if !peers.groups().works_with(lane.0, &shared.ledger.place(key.space)) => {}
-            Message::Held(key) => self.intake.held(shared, peers, &mut self.payloads, conn, &key),
-            Message::Fits { batch, has_room } => {
-                self.intake.hear_of_room(shared, peers, &mut self.payloads, conn, batch, has_room)
+            Message::Held(_) if !replication.links().shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
+            Message::Held(key) if !replication.groups().works_with(lane.0, &ledger.place(key.space)) => {}
+            Message::Held(key) => {
+                if let Some(held) = self.intake.held(ledger, replication, &mut self.payloads, conn, &key) {
+                    self.intake.log_held(log, ledger, ready, &mut self.payloads, held, now);
+                }
             }
-            Message::NoRoomFor(key) => self.intake.not_held(shared, peers, conn, &key),
+            Message::Fits { batch, has_room } => self.intake.hear_of_room(
+                ledger,
+                ready,
+                replication,
+                &mut self.payloads,
+                RoomAnswer { link: conn, batch, is_enough: has_room },
+                now,
+            ),
+            Message::NoRoomFor(key) => self.intake.not_held(ledger, replication, conn, &key, now),
             Message::WhetherUsed { question, mut keys } => {
-                shared.ready.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });
+                ready.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });
             }
             Message::WhetherKept { question, keys } => {
-                shared.ready.send(conn, &Message::Kept { question, keys: self.payloads.kept(keys) });
+                ready.send(conn, &Message::Kept { question, keys: self.payloads.kept(keys) });
             }
             Message::WhetherHeld(key) => {
-                let holding = self.payloads.holding(shared, peers, lane.0, &key);
-                let recalls_loss = self.payloads.recalls_loss(shared, lane.0, &key);
-                shared.ready.send(conn, &Message::Holding(key, holding, recalls_loss));
+                let holding = self.payloads.holding(ledger, replication, lane.0, &key);
+                let recalls_loss = self.payloads.recalls_loss(log, ledger, lane.0, &key);
+                ready.send(conn, &Message::Holding(key, holding, recalls_loss));
             }
             Message::Payload(PayloadMessage::Want { request, key, part }) => {
-                if let Some(shipper) = peers.shipper_mut(lane) {
+                if let Some(shipper) = replication.shipper_mut(lane) {
                     shipper.parts.want(request, key, part);
                 }
             }
-            Message::HandedOver(answer) => self.handover.hear(shared, conn, answer),
+            Message::HandedOver(answer) => self.handover.hear(conn, answer, now),
             Message::WantHistory { request, tree, held } => {
-                let (batch, more) = shared.log.history(&tree, &held).ok().unzip();
-                shared.ready.send(conn, &Message::History { request, batch, more: more == Some(true) });
+                let (batch, more) = log.history(&tree, &held).ok().unzip();
+                ready.send(conn, &Message::History { request, batch, more: more == Some(true) });
             }
-            Message::Audit(note) => return self.audit.answer(shared, conn, note),
+            Message::Audit(note) => return self.audit.answer(log, ready, conn, note),
             _ => return false,
         }
         true
@@ -415,18 +502,17 @@ impl Saver {
 
     /// A connection has ended.
     pub fn closed(&mut self, conn: ConnId, now: Now) {
-        self.shared.now = now;
+        self.now = now;
         self.stirred = true;
-        self.peers.closed(&self.shared, conn);
+        self.replication.closed(conn, self.now);
         self.giving.closed(conn);
         self.capabilities.remove(&conn);
         if self.former.closed(conn) {
             self.forget_source(conn, Vec::new());
         }
-        self.taking
-            .number_of(conn)
-            .into_iter()
-            .for_each(|number| self.taking.lost(&mut self.shared, &mut self.peers, number));
+        self.taking.number_of(conn).into_iter().for_each(|number| {
+            self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
+        });
         self.forget_device(conn);
     }
 
@@ -440,36 +526,36 @@ impl Saver {
     }
 
     /// Closes every connection but the operator's.
-    pub(crate) fn fall_silent(&mut self) {
+    fn fall_silent(&mut self) {
         self.close_links();
-        let admin = self.shared.ledger.layout.map.admin;
+        let admin = self.ledger.layout.map.admin;
         for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| **id != admin).map(|(conn, _)| *conn)) {
-            self.shared.ready.close(conn);
+            self.ready.close(conn);
             self.forget_device(conn);
         }
     }
 
     /// Time has passed, or a job has run.
     pub fn tick(&mut self, now: Now) {
-        self.shared.now = now;
+        self.now = now;
         self.stirred = true;
     }
 
     /// When to call [`Saver::tick`] at the latest. It may be now.
     pub fn next_wake(&self) -> Now {
-        let now = self.shared.now;
-        if self.stirred || self.shared.ready.has_work() || self.shared.ready.fatal.is_some() {
+        let now = self.now;
+        if self.stirred || self.ready.has_work() || self.ready.fatal.is_some() {
             return now;
-        } else if self.shared.ready.is_held() {
+        } else if self.ready.is_held() {
             return self.timers.next_look().max(now);
-        } else if self.shared.ready.busy {
+        } else if self.ready.busy {
             return now;
         }
         let others = [
             self.payloads.fetcher.next_wake(),
             self.handover.next_wake(self.timers.turned_at),
             self.giving.next_wake(self.timers.turned_at),
-            Some(self.peers.next_wake(self.timers.turned_at)),
+            Some(self.replication.next_wake(self.timers.turned_at)),
         ];
         others.into_iter().flatten().fold(self.timers.next_wake(), Now::min).max(now)
     }
@@ -478,29 +564,34 @@ impl Saver {
     /// without that one. Go on driving it until [`Saver::may_stop`], but for no longer than this returns.
     pub fn prepare_to_stop(&mut self) -> Duration {
         self.stirred = true;
-        self.peers.prepare_to_stop(self.shared.now)
+        self.replication.prepare_to_stop(self.now)
     }
 
     /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.
     pub fn may_stop(&self) -> bool {
-        !self.shared.ready.is_held() && self.peers.may_stop(&self.shared)
+        !self.ready.is_held() && self.replication.may_stop(&self.ledger, self.now)
+    }
+
+    /// The store, for checks. Its index holds the visible changes.
+    pub fn store(&self) -> &Store {
+        &self.log.store
     }
 
     /// Whether it has given [`Output::Fatal`], or is about to. The feed must stop too.
     pub fn has_stopped(&self) -> bool {
-        self.stopped || self.shared.ready.fatal.is_some()
+        self.stopped || self.ready.fatal.is_some()
     }
 
     /// Whether a round is waiting for its time. An offer that comes before [`Saver::next_wake`] would only join it, so it
     /// is as good to hand that in then.
     pub fn is_gathering_offers(&self) -> bool {
-        !self.shared.ready.is_held() && self.peers.ping_at().is_some()
+        !self.ready.is_held() && self.replication.ping_at().is_some()
     }
 
     /// The next thing to do. Call it until `None` after any input, and then [`Saver::take_notices`]. It ends after the
     /// outputs of one turn.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
-        self.shared.now = now;
+        self.now = now;
         let output = self.next_output()?;
         if let Output::Close { conn } = &output {
             self.capabilities.remove(conn);
@@ -509,22 +600,22 @@ impl Saver {
     }
 
     fn next_output(&mut self) -> Option<Output> {
-        if self.stirred && self.shared.ready.is_held() && !self.has_stopped() {
+        if self.stirred && self.ready.is_held() && !self.has_stopped() {
             self.await_write();
-            self.is_draining = !self.shared.ready.is_held();
+            self.is_draining = !self.ready.is_held();
             self.stirred = self.is_draining;
         }
         if self.is_draining && !self.has_stopped() {
-            let output = self.shared.ready.release().and_then(|mut released| released.next_output());
+            let output = self.ready.release().and_then(|mut released| released.next_output());
             self.is_draining = output.is_some();
             if self.is_draining {
                 return output;
             }
         }
-        if std::mem::take(&mut self.stirred) && !self.shared.ready.is_held() && !self.has_stopped() {
+        if std::mem::take(&mut self.stirred) && !self.ready.is_held() && !self.has_stopped() {
             self.turn();
         }
-        if let Some(error) = self.shared.ready.fatal.take() {
+        if let Some(error) = self.ready.fatal.take() {
             self.stopped = true;
             return Some(Output::Fatal(error));
         }
@@ -535,19 +626,19 @@ impl Saver {
             return Some(Output::Job(job));
         }
         if self.is_held_for_long() {
-            return self.shared.ready.take_close().map(|conn| Output::Close { conn });
+            return self.ready.take_close().map(|conn| Output::Close { conn });
         }
-        self.shared.ready.release()?.next_output()
+        self.ready.release()?.next_output()
     }
 
     /// Whether the outputs have waited so long for a write that new devices had better go to another owner.
     /// Connections are then closed without waiting for it.
-    pub(crate) fn is_held_for_long(&self) -> bool {
-        self.shared.ready.is_held() && self.shared.now >= self.timers.turned_at + LONG_HOLD
+    fn is_held_for_long(&self) -> bool {
+        self.ready.is_held() && self.now >= self.timers.turned_at + LONG_HOLD
     }
 
     /// Whether that write is overdue. An operator is then told the status without waiting for it.
-    pub(crate) fn is_stuck(&self) -> bool {
-        self.shared.ready.is_held() && self.disk_watch.health() > Health::Sound
+    fn is_stuck(&self) -> bool {
+        self.ready.is_held() && self.disk_watch.health() > Health::Sound
     }
 }

@@ -5,11 +5,11 @@ use instep_model::{DeviceId, SpaceId};
 use instep_wire::{ConnId, Now, ToDevice};
 
 use super::Saver;
-use crate::{map::Lane, protocol::Message, ready::Released, sessions::Served, shared::Shared};
+use crate::{ledger::Ledger, map::Lane, protocol::Message, ready::Released, sessions::Served};
 
 /// What waits for the feed.
 #[derive(Default)]
-pub(crate) struct Serving {
+pub(super) struct Serving {
     pub recorder: Recorder,
     notices: Vec<Notice>,
     /// The version of the map that the feed has.
@@ -21,8 +21,8 @@ pub(crate) struct Serving {
 }
 
 impl Serving {
-    pub fn tell(&mut self, shared: &Shared, notice: Notice) {
-        self.bring_up_to_date(shared);
+    pub fn tell(&mut self, ledger: &Ledger, notice: Notice) {
+        self.bring_up_to_date(ledger);
         self.notices.push(notice);
     }
 
@@ -35,9 +35,9 @@ impl Serving {
         self.notices.extract_if(.., |notice| matches!(notice, Notice::Closed(_) | Notice::Visit)).collect()
     }
 
-    fn bring_up_to_date(&mut self, shared: &Shared) {
+    fn bring_up_to_date(&mut self, ledger: &Ledger) {
         self.notices.extend(self.recorder.take());
-        let map = &shared.ledger.layout.map;
+        let map = &ledger.layout.map;
         if std::mem::replace(&mut self.map_version, map.version) != map.version {
             self.notices.push(Notice::Map(map.clone().into()));
         }
@@ -47,9 +47,9 @@ impl Serving {
 impl Saver {
     /// What the feed has yet to hear, in order. A node that cannot go on says nothing more.
     pub fn take_notices(&mut self) -> impl Iterator<Item = Notice> + use<> {
-        self.serving.bring_up_to_date(&self.shared);
+        self.serving.bring_up_to_date(&self.ledger);
         let (has_stopped, is_held_for_long) = (self.has_stopped(), self.is_held_for_long());
-        let notices = match self.shared.ready.release() {
+        let notices = match self.ready.release() {
             _ if has_stopped => Vec::new(),
             Some(released) => self.serving.take_all(&released),
             None if is_held_for_long => self.serving.take_those_without_facts(),
@@ -60,13 +60,13 @@ impl Saver {
 
     /// Whether a visit would get anywhere. If not, a [`Notice::Visit`] comes once it would.
     pub fn can_host(&self) -> bool {
-        !self.shared.ready.is_held() || self.is_stuck() && !self.serving.requests.is_empty()
+        !self.ready.is_held() || self.is_stuck() && !self.serving.requests.is_empty()
     }
 
     /// Has the feed [visit](Feed::visit), if the saver [can host](Saver::can_host) it. It must have heard all notices
     /// that have been taken. Look at [`Saver::next_wake`] afterwards.
     pub fn host(&mut self, feed: &mut Feed, now: Now) {
-        self.shared.now = now;
+        self.now = now;
         if !self.can_host() {
             return;
         }
@@ -82,7 +82,7 @@ impl Saver {
             }
         }
         // An operator's request may have changed who is let in.
-        if self.shared.ready.is_held() {
+        if self.ready.is_held() {
             return;
         }
         for notice in self.take_notices() {
@@ -91,28 +91,39 @@ impl Saver {
         feed.visit(&mut self.source(), now);
         // A note for a node that is out of reach is dropped. The feed hears of the lost link after the next turn.
         while let Some((peer, note)) = feed.poll_relay() {
-            if let Some(shipper) = self.peers.links().shippers.get(&(peer, Lane::Kept)) {
-                self.shared.ready.send(shipper.conn, &Message::Relay(note));
+            if let Some(shipper) = self.replication.links().shippers.get(&(peer, Lane::Kept)) {
+                self.ready.send(shipper.conn, &Message::Relay(note));
             }
         }
         if std::mem::take(&mut self.serving.is_sweep_due) {
             let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
             self.barriers.forget(|space| !followed.contains_key(space));
-            self.shared.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
+            self.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
         }
     }
 
-    pub(crate) fn source(&mut self) -> Served<'_> {
-        let Self { shared, peers, barriers, payloads, serving, stirred, strangers, .. } = self;
-        Served { shared, peers, barriers, files: &payloads.files, recorder: &mut serving.recorder, stirred, strangers }
+    pub(super) fn source(&mut self) -> Served<'_> {
+        let now = self.now;
+        let Self { log, ledger, replication, barriers, payloads, serving, stirred, strangers, .. } = self;
+        Served {
+            log,
+            ledger,
+            now,
+            replication,
+            barriers,
+            files: &payloads.files,
+            recorder: &mut serving.recorder,
+            stirred,
+            strangers,
+        }
     }
 
-    pub(crate) fn tell(&mut self, notice: Notice) {
-        self.serving.tell(&self.shared, notice);
+    pub(super) fn tell(&mut self, notice: Notice) {
+        self.serving.tell(&self.ledger, notice);
     }
 
     /// Sends these spaces' devices elsewhere, since the index is not what their feed has been told.
-    pub(crate) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
+    pub(super) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
         self.tell(Notice::Reset(spaces.into_iter().collect()));
     }
 }

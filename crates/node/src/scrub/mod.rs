@@ -10,8 +10,10 @@ use sweep::Sweeps;
 
 use crate::{
     driver::Config,
+    ledger::Ledger,
+    log::Log,
     payloads::{Payloads, payload_at},
-    shared::Shared,
+    ready::Ready,
 };
 
 mod sweep;
@@ -40,14 +42,14 @@ pub(crate) struct Scrub {
 }
 
 impl Scrub {
-    pub fn new(config: &Config, shared: &Shared) -> Self {
-        let first = shared.now + STEP;
+    pub fn new(config: &Config, log: &Log, now: Now) -> Self {
+        let first = now + STEP;
         Self {
             trees_per_s: config.scrub_trees_per_s,
             store_at: first,
             failed: false,
             payloads_at: first,
-            sweeps: Sweeps::new(config, shared),
+            sweeps: Sweeps::new(config, log, now),
             unchecked: VecDeque::new(),
             next_chunk: 0,
             checking: None,
@@ -55,43 +57,43 @@ impl Scrub {
     }
 
     /// Checks more, if it is time. What it finds comes out of the store and the payload files as damage.
-    pub fn step(&mut self, shared: &mut Shared, payloads: &mut Payloads) {
+    pub fn step(&mut self, log: &mut Log, ledger: &Ledger, ready: &mut Ready, payloads: &mut Payloads, now: Now) {
         let pace = self.trees_per_s.div_ceil(Duration::from_secs(1).div_duration_f32(STEP) as usize);
-        let hurried = shared.log.store.needs_scrub();
-        if hurried && !self.failed || (hurried || pace > 0) && shared.now >= self.store_at {
-            let ended = shared.log.store.scrub(if hurried { HURRIED_TREES } else { pace });
+        let hurried = log.store.needs_scrub();
+        if hurried && !self.failed || (hurried || pace > 0) && now >= self.store_at {
+            let ended = log.store.scrub(if hurried { HURRIED_TREES } else { pace });
             self.failed = ended.is_err();
-            self.store_at = shared.now + if matches!(ended, Ok(true)) && !hurried { REST } else { STEP };
+            self.store_at = now + if matches!(ended, Ok(true)) && !hurried { REST } else { STEP };
             match ended {
-                Ok(has_ended) => shared.ready.counters.scrub_passes += u64::from(has_ended),
+                Ok(has_ended) => ready.counters.scrub_passes += u64::from(has_ended),
                 Err(error) => {
                     tracing::debug!(%error, "the scrub has to wait");
-                    shared.log.store.rollback();
+                    log.store.rollback();
                 }
             }
-            shared.ready.busy |= hurried && !self.failed;
+            ready.busy |= hurried && !self.failed;
         }
-        let payloads_found = self.sweeps.step(shared, self.unchecked.is_empty());
+        let payloads_found = self.sweeps.step(log, ready, self.unchecked.is_empty(), now);
         self.unchecked.extend(payloads_found);
         self.checking.take_if(|ticket| ticket.take().is_some());
-        if shared.now >= self.payloads_at && self.checking.is_none() && !self.unchecked.is_empty() {
-            self.check_payloads(shared, payloads);
+        if now >= self.payloads_at && self.checking.is_none() && !self.unchecked.is_empty() {
+            self.check_payloads(log, ledger, ready, payloads, now);
         }
     }
 
-    fn check_payloads(&mut self, shared: &mut Shared, payloads: &mut Payloads) {
-        self.payloads_at = shared.now + STEP;
+    fn check_payloads(&mut self, log: &mut Log, ledger: &Ledger, ready: &mut Ready, payloads: &mut Payloads, now: Now) {
+        self.payloads_at = now + STEP;
         let mut chunks: Vec<(PayloadKey, u32)> = Vec::new();
         for _ in 0..STEP_RECORDS {
             let Some(&start) = self.unchecked.front() else { break };
-            if let Ok(Some(key)) = payload_at(shared, start) {
+            if let Ok(Some(key)) = payload_at(log, ledger, start) {
                 let stop = chunk_count(key.len).min(self.next_chunk + STEP_CHUNKS - chunks.len() as u64);
                 chunks.extend((self.next_chunk..stop).map(|chunk| (key.clone(), chunk as u32)));
                 self.next_chunk = stop;
                 if stop < chunk_count(key.len) {
                     break;
                 }
-                payloads.look_for(shared, &key, start);
+                payloads.look_for(ledger, ready, &key, start);
             }
             (_, self.next_chunk) = (self.unchecked.pop_front(), 0);
         }
@@ -100,7 +102,7 @@ impl Scrub {
             let check = move || chunks.iter().for_each(|(key, chunk)| drop(files.verify_chunk(key, *chunk)));
             let (job, ticket) = Job::new("scrub payloads", check);
             self.checking = Some(ticket);
-            shared.ready.start(job);
+            ready.start(job);
         }
     }
 }

@@ -6,7 +6,11 @@ use instep_disk::Ticket;
 use instep_store::{Offset, Result, Swept};
 use instep_wire::Now;
 
-use crate::{driver::Config, log::second_look::Urgency, shared::Shared};
+use crate::{
+    driver::Config,
+    log::{Log, second_look::Urgency},
+    ready::Ready,
+};
 
 /// The metadata key of the offset at which the scrub goes on.
 const SCRUBBED: &[u8] = b"scrubbed";
@@ -40,8 +44,8 @@ pub(crate) struct Sweeps {
 }
 
 impl Sweeps {
-    pub fn new(config: &Config, shared: &Shared) -> Self {
-        let (store, first) = (&shared.log.store, shared.now + STEP);
+    pub fn new(config: &Config, log: &Log, now: Now) -> Self {
+        let (store, first) = (&log.store, now + STEP);
         let stored = store.meta(SCRUBBED).ok().flatten().and_then(|bytes| bytes.try_into().ok());
         let scrub_from = stored.map(u64::from_le_bytes).filter(|from| *from < store.log_synced()).unwrap_or(0);
         let (covered, cover_from) = store.parity_at_opening();
@@ -56,13 +60,13 @@ impl Sweeps {
             scrub_from,
             reported: scrub_from,
             scrub_at: first,
-            complain_at: shared.now,
+            complain_at: now,
         }
     }
 
     /// Takes in the last job, and starts the next if it is due. The scrub goes on only if it `may_scrub`.
     /// Returns the records with large payloads that the scrub has come to.
-    pub fn step(&mut self, shared: &mut Shared, may_scrub: bool) -> Vec<Offset> {
+    pub fn step(&mut self, log: &mut Log, ready: &mut Ready, may_scrub: bool, now: Now) -> Vec<Offset> {
         let mut payloads = Vec::new();
         if let Some((outcome, is_scrub)) = self.job.as_ref().and_then(|(job, is_scrub)| Some((job.take()?, *is_scrub)))
         {
@@ -71,40 +75,40 @@ impl Sweeps {
                 Ok(mut swept) => {
                     let failure = swept.parity_error.take().map(Into::into);
                     if is_scrub {
-                        payloads = self.scrubbed(shared, swept);
+                        payloads = self.scrubbed(log, swept, now);
                     } else if failure.is_none() {
                         (self.covered, self.cover_from) = (swept.covered, swept.resume);
-                        shared.log.store.note_parity(swept.covered).unwrap_or_else(|_| shared.log.store.rollback());
+                        log.store.note_parity(swept.covered).unwrap_or_else(|_| log.store.rollback());
                     }
                     failure
                 }
                 Err(error) => Some(error),
             };
             if failure.is_some() {
-                self.cover_at = self.cover_at.max(shared.now + STEP);
+                self.cover_at = self.cover_at.max(now + STEP);
             }
-            if let Some(error) = failure.filter(|_| shared.now >= self.complain_at) {
+            if let Some(error) = failure.filter(|_| now >= self.complain_at) {
                 tracing::warn!(%error, "cannot check the log or renew its parity; trying again");
-                self.complain_at = shared.now + COMPLAINT_PAUSE;
+                self.complain_at = now + COMPLAINT_PAUSE;
             }
         }
-        if shared.now >= self.note_at {
-            self.note_at = shared.now + REST;
+        if now >= self.note_at {
+            self.note_at = now + REST;
             // An index that was built again has no note, and an idle log brings no job that would make one.
-            if shared.log.store.noted_parity().is_none() {
+            if log.store.noted_parity().is_none() {
                 self.covered = self.covered.min(self.cover_from);
             }
         }
         if self.job.is_none() {
-            self.begin(shared, may_scrub && payloads.is_empty());
+            self.begin(log, ready, may_scrub && payloads.is_empty(), now);
         }
         payloads
     }
 
-    fn begin(&mut self, shared: &mut Shared, may_scrub: bool) {
-        let (synced, now) = (shared.log.synced(), shared.now);
+    fn begin(&mut self, log: &Log, ready: &mut Ready, may_scrub: bool, now: Now) {
+        let synced = log.synced();
         let cover_after = self.parity_after.filter(|_| self.covered < synced && now >= self.cover_at);
-        let scrub_cycle = self.scrub_cycle.filter(|_| may_scrub && !shared.log.is_in_doubt() && now >= self.scrub_at);
+        let scrub_cycle = self.scrub_cycle.filter(|_| may_scrub && !log.is_in_doubt() && now >= self.scrub_at);
         // Whichever has waited longer goes first.
         let (range, is_scrub) = match (cover_after, scrub_cycle) {
             (Some(after), _) if scrub_cycle.is_none() || self.cover_at <= self.scrub_at => {
@@ -119,16 +123,16 @@ impl Sweeps {
             }
             _ => return,
         };
-        let Some((job, ticket)) = shared.log.store.sweep_job(range, self.parity_after.is_some()) else { return };
+        let Some((job, ticket)) = log.store.sweep_job(range, self.parity_after.is_some()) else { return };
         self.job = Some((ticket, is_scrub));
-        shared.ready.start(job);
+        ready.start(job);
     }
 
-    fn scrubbed(&mut self, shared: &mut Shared, swept: Swept) -> Vec<Offset> {
+    fn scrubbed(&mut self, log: &mut Log, swept: Swept, now: Now) -> Vec<Offset> {
         let Swept { next, resume, damaged, mut payloads, is_at_end, .. } = swept;
         payloads.retain(|offset| *offset >= self.reported);
         if let Some(first) = damaged.first() {
-            shared.log.suspect(first.start..next, Urgency::CanWait);
+            log.suspect(first.start..next, Urgency::CanWait);
             (self.scrub_from, self.reported) = (first.start, self.reported.max(first.start));
             payloads.retain(|offset| *offset < first.start);
             return payloads;
@@ -136,10 +140,10 @@ impl Sweeps {
         let before = self.scrub_from / NOTED_BYTES;
         (self.scrub_from, self.reported) = (resume, next);
         if is_at_end {
-            (self.scrub_from, self.reported, self.scrub_at) = (0, 0, shared.now + REST);
+            (self.scrub_from, self.reported, self.scrub_at) = (0, 0, now + REST);
         }
         if self.scrub_from / NOTED_BYTES != before {
-            let store = &mut shared.log.store;
+            let store = &mut log.store;
             let stored = store.put_meta(SCRUBBED, &self.scrub_from.to_le_bytes()).and_then(|()| store.commit());
             stored.unwrap_or_else(|_| store.rollback());
         }

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use instep_model::SpaceId;
 
 use crate::{
-    ledger::LossId,
+    ledger::{Ledger, LossId},
+    log::Log,
     map::{Agreement, Lane, Layout, Phase, Placements},
-    shared::Shared,
+    ready::Ready,
 };
 
 /// What is left to do for the other parts.
@@ -20,10 +21,9 @@ pub(crate) struct Entered {
 }
 
 /// Moves to a later layout, and holds all outputs until that is durable. No link may be open.
-pub(crate) fn enter(shared: &mut Shared, layout: Layout) -> Entered {
-    let (me, log_end) = (shared.ledger.me(), shared.log.end());
+pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layout: Layout) -> Entered {
+    let (me, log_end) = (ledger.me(), log.end());
 
-    let ledger = &mut shared.ledger;
     let departs = layout.index_of(&ledger.id).is_none() && !ledger.is_removed();
     if departs {
         ledger.left_map = ledger.last_own_map().cloned();
@@ -44,12 +44,12 @@ pub(crate) fn enter(shared: &mut Shared, layout: Layout) -> Entered {
     // The nodes that were given a space may have lost it again, and be back on older disks than this one.
     let keeps_all = ledger.losses.may_hold_last_copies();
     let (may_drop, mut dropped, mut kept) = (may_drop && !keeps_all, BTreeSet::new(), Vec::new());
-    for space in &shared.log.spaces() | &ledger.leftovers.keys().copied().collect() {
+    for space in &log.spaces() | &ledger.leftovers.keys().copied().collect() {
         let (place, held) = (layout.place(&space), before.place(&space).is_holder(me));
         // A node that has missed some stages may have lost the space in one of them.
         let (holds, held) = (place.is_holder(me), held && (continues || !place.is_gained_by(me)));
         if !holds {
-            shared.log.discard(space);
+            log.discard(space);
         }
         if keeps_all && !(holds && held) {
             kept.push(space);
@@ -70,9 +70,9 @@ pub(crate) fn enter(shared: &mut Shared, layout: Layout) -> Entered {
         let is_restored = ledger.losses.own.is_some_and(|own| own.is_certain) || ledger.losses.missed.is_some();
         ledger.losses.leave((keeps_all && !finishes || is_restored).then_some(loss));
     }
-    if departs && !finishes && !shared.log.spaces().is_empty() {
+    if departs && !finishes && !log.spaces().is_empty() {
         tracing::warn!(
-            spaces = ?shared.log.spaces(),
+            spaces = ?log.spaces(),
             "the cluster's map leaves this node out, and no handover of these spaces is known here; if the cluster \
              has been restored, this folder may have changes that it lacks"
         );
@@ -94,21 +94,21 @@ pub(crate) fn enter(shared: &mut Shared, layout: Layout) -> Entered {
     }
     ledger.cursors.retain(|(_, lane), _| *lane == Lane::Kept);
     ledger.floors.retain(|(_, lane), _| *lane == Lane::Kept);
-    ledger.sealed_at = if in_step { shared.log.synced() } else { 0 };
+    ledger.sealed_at = if in_step { log.synced() } else { 0 };
     ledger.confirmed = true;
     ledger.settled = false;
-    let peers: BTreeSet<_> = ledger.peers().collect();
-    ledger.owed.retain(|peer| peers.contains(peer));
+    let replication: BTreeSet<_> = ledger.peers().collect();
+    ledger.owed.retain(|peer| replication.contains(peer));
     ledger.review_loss();
-    ledger.cursors.retain(|(peer, _), _| peers.contains(peer));
-    ledger.witnessed.retain(|peer, _| peers.contains(peer));
+    ledger.cursors.retain(|(peer, _), _| replication.contains(peer));
+    ledger.witnessed.retain(|peer, _| replication.contains(peer));
     ledger.dropped.extend(dropped.iter().map(|space| (*space, log_end)));
     ledger.forget_dropped_leftovers();
     if !in_step || !dropped.is_empty() {
         ledger.boots.renew(log_end);
     }
 
-    shared.ready.persist_ledger();
+    ready.persist_ledger();
 
     Entered { before, in_step, dropped }
 }

@@ -17,8 +17,8 @@ use crate::{
     map::{Agreement, Lane, Layout, Past, Phase, QUORUM},
     payloads::Lacking,
     protocol::{Message, View},
+    ready::Ready,
     replication::Replication,
-    shared::Shared,
     status::Transition,
 };
 
@@ -41,20 +41,15 @@ pub(crate) struct MapChange {
 pub(crate) struct Compared {
     /// Whether the sender is a node of this cluster.
     pub is_node: bool,
+    /// Whether it shows that every node has lost all that it had.
+    pub has_lost_all: bool,
     /// The layout to enter now.
     pub enter: Option<Layout>,
 }
 
 impl MapChange {
     /// Finds out whether a peer's layout is later.
-    pub fn compare_views(
-        &mut self,
-        shared: &mut Shared,
-        peers: &mut Replication,
-        sender: DeviceId,
-        theirs: &View,
-    ) -> Compared {
-        let ledger = &shared.ledger;
+    pub fn compare_views(&mut self, ledger: &mut Ledger, sender: DeviceId, theirs: &View) -> Compared {
         let is_later = match ledger.confirmed {
             true => theirs.layout.stage() > ledger.layout.stage(),
             // The file may have a map that is only proposed, or that a restore has undone.
@@ -73,34 +68,32 @@ impl MapChange {
             let witnesses = ledger.peers().filter(|peer| theirs.layout.target().node(*peer).is_some()).count();
             if theirs.layout.index_of(&ledger.id).is_some() || witnesses < QUORUM || self.may_depart(known) {
                 // A map from before a loss of all disks knows nothing of what this node has saved since.
-                let ledger = &mut shared.ledger;
                 let loss = ledger.losses.loss_between(ledger.index, theirs.lineage.as_ref());
                 if theirs.layout.index_of(&ledger.id).is_none() && !ledger.is_removed() {
                     ledger.losses.missed = loss.or(ledger.losses.missed);
                 }
                 ledger.lineage.clone_from(&theirs.lineage);
-                return Compared { is_node: true, enter: Some(theirs.layout.clone()) };
+                return Compared { is_node: true, has_lost_all: false, enter: Some(theirs.layout.clone()) };
             }
-            return Compared { is_node: true, enter: None };
+            return Compared { is_node: true, has_lost_all: false, enter: None };
         }
         let is_node = known.is_some() || is_genuine();
         if let Some(peer) = known.filter(|_| !ledger.confirmed)
-            && self.all_guess_alike(shared, peer, theirs)
+            && self.all_guess_alike(ledger, peer, theirs)
         {
             // Only a map after the first is guessed at, so the cluster has run, and every node has lost all that it had.
-            peers.confirm_loss(shared);
-            return Compared { is_node, enter: Some(shared.ledger.layout.clone()) };
+            return Compared { is_node, has_lost_all: true, enter: Some(ledger.layout.clone()) };
         }
-        Compared { is_node, enter: None }
+        Compared { is_node, has_lost_all: false, enter: None }
     }
 
     /// Notes a peer's guess at the layout. Returns whether every node has nothing but the same guess, as after the
     /// loss of all disks, which makes it true.
-    fn all_guess_alike(&mut self, shared: &Shared, peer: NodeIndex, theirs: &View) -> bool {
-        if !theirs.confirmed && theirs.layout.map.hash() == shared.ledger.layout.map.hash() {
+    fn all_guess_alike(&mut self, ledger: &Ledger, peer: NodeIndex, theirs: &View) -> bool {
+        if !theirs.confirmed && theirs.layout.map.hash() == ledger.layout.map.hash() {
             self.guessing.insert(peer);
         }
-        shared.ledger.peers().all(|peer| self.guessing.contains(&peer))
+        ledger.peers().all(|peer| self.guessing.contains(&peer))
     }
 
     /// Notes a `peer` at a stage without this node. A node that has departed tells nobody and may be switched off, so it
@@ -116,9 +109,15 @@ impl MapChange {
     }
 
     /// Takes whatever step has become possible. Returns the layout to enter, if it is time.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Replication, lacking: &Lacking) -> Option<Layout> {
-        let has_joined = peers.groups().has_joined(shared);
-        let ledger = &mut shared.ledger;
+    pub fn advance(
+        &mut self,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        lacking: &Lacking,
+        now: Now,
+    ) -> Option<Layout> {
+        let has_joined = replication.groups().has_joined(ledger);
         if !ledger.confirmed || ledger.layout.extra_lane().is_none() && ledger.agreement.proposals.is_empty() {
             return None;
         }
@@ -126,47 +125,46 @@ impl MapChange {
         let (me, voters) = (ledger.index, ledger.layout.target());
         let may_vote = has_joined
             && voters.node(me).is_some()
-            && peers.groups().standing().awaited.iter().all(|peer| voters.node(*peer).is_none());
+            && replication.groups().standing().awaited.iter().all(|peer| voters.node(*peer).is_none());
         let mut news = may_vote && ledger.agreement.vote(me, voters);
         // The vote may have ended a step, so that the next is due.
-        shared.ready.busy |= news;
-        if !shared.ledger.settled && has_finished_step(shared, peers, lacking) {
-            news |= note_if_new(shared, peers);
-            let ledger = &mut shared.ledger;
+        ready.busy |= news;
+        if !ledger.settled && has_finished_step(ledger, replication, lacking, now) {
+            news |= note_if_new(ledger, replication, now);
             ledger.settled = ledger.layout.is_sealed();
             news |= ledger.agreement.done.insert(me) || ledger.settled;
         }
         if news {
-            shared.ready.persist_ledger();
-            self.gossip(shared, peers.links());
+            ready.persist_ledger();
+            self.gossip(ledger, ready, replication.links());
         }
-        next_layout(shared, peers)
+        next_layout(ledger, replication, now)
     }
 
-    pub fn hear(&mut self, shared: &mut Shared, links: &Links, agreement: Agreement) {
+    pub fn hear(&mut self, ledger: &mut Ledger, ready: &mut Ready, links: &Links, agreement: Agreement, now: Now) {
         if let Some(error) = agreement.proposals.values().find_map(|map| map.check_known().err()) {
             return tracing::warn!(%error, "taking no part in a change of map");
         }
-        if shared.ledger.agreement.merge(agreement) {
+        if ledger.agreement.merge(agreement) {
             self.is_untold = true;
-            self.pass_on_hearsay(shared, links);
+            self.pass_on_hearsay(ledger, ready, links, now);
         }
     }
 
     /// Each node tells all others of its own steps, so passing those on only makes up for missing links. Passing on each
     /// by itself would take messages in the cube of the cluster's size.
-    pub fn pass_on_hearsay(&mut self, shared: &mut Shared, links: &Links) {
-        if self.is_untold && shared.now >= self.tell_at {
-            self.tell_at = shared.now + Rhythm::of(&shared.ledger.layout).heartbeat();
-            self.gossip(shared, links);
+    pub fn pass_on_hearsay(&mut self, ledger: &Ledger, ready: &mut Ready, links: &Links, now: Now) {
+        if self.is_untold && now >= self.tell_at {
+            self.tell_at = now + Rhythm::of(&ledger.layout).heartbeat();
+            self.gossip(ledger, ready, links);
         }
     }
 
-    pub fn gossip(&mut self, shared: &mut Shared, links: &Links) {
+    pub fn gossip(&mut self, ledger: &Ledger, ready: &mut Ready, links: &Links) {
         self.is_untold = false;
-        let frame = Message::Agreement(shared.ledger.agreement.clone()).frame();
+        let frame = Message::Agreement(ledger.agreement.clone()).frame();
         for (_, shipper) in links.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
-            shared.ready.send_frame(shipper.conn, frame.clone());
+            ready.send_frame(shipper.conn, frame.clone());
         }
     }
 }
@@ -174,8 +172,7 @@ impl MapChange {
 /// An empty node has to assume that it has lost its disk, and would wait for ever for a peer that was dead before it
 /// joined. But it has no part in any save, vote or pledge until two old nodes have sealed for good. So once it has found
 /// all but one of them still copying, it has lost nothing, whatever disks it has had. Returns whether that is news.
-fn note_if_new(shared: &mut Shared, peers: &mut Replication) -> bool {
-    let ledger = &mut shared.ledger;
+fn note_if_new(ledger: &mut Ledger, replication: &mut Replication, now: Now) -> bool {
     let is_joining = !ledger.layout.is_sealed() && ledger.layout.origin().node(ledger.index).is_none();
     let news = is_joining && !ledger.owed.is_empty();
     if news {
@@ -183,18 +180,18 @@ fn note_if_new(shared: &mut Shared, peers: &mut Replication) -> bool {
         ledger.review_loss();
     }
     if is_joining && ledger.owed.is_empty() {
-        peers.begin_whole(shared);
+        replication.begin_whole(ledger, now);
     }
     news
 }
 
 /// Whether this node has read every old node but at most one that is out of reach, and has their payloads.
-fn has_finished_step(shared: &Shared, peers: &Replication, lacking: &Lacking) -> bool {
-    let (ledger, standing) = (&shared.ledger, peers.groups().standing());
+fn has_finished_step(ledger: &Ledger, replication: &Replication, lacking: &Lacking, now: Now) -> bool {
+    let standing = replication.groups().standing();
     let is_old = |node: &NodeIndex| ledger.layout.origin().node(*node).is_some();
     let has_read = |node: NodeIndex| match ledger.layout.phase {
         Phase::Steady { .. } => false,
-        Phase::Copying { .. } => node == ledger.index || peers.groups().has_read_lane((node, Lane::Copy)),
+        Phase::Copying { .. } => node == ledger.index || replication.groups().has_read_lane((node, Lane::Copy)),
         Phase::Sealed { .. } if node == ledger.index => standing.seal.is_firm() && !standing.awaited.iter().any(is_old),
         Phase::Sealed { .. } => {
             [Lane::Kept, Lane::Moving].iter().all(|lane| standing.seal.reads.contains(&(node, *lane)))
@@ -214,13 +211,13 @@ fn has_finished_step(shared: &Shared, peers: &Replication, lacking: &Lacking) ->
                 Past::Unproven => is_leaving && ledger.layout.moves_one_owner_at_most(),
                 Past::Lost => false,
             };
-            let is_away = peers.links().absence(absent, shared.now) >= LINKS_UP
-                || is_leaving && peers.groups().is_cut_off_at_seal(shared, absent);
-            is_away && is_spare || peers.is_gone(shared, absent)
+            let is_away = replication.links().absence(absent, now) >= LINKS_UP
+                || is_leaving && replication.groups().is_cut_off_at_seal(ledger, absent, now);
+            is_away && is_spare || replication.is_gone(ledger, absent, now)
         }
         _ => false,
     };
-    read_enough && !peers.links().is_withholding() && lacking.has_all_under_next_map(shared)
+    read_enough && !replication.links().is_withholding() && lacking.has_all_under_next_map(ledger)
 }
 
 /// The nodes of the new map that have not finished the current step.
@@ -229,13 +226,13 @@ fn waiting_for(ledger: &Ledger) -> Vec<NodeIndex> {
     nodes.filter(|node| !ledger.agreement.done.contains(node)).collect()
 }
 
-fn next_layout(shared: &Shared, peers: &Replication) -> Option<Layout> {
-    let (layout, agreement) = (&shared.ledger.layout, &shared.ledger.agreement);
-    let waiting = waiting_for(&shared.ledger);
+fn next_layout(ledger: &Ledger, replication: &Replication, now: Now) -> Option<Layout> {
+    let (layout, agreement) = (&ledger.layout, &ledger.agreement);
+    let waiting = waiting_for(ledger);
     // A new node may simply not have been started yet. Only a further proposal says that it is not coming.
     let can_spare = |node: NodeIndex| match agreement.proposals.is_empty() {
-        true => layout.origin().node(node).is_some() && peers.links().absence(node, shared.now) >= PATIENCE,
-        false => peers.links().absence(node, shared.now) >= LINKS_UP,
+        true => layout.origin().node(node).is_some() && replication.links().absence(node, now) >= PATIENCE,
+        false => replication.links().absence(node, now) >= LINKS_UP,
     };
     let may_go_on = waiting.len() <= 1 && waiting.iter().all(|node| can_spare(*node));
     let map = layout.map.clone();
@@ -247,24 +244,25 @@ fn next_layout(shared: &Shared, peers: &Replication) -> Option<Layout> {
             // A node that starts around the seal does not count for the spaces that it leaves. With a second one
             // away, those would stop, where before the seal they can go on.
             // A new node that misses the seal would need that second one too, if that stays.
-            let is_unfit = |node: &&NodeInfo| !peers.groups().is_fit_to_seal(shared, peers.links(), node.index);
+            let is_unfit =
+                |node: &&NodeInfo| !replication.groups().is_fit_to_seal(ledger, replication.links(), node.index, now);
             let may_seal = may_go_on && [&map, next].iter().all(|it| it.nodes.iter().filter(is_unfit).count() <= 1);
             may_seal.then(|| Layout { map: next.clone(), phase: Phase::Sealed { previous: map } })
         }
-        Phase::Sealed { .. } if map.node(shared.ledger.me()).is_none() => None,
+        Phase::Sealed { .. } if map.node(ledger.me()).is_none() => None,
         Phase::Sealed { .. } => may_go_on.then(|| Layout::steady(map, waiting.is_empty())),
     }
 }
 
 /// The change that is under way. `copied_bytes` tells how much has come of the copies that a peer is giving.
 pub(crate) fn status(
-    shared: &Shared,
-    peers: &Replication,
+    ledger: &Ledger,
+    replication: &Replication,
     copied_bytes: impl Fn(NodeIndex) -> u64,
 ) -> Option<Transition> {
-    let layout = &shared.ledger.layout;
+    let layout = &ledger.layout;
     let lane = layout.extra_lane()?;
-    let followers = || peers.links().followers.values().filter(|follower| follower.lane == lane);
+    let followers = || replication.links().followers.values().filter(|follower| follower.lane == lane);
     let done = |follower: &Follower| match follower.withheld.is_empty() {
         true => follower.peer_end - follower.behind_bytes(),
         false => follower.peer_end.min(copied_bytes(follower.peer)),
@@ -272,7 +270,7 @@ pub(crate) fn status(
     Some(Transition {
         target: layout.target().clone(),
         sealed: layout.is_sealed(),
-        waiting_for: waiting_for(&shared.ledger),
+        waiting_for: waiting_for(ledger),
         done_bytes: followers().map(done).sum(),
         total_bytes: followers().map(|follower| follower.peer_end).sum(),
     })

@@ -5,10 +5,10 @@
 
 mod closing;
 mod earlier;
-mod sections;
 mod floors;
 pub(crate) mod losses;
 mod pledges;
+mod sections;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,7 +49,6 @@ pub(crate) struct Ledger {
     pub index: NodeIndex,
     pub layout: Layout,
     /// It is not stored. Whoever changes the layout empties it.
-    #[serde(skip)]
     pub places: Placements,
     /// False while the layout is only a guess from a cluster file, which does not tell the phase.
     pub confirmed: bool,
@@ -453,14 +452,14 @@ fn failed_fsyncs_in_two_lives_and_a_power_cut_leave_a_sound_copy() {
 
 #[test]
 fn the_first_format_is_read_with_its_holes() {
-    let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-1")).unwrap().unwrap().1;
+    let ledger = parse(include_bytes!("../../tests/fixtures/ledger-format-1")).unwrap().unwrap().1;
     assert!(ledger.old_holes.len() == 3 && ledger.cursors.len() == 2);
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }
 
 #[test]
 fn the_second_format_is_read_with_its_holes_and_has_no_pledges() {
-    let ledger = parse(include_bytes!("../tests/fixtures/ledger-format-2")).unwrap().unwrap().1;
+    let ledger = parse(include_bytes!("../../tests/fixtures/ledger-format-2")).unwrap().unwrap().1;
     assert!(ledger.old_holes.len() == 2 && ledger.cursors.len() == 2);
     assert!(ledger.pledges == Pledges::default() && !ledger.losses.may_hold_last_copies());
     assert_eq!(parse(&frame(1, &ledger)).unwrap(), Some((1, ledger)));
@@ -472,7 +471,7 @@ fn a_power_cut_in_the_first_start_on_the_first_format_keeps_the_only_sound_copy(
     for (seed, writes) in (0..200).flat_map(|seed| (0..4).map(move |writes| (seed, writes))) {
         let disk = instep_disk::SimDisk::new(seed);
         let copy = disk.open_or_create(COPIES[0]).unwrap();
-        copy.write_at(0, include_bytes!("../tests/fixtures/ledger-format-1")).and_then(|()| copy.sync()).unwrap();
+        copy.write_at(0, include_bytes!("../../tests/fixtures/ledger-format-1")).and_then(|()| copy.sync()).unwrap();
         let (mut file, ledger) = LedgerFile::open(&*disk.shared()).unwrap();
         disk.crash_after(writes);
         _ = file.save(&ledger.unwrap());
