@@ -1,12 +1,17 @@
 //! The cluster map: which nodes there are, and which of them own a space.
 
 mod form;
+mod grouping;
+mod table;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::form::Section;
+pub use self::{
+    form::Section,
+    table::{Group, GroupIndex, SpacePin, SpaceRange, TableError},
+};
 use crate::{
     DeviceId, Digest, SecretKey, Signature, SpaceId,
     ids::{Domain, hash},
@@ -37,6 +42,9 @@ pub enum MapError {
     /// An address lacks its host or port.
     #[error("the address {0:?} is not HOST:PORT")]
     Address(String),
+    /// The groups, ranges or pins are unsound.
+    #[error(transparent)]
+    Table(#[from] TableError),
     /// The sections are out of order, or one is repeated.
     #[error("the sections are not in the order of their tags")]
     SectionOrder,
@@ -75,6 +83,15 @@ pub struct ClusterMap {
     /// The nodes.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeInfo>,
+    /// The groups of owners. These three lists are the map's *table*.
+    #[serde(rename = "group", default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<Group>,
+    /// Which group keeps which spaces, in the order of their ids.
+    #[serde(rename = "range", default, skip_serializing_if = "Vec::is_empty")]
+    pub ranges: Vec<SpaceRange>,
+    /// The exceptions to that, in the same order.
+    #[serde(rename = "pin", default, skip_serializing_if = "Vec::is_empty")]
+    pub pins: Vec<SpacePin>,
     /// What later releases have added, in the order of its tags.
     #[serde(rename = "section", default, skip_serializing_if = "Vec::is_empty")]
     pub sections: Vec<Section>,
@@ -83,11 +100,11 @@ pub struct ClusterMap {
 impl ClusterMap {
     /// The first map of a cluster.
     pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        let (previous, signature, sections) = Default::default();
-        Self { admin: admin.id(), version: 1, previous, signature, nodes, sections }.signed(admin)
+        let (previous, signature, groups, ranges, pins, sections) = Default::default();
+        Self { admin: admin.id(), version: 1, previous, signature, nodes, groups, ranges, pins, sections }.signed(admin)
     }
 
-    /// The map that follows this one.
+    /// The map that follows this one, with the same table.
     pub fn successor(&self, admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
         Self { version: self.version + 1, previous: self.hash(), nodes, ..self.clone() }.signed(admin)
     }
@@ -141,7 +158,7 @@ impl ClusterMap {
         if !(OWNERS..=limits::NODES).contains(&self.nodes.len()) {
             return Err(MapError::NodeCount(self.nodes.len()));
         }
-        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag) {
+        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag) || self.sections.iter().any(|it| it.tag == form::TABLE) {
             return Err(MapError::SectionOrder);
         }
         let (mut indexes, mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
@@ -157,7 +174,7 @@ impl ClusterMap {
                 return Err(MapError::Address(node.address.clone()));
             }
         }
-        Ok(())
+        Ok(self.check_table()?)
     }
 
     /// The hash of everything but the signature.
@@ -190,8 +207,15 @@ impl ClusterMap {
         self.nodes.iter().find(|node| node.id == *id)
     }
 
-    /// Every node in the space's rendezvous order, with the best of each zone ahead of all the rest.
+    /// Every node: the space's owners, and then the others in the order in which they would relay it.
     pub fn ranking(&self, space: &SpaceId) -> Vec<NodeIndex> {
+        let all = self.rendezvous_order(space);
+        let Some(owners) = self.owners_in_table(space) else { return all };
+        owners.into_iter().chain(all.into_iter().filter(|node| !owners.contains(node))).collect()
+    }
+
+    /// Every node by its rank in the space, with the best of each zone ahead of all the rest.
+    fn rendezvous_order(&self, space: &SpaceId) -> Vec<NodeIndex> {
         let mut nodes: Vec<_> = self.nodes.iter().collect();
         nodes.sort_by_cached_key(|node| Reverse(hash(Domain::Placement, &[&space.0, &node.index.to_le_bytes()])));
         let mut zones = BTreeSet::new();
@@ -200,26 +224,38 @@ impl ClusterMap {
         firsts.into_iter().chain(rest).map(|node| node.index).collect()
     }
 
-    /// Whether some space may have both nodes as owners. Two of one zone have none, if there are zones enough.
+    /// Whether some space may have both nodes as owners. Two of one zone have none, if there are zones enough, and where the
+    /// table places all spaces, only those of one group have any.
     pub fn may_share_a_space(&self, a: NodeIndex, b: NodeIndex) -> bool {
-        let Some((a, b)) = self.node(a).zip(self.node(b)) else { return false };
-        let mut zones = BTreeSet::new();
-        let firsts = self.nodes.iter().filter(|node| node.zone.is_empty() || zones.insert(&node.zone));
-        a.zone.is_empty() || a.zone != b.zone || firsts.count() < OWNERS
+        if self.groups.iter().any(|group| group.owners.contains(&a) && group.owners.contains(&b)) {
+            return true;
+        }
+        let Some((a, b)) = self.node(a).zip(self.node(b)).filter(|_| !self.is_all_in_groups()) else { return false };
+        a.zone.is_empty() || a.zone != b.zone || table::count_zones(&self.nodes) < OWNERS
     }
 
-    /// Whether some space may have just these three nodes as owners. They then cover three zones, or all that there are.
+    /// Whether some space may have just these three nodes as owners. They are then a group, or cover three zones or all that
+    /// there are.
     pub fn may_own_together(&self, owners: [NodeIndex; OWNERS]) -> bool {
+        if self.groups.iter().any(|group| group.owners.iter().all(|owner| owners.contains(owner))) {
+            return true;
+        }
+        if self.is_all_in_groups() {
+            return false;
+        }
         let [Some(a), Some(b), Some(c)] = owners.map(|owner| self.node(owner)) else { return false };
         let share_a_zone = |a: &NodeInfo, b: &NodeInfo| a.index == b.index || !a.zone.is_empty() && a.zone == b.zone;
         let are_apart = !share_a_zone(a, b) && !share_a_zone(a, c) && !share_a_zone(b, c);
         are_apart || self.nodes.iter().all(|node| [a, b, c].iter().any(|owner| share_a_zone(owner, node)))
     }
 
-    /// The nodes that keep the space: the first of its [`ClusterMap::ranking`]. It hashes once per node, so keep the result.
+    /// The nodes that keep the space: its group with the home first, or else the first in its rendezvous order. The latter
+    /// hashes once per node, so keep the result.
     pub fn owners(&self, space: &SpaceId) -> [NodeIndex; OWNERS] {
-        let ranking = self.ranking(space);
-        std::array::from_fn(|rank| ranking[rank])
+        self.owners_in_table(space).unwrap_or_else(|| {
+            let order = self.rendezvous_order(space);
+            std::array::from_fn(|rank| order[rank])
+        })
     }
 }
 

@@ -23,7 +23,9 @@ mod type_name;
 mod value;
 
 pub use change::{Body, Change, InvalidChange, Kind, Unsigned};
-pub use cluster::{ClusterMap, MapError, NodeIndex, NodeInfo, OWNERS, Section};
+pub use cluster::{
+    ClusterMap, Group, GroupIndex, MapError, NodeIndex, NodeInfo, OWNERS, Section, SpacePin, SpaceRange, TableError,
+};
 pub use deletion::Deletion;
 pub use digest::{SetHash, space_digest};
 pub use extension::{Extension, UnknownExtension};

@@ -1,7 +1,10 @@
 //! What this release makes of a later one's messages, and the other way round.
 
 use instep_golden::Golden;
-use instep_model::{ChangeId, ClusterMap, DeviceId, MapError, NodeInfo, SecretKey, Section, Selection, SpaceId};
+use instep_model::{
+    ChangeId, ClusterMap, DeviceId, Group, MapError, NodeInfo, SecretKey, Section, Selection, SpaceId, SpacePin,
+    SpaceRange,
+};
 use instep_wire::{
     Capabilities, End, Fragmenter, Fragments, Frame, Hello, Opening, ToDevice, ToNode, Verdict, encode, extensible,
     read,
@@ -11,6 +14,7 @@ use serde::{Deserialize, Serialize};
 #[test]
 fn the_bytes_are_as_pinned() {
     let golden = Golden::default().add::<Hello>().add::<ToNode>().add::<ToDevice>();
+    let golden = golden.add::<Group>().add::<SpaceRange>().add::<SpacePin>().add::<Section>();
     golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/devices.txt"));
 }
 

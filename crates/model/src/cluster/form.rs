@@ -12,6 +12,9 @@ use serde::{
 use super::{ClusterMap, NodeInfo};
 use crate::{DeviceId, Digest};
 
+/// The tag of the section that has the groups, ranges and pins. A map in which all three are empty has none.
+pub(super) const TABLE: u16 = 0;
+
 /// A part of a map that this release does not know. It is signed with the rest, so it is kept and passed on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,10 +42,18 @@ impl ClusterMap {
     /// What the hash covers: everything but the signature.
     pub(super) fn signed_bytes(&self) -> Vec<u8> {
         let mut bytes = encode(&(&self.admin, self.version, &self.previous, &self.nodes));
-        if !self.sections.is_empty() {
-            bytes.extend(encode(&self.sections));
+        let sections = self.all_sections();
+        if !sections.is_empty() {
+            bytes.extend(encode(&sections));
         }
         bytes
+    }
+
+    /// The sections that this release knows, and then the others.
+    fn all_sections(&self) -> Vec<Section> {
+        let has_table = !(self.groups.is_empty() && self.ranges.is_empty() && self.pins.is_empty());
+        let table = has_table.then(|| Section { tag: TABLE, bytes: encode(&(&self.groups, &self.ranges, &self.pins)) });
+        table.into_iter().chain(self.sections.iter().cloned()).collect()
     }
 }
 
@@ -56,11 +67,12 @@ impl Serialize for ClusterMap {
             return Self::serialize(self, out);
         }
         let start = (&self.admin, self.version, &self.previous, &self.signature);
-        if self.sections.is_empty() && !self.nodes.is_empty() {
+        let sections = self.all_sections();
+        if sections.is_empty() && !self.nodes.is_empty() {
             return (start, &self.nodes).serialize(out);
         }
         // No sound map is without nodes, so an empty list of them says that the longer form follows.
-        (start, Vec::<NodeInfo>::new(), (&self.nodes, &self.sections)).serialize(out)
+        (start, Vec::<NodeInfo>::new(), (&self.nodes, sections)).serialize(out)
     }
 }
 
@@ -84,8 +96,14 @@ impl<'de> Visitor<'de> for Binary {
         let (admin, version, previous, signature): (DeviceId, u64, Digest, String) =
             parts.next_element()?.ok_or_else(short)?;
         let nodes: Vec<NodeInfo> = parts.next_element()?.ok_or_else(short)?;
-        let (nodes, sections) =
+        let (nodes, mut sections): (_, Vec<Section>) =
             if nodes.is_empty() { parts.next_element()?.ok_or_else(short)? } else { (nodes, Vec::new()) };
-        Ok(ClusterMap { admin, version, previous, signature, nodes, sections })
+        let (groups, ranges, pins) = match sections.first() {
+            Some(Section { tag: TABLE, .. }) => {
+                postcard::from_bytes(&sections.remove(0).bytes).map_err(de::Error::custom)?
+            }
+            _ => Default::default(),
+        };
+        Ok(ClusterMap { admin, version, previous, signature, nodes, groups, ranges, pins, sections })
     }
 }

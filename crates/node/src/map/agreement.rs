@@ -37,6 +37,8 @@ impl Agreement {
             Err(format!("the map is not a signed successor of version {}, the cluster's newest", newest.version))
         } else if let Some(node) = map.nodes.iter().find(renumbered) {
             Err(format!("node {} changes its key or number; a new node needs a new number", node.index))
+        } else if !map.has_table_of(newest) {
+            Err("a running cluster cannot change its groups, ranges or pins".into())
         } else if self.proposals.len() >= PROPOSALS && !self.proposals.contains_key(&map.hash()) {
             Err("too many other changes of the map have been proposed".into())
         } else {

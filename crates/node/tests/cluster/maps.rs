@@ -483,3 +483,30 @@ fn a_change_of_map_beside_a_refill_that_has_no_room_loses_nothing_and_stops_no_s
         spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 101));
     }
 }
+
+#[test]
+fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group_and_refuses_another_table() {
+    let mut cluster = Cluster::cold(7, 0);
+    cluster.map = cluster.map.clone().with_new_table(&admin(), 1).unwrap();
+    for node in 0..7 {
+        cluster.machines[node].config.map = cluster.map.clone();
+        cluster.start(node);
+    }
+    cluster.until_ready();
+    for name in ["north", "south", "east", "west"] {
+        let space = cluster.create_space(name);
+        let group = cluster.map.groups[usize::from(cluster.map.group_of(&space).unwrap())];
+        let [home, second, _] = group.owners.map(usize::from);
+        cluster.stop(home);
+        cluster.write(second, space, 3, 100);
+        cluster.start(home);
+        cluster.until_ready();
+        assert_eq!(cluster.agree(space), 3);
+        for node in 0..7 {
+            assert_eq!(cluster.node(node).space(space).is_some(), group.owners.contains(&(node as u16)));
+        }
+    }
+    let next = cluster.map.successor(&admin(), cluster.map.nodes.clone()).unwrap().with_new_table(&admin(), 2).unwrap();
+    let reply = cluster.ask(0, &admin(), &AdminRequest::Propose(next));
+    assert!(matches!(&reply, AdminReply::Refused(why) if why.contains("groups")), "{reply:?}");
+}

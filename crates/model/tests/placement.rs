@@ -1,0 +1,190 @@
+//! The map's table of groups: where it puts spaces, what it must be like, and how a new one is made.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{
+    ClusterMap, DeviceId, Group, MapError, NodeIndex, NodeInfo, SecretKey, SpaceId, SpacePin, SpaceRange, TableError,
+};
+use proptest::prelude::*;
+
+fn admin() -> SecretKey {
+    SecretKey::from_seed([200; 32])
+}
+
+/// A map without a table, with a node in each of these zones. Their numbers have gaps.
+fn plain(zones: impl IntoIterator<Item = String>) -> ClusterMap {
+    let node = |(at, zone): (usize, String)| {
+        let (index, mut id) = (2 * at as NodeIndex, [0; 32]);
+        id[..2].copy_from_slice(&index.to_le_bytes());
+        NodeInfo { index, id: DeviceId(id), address: format!("n:{index}"), zone }
+    };
+    ClusterMap::new(&admin(), zones.into_iter().enumerate().map(node).collect()).unwrap()
+}
+
+/// So many nodes, dealt out to so many zones, or with none.
+fn even(nodes: usize, zones: usize) -> ClusterMap {
+    plain((0..nodes).map(|at| at.checked_rem(zones).map(|zone| zone.to_string()).unwrap_or_default()))
+}
+
+fn space(from: u32) -> SpaceId {
+    let mut id = [7; 32];
+    id[..4].copy_from_slice(&from.to_be_bytes());
+    SpaceId(id)
+}
+
+#[test]
+fn a_cluster_file_of_0_8_0_keeps_its_text_its_hash_and_its_signature() {
+    let text = include_str!("fixtures/cluster-of-0.8.0.toml");
+    let map = ClusterMap::from_toml(text).unwrap();
+    assert!(map.is_signed_by(&admin().id()) && map.groups.is_empty());
+    assert_eq!(map.to_toml(), text);
+    let earlier = ClusterMap::new(&admin(), map.nodes[..3].to_vec()).unwrap();
+    assert!(map.succeeds(&earlier));
+    let fields = (&map.admin, map.version, &map.previous, &map.signature, &map.nodes);
+    assert_eq!(postcard::to_stdvec(&map), postcard::to_stdvec(&fields));
+}
+
+#[test]
+fn a_pin_goes_before_a_range_and_a_space_with_neither_stays_where_it_was() {
+    let old = even(9, 3);
+    let groups = [[0, 2, 4], [16, 6, 8]].map(|owners| Group { owners, epoch: 1 }).to_vec();
+    let ranges = [(100, Some(0)), (200, None), (300, Some(1))].map(|(from, group)| SpaceRange { from, group }).to_vec();
+    let pins = [(150, 1), (250, 0)].map(|(at, group)| SpacePin { space: space(at), group }).to_vec();
+    let map = ClusterMap { groups, ranges, pins, ..old.clone() }.signed(&admin()).unwrap();
+    for (at, group) in [(100, 0), (199, 0), (150, 1), (250, 0), (300, 1), (u32::MAX, 1)] {
+        let (owners, ranking) = (map.groups[group].owners, map.ranking(&space(at)));
+        assert_eq!((map.owners(&space(at)), &ranking[..3]), (owners, &owners[..]), "{at}");
+        assert!(ranking.len() == 9 && BTreeSet::from_iter(&ranking).len() == 9);
+    }
+    for at in [0, 99, 200, 299] {
+        assert_eq!(map.ranking(&space(at)), old.ranking(&space(at)));
+        assert_eq!(map.owners(&space(at)), old.owners(&space(at)));
+    }
+    assert_ne!(map.hash(), old.hash());
+    assert!(!ClusterMap { pins: Vec::new(), ..map.clone() }.is_signed_by(&map.admin));
+    assert_eq!(ClusterMap::from_toml(&map.to_toml()).unwrap(), map);
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&map).unwrap()), Ok(map));
+}
+
+#[test]
+fn a_bad_table_is_refused_with_its_cause() {
+    let map = even(9, 3).with_new_table(&admin(), 1).unwrap();
+    let refuses = |spoil: fn(&mut ClusterMap), expected: TableError| {
+        let mut bad = map.clone();
+        spoil(&mut bad);
+        assert!(matches!(ClusterMap::from_toml(&bad.to_toml()), Err(MapError::Table(error)) if error == expected));
+        assert!(bad.signed(&admin()).is_err());
+    };
+    refuses(|map| map.groups[1].owners[2] = 1, TableError::UnknownNode(1, 1));
+    refuses(|map| map.groups[2].owners = [0, 2, 0], TableError::RepeatedNode(2));
+    refuses(|map| map.groups[3].owners = [0, 2, 6], TableError::SharedZone(3));
+    refuses(|map| map.groups[4].epoch = 2, TableError::Epoch(4));
+    refuses(|map| map.ranges[5].group = Some(9), TableError::UnknownGroup(9));
+    refuses(|map| map.ranges[1].from = 0, TableError::Order("ranges"));
+    refuses(|map| map.pins = vec![SpacePin { space: space(1), group: 10 }], TableError::UnknownGroup(10));
+    refuses(|map| map.pins = vec![SpacePin { space: space(1), group: 0 }; 2], TableError::Order("pins"));
+    assert!(map.successor(&admin(), map.nodes[1..].to_vec()).is_err());
+}
+
+/// In how many groups each pair of nodes is.
+fn pairs(map: &ClusterMap) -> BTreeMap<[NodeIndex; 2], usize> {
+    let mut pairs = BTreeMap::new();
+    for [a, b, c] in map.groups.iter().map(|group| group.owners) {
+        for (one, other) in [(a, b), (b, c), (a, c)] {
+            *pairs.entry([one.min(other), one.max(other)]).or_default() += 1;
+        }
+    }
+    pairs
+}
+
+/// In how many groups each node is.
+fn loads(map: &ClusterMap) -> Vec<usize> {
+    let load = |node: &NodeInfo| map.groups.iter().filter(|group| group.owners.contains(&node.index)).count();
+    map.nodes.iter().map(load).collect()
+}
+
+/// Checks what holds of every new table.
+fn check_table(map: &ClusterMap) {
+    assert!(map.is_signed_by(&admin().id()));
+    assert!(map.groups.iter().map(|group| group.owners[0]).eq(map.nodes.iter().map(|node| node.index)));
+    let zone = |node: &NodeInfo| if node.zone.is_empty() { node.address.clone() } else { node.zone.clone() };
+    let zone_of: BTreeMap<_, _> = map.nodes.iter().map(|node| (node.index, zone(node))).collect();
+    let zones: BTreeSet<_> = zone_of.values().collect();
+    let width = (1u64 << 32) / map.nodes.len() as u64;
+    for (at, group) in (0..).zip(&map.groups) {
+        assert_eq!(BTreeSet::from(group.owners.map(|node| &zone_of[&node])).len(), zones.len().min(3));
+        assert!(map.may_own_together(group.owners));
+        assert_eq!(map.owners(&space((at * width + width / 2) as u32)), group.owners);
+    }
+    let mut neighbours = BTreeMap::<_, Vec<_>>::new();
+    for [a, b] in pairs(map).into_keys() {
+        neighbours.entry(a).or_default().push(b);
+        neighbours.entry(b).or_default().push(a);
+    }
+    let first = map.nodes[0].index;
+    assert!(
+        map.nodes[1..]
+            .iter()
+            .all(|it| map.may_share_a_space(first, it.index) == neighbours[&first].contains(&it.index))
+    );
+    for lost in zones.iter().copied().filter(|_| zones.len() > 1).map(Some).chain([None]) {
+        let mut unreached: BTreeSet<_> = zone_of.keys().filter(|node| Some(&zone_of[node]) != lost).collect();
+        let mut reached = Vec::from_iter(unreached.pop_first());
+        while let Some(node) = reached.pop() {
+            reached.extend(neighbours[node].iter().filter(|other| unreached.remove(other)));
+        }
+        assert!(unreached.is_empty(), "without {lost:?}, {unreached:?} are cut off");
+    }
+}
+
+/// Three groups each, with no pair twice, take six other nodes, or three in each other zone.
+#[test]
+fn from_3_to_300_nodes_in_equal_zones_each_is_in_three_groups_and_from_7_or_9_on_with_six_others() {
+    let without_zones = (3..=300).map(|nodes| (nodes, 0, nodes >= 7));
+    let in_three = (1..=100).map(|each| (3 * each, 3, each >= 3));
+    let in_four = (1..=75).map(|each| (4 * each, 4, each >= 2));
+    for (nodes, zones, can_be_apart) in without_zones.chain(in_three).chain(in_four) {
+        let map = even(nodes, zones).with_new_table(&admin(), nodes as u64).unwrap();
+        check_table(&map);
+        assert!(loads(&map).iter().all(|load| *load == 3), "{nodes} nodes in {zones} zones");
+        assert_eq!(pairs(&map).len() == 3 * nodes, can_be_apart, "{nodes} nodes in {zones} zones");
+    }
+}
+
+#[test]
+fn the_two_nodes_of_a_small_zone_stay_connected_without_the_only_other_zone() {
+    for others in [1, 2, 5, 60, 298] {
+        let zones = std::iter::repeat_n("a", 2).chain(std::iter::repeat_n("b", others));
+        check_table(&plain(zones.map(String::from)).with_new_table(&admin(), 0).unwrap());
+    }
+}
+
+#[test]
+fn a_table_follows_from_its_seed() {
+    let [a, b, c] = [1, 1, 2].map(|seed| even(30, 3).with_new_table(&admin(), seed).unwrap());
+    assert!(a == b && a.groups != c.groups);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn zones_of_any_sizes_get_a_sound_table(
+        sizes in prop::collection::vec(prop_oneof![1..4usize, 1..60usize], 1..=5),
+        unzoned in prop_oneof![Just(0), 0..4usize],
+        seed: u64,
+    ) {
+        let zoned = sizes.iter().enumerate().flat_map(|(zone, size)| vec![zone.to_string(); *size]);
+        let zones: Vec<_> = zoned.chain(vec![String::new(); unzoned]).collect();
+        prop_assume!(zones.len() >= 3);
+        check_table(&plain(zones).with_new_table(&admin(), seed).unwrap());
+    }
+
+    #[test]
+    fn three_zones_that_differ_by_a_node_share_the_load_evenly_with_no_pair_twice(nodes in 12..=300usize, seed: u64) {
+        let map = even(nodes, 3).with_new_table(&admin(), seed).unwrap();
+        check_table(&map);
+        prop_assert!(loads(&map).iter().all(|load| (2..=4).contains(load)));
+        prop_assert_eq!(pairs(&map).len(), 3 * nodes);
+    }
+}
