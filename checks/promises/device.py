@@ -13,6 +13,7 @@ from record import NO_ANSWER, OK, Entry, from_json, to_json
 from rig import PATIENCE, Process, Stalled, wait_for
 
 JSON = "application/json"
+LONGEST_IDLE = 60
 BYTES = "application/octet-stream"
 STATUS_OF_EXIT = {0: OK, 2: 400, 3: 404, 4: 409, 5: 403}
 
@@ -63,6 +64,7 @@ class Client:
         self.space_id = device.spaces[space]
         self._connection = http.client.HTTPConnection(HOST, device.http.number, timeout=PATIENCE + 10)
         self._starts = device.starts
+        self._used = self.rig.now()
 
     def _record(self, op: str, start: float, status: int, asked: dict[str, Any], answer: Any) -> Entry:
         entry = Entry(self.device.name, self.space, op, start, self.rig.now(), status, asked, answer)
@@ -70,10 +72,11 @@ class Client:
         return entry
 
     def _request(self, method: str, path: str, body: bytes, media: str) -> http.client.HTTPResponse:
-        if self._starts != (starts := self.device.starts):
-            # The connection has gone with the last process, and would lose this request.
+        if self._starts != (starts := self.device.starts) or self.rig.now() > self._used + LONGEST_IDLE:
+            # The connection has gone with the last process or may be dropped as idle, and would lose this request.
             self._connection.close()
             self._starts = starts
+        self._used = self.rig.now()
         headers = {"Authorization": f"Bearer {self.device.token}", "Content-Type": media}
         self._connection.request(method, f"/v1/spaces/{self.space_id}{path}", body, headers)
         return self._connection.getresponse()

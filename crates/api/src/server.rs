@@ -15,7 +15,6 @@ use axum::{
     http::header::AUTHORIZATION,
     middleware::{self, Next},
     response::Response,
-    serve::ListenerExt,
 };
 use instep_device::Device;
 use subtle::ConstantTimeEq;
@@ -70,7 +69,7 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send
 pub struct Server {
     writes: Writes,
     stopping: CancellationToken,
-    running: Option<(Runtime, JoinHandle<io::Result<()>>)>,
+    running: Option<(Runtime, JoinHandle<()>)>,
 }
 
 impl Server {
@@ -117,10 +116,7 @@ impl Server {
             .with_state(api);
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        // A streamed answer leaves in several writes, which Nagle's algorithm would hold back.
-        let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
-        let serving = axum::serve(listener, router).with_graceful_shutdown(stopping.clone().cancelled_owned());
-        let serving = runtime.spawn(serving.into_future());
+        let serving = runtime.spawn(instep_net::serve_http(listener, router, stopping.clone().cancelled_owned()));
         Ok(Self { writes, stopping, running: Some((runtime, serving)) })
     }
 

@@ -16,6 +16,8 @@ mod error;
 mod files;
 mod frame;
 mod hello;
+#[cfg(feature = "http-server")]
+mod http_server;
 mod link;
 mod meter;
 mod ports;
@@ -32,6 +34,8 @@ pub use files::{
     write_key, write_token,
 };
 pub use hello::Mismatch;
+#[cfg(feature = "http-server")]
+pub use http_server::serve_http;
 pub use instep_wire::Approach;
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;

@@ -173,20 +173,27 @@ async fn tunnel(at: &str, proxy: &Intercept, address: &str, approach: Approach) 
 
 /// A node says nothing until it is greeted, so nothing of the tunnel is read along with the reply.
 async fn read_consent(stream: &mut TcpStream) -> io::Result<()> {
-    let mut bytes = Vec::with_capacity(1024);
-    while bytes.len() < REPLY_BYTES && stream.read_buf(&mut bytes).await? > 0 {
+    // Interim replies may come first. They count towards the limit, so there is an end to them.
+    let (mut bytes, mut start) = (Vec::with_capacity(1024), 0);
+    loop {
         let mut headers = [httparse::EMPTY_HEADER; REPLY_HEADERS];
         let mut reply = httparse::Response::new(&mut headers);
-        let parsed =
-            reply.parse(&bytes).map_err(|error| io::Error::other(format!("its reply is not HTTP: {error}")))?;
-        match reply.code.filter(|_| parsed.is_complete()) {
-            None => {}
-            Some(200..300) => return Ok(()),
-            Some(407) => return Err(refused_login()),
-            Some(code) => return Err(io::Error::other(format!("it answers {code} {}", reply.reason.unwrap_or("")))),
+        let parsed = reply.parse(&bytes[start..]);
+        let parsed = parsed.map_err(|error| io::Error::other(format!("its reply is not HTTP: {error}")))?;
+        let (httparse::Status::Complete(len), Some(code)) = (parsed, reply.code) else {
+            if bytes.len() >= REPLY_BYTES || stream.read_buf(&mut bytes).await? == 0 {
+                return Err(io::Error::other("it gave no complete reply"));
+            }
+            continue;
+        };
+        match code {
+            // After 101 the connection speaks something else.
+            100 | 102..200 => start += len,
+            200..300 => return Ok(()),
+            407 => return Err(refused_login()),
+            _ => return Err(io::Error::other(format!("it answers {code} {}", reply.reason.unwrap_or("")))),
         }
     }
-    Err(io::Error::other("it gave no complete reply"))
 }
 
 #[cfg(test)]
@@ -227,6 +234,14 @@ mod tests {
         proxy.dial(&node).await.unwrap().write_all(b"hello").await.unwrap();
         let request = format!("CONNECT {node} HTTP/1.1\r\nHost: {node}\r\nProxy-Authorization: Basic Y3JldzpwQHNz\r\n");
         assert_eq!(heard.await.unwrap(), request + "\r\nhello");
+    }
+
+    #[tokio::test]
+    async fn interim_replies_before_the_consent_are_passed_over() {
+        let reply = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nVia: x\r\n\r\nHTTP/1.1 200 OK\r\n\r\n";
+        let ((at, heard), (node, _kept)) = (answering(reply).await, refusing());
+        ProxyDialer::new(&at, "").dial(&node).await.unwrap().write_all(b"hello").await.unwrap();
+        assert!(heard.await.unwrap().ends_with("hello"));
     }
 
     #[tokio::test]

@@ -75,9 +75,7 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
         .route("/v1/spaces/{space}", get(space))
         .fallback(async || Failure(StatusCode::NOT_FOUND, "not_found", "no such route".into()))
         .with_state(view);
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!(%error, "stopped serving HTTP");
-    }
+    instep_net::serve_http(listener, routes, std::future::pending()).await;
 }
 
 async fn health(State(view): State<View>) -> Result<&'static str, Failure> {
