@@ -68,3 +68,5 @@ pub fn node_silence(lag: Duration) -> Duration {
 }
 /// The most relays that a subscription names as having failed it. A device that names so many stays with its owner.
 pub const FAILED_RELAYS: usize = 3;
+/// With longer round trips than this, a move to another node would take a large part of the time in which heads are due.
+pub const FAR_ROUND_TRIP: Duration = Duration::from_secs(1);

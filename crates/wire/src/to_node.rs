@@ -177,6 +177,11 @@ pub enum ToNode {
         /// The changes, by tree. At most [`crate::limits::LOCATED_CHANGES`] in all.
         trees: Vec<(TreeId, Vec<ChangeId>)>,
     },
+    /// From a device that [is far](Opening::is_far), once its digests have matched. It may be handed on from here on.
+    Matched {
+        /// The subscription.
+        channel: Channel,
+    },
 }
 
 /// How a subscription's first round begins.
@@ -196,6 +201,9 @@ pub struct Opening {
     /// The relays that the device was sent to in vain. It is sent to none of them, and with
     /// [`FAILED_RELAYS`](crate::limits::FAILED_RELAYS) to no relay at all.
     pub failed_relays: Vec<NodeIndex>,
+    /// Whether its round trips take over [`FAR_ROUND_TRIP`](crate::limits::FAR_ROUND_TRIP), so that it asks not to be
+    /// handed on to a relay before its [`ToNode::Matched`].
+    pub is_far: bool,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

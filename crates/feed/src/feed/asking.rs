@@ -42,9 +42,11 @@ impl Feed {
 
     fn accept(&mut self, source: &mut impl Source, conn: ConnId, message: ToNode) -> Result<(), &'static str> {
         let Some(device) = self.connections.get(&conn).map(|connection| connection.device) else { return Ok(()) };
+        let mut is_far = false;
         let welcome = match &message {
             ToNode::Subscribe { space, channel, cursors, opening, .. } => {
-                let guest = Guest { device, failed_relays: &opening.failed_relays };
+                is_far = opening.is_far && self.keep_far_device(conn, *channel);
+                let guest = Guest { device, failed_relays: &opening.failed_relays, is_far };
                 self.welcome(source, (*space, guest), (conn, *channel), cursors)
             }
             _ => Welcome::Serve,
@@ -89,6 +91,7 @@ impl Feed {
                 let barrier = origin.barrier(space);
                 let mut session = Session::new(subscription, barrier, &self.config);
                 session.doubt = doubt.flatten();
+                session.is_far = is_far;
                 if welcome == Welcome::Hold {
                     session.hold();
                 }
@@ -152,6 +155,12 @@ impl Feed {
                 let end = || connection.ends.get(&channel).cloned().unwrap_or(End::Unavailable);
                 let places = session.ok_or_else(end).and_then(|it| origin.places((it.space, &ty), device, &trees));
                 connection.push(&ToDevice::Located { channel, places });
+                return Ok(());
+            }
+            ToNode::Matched { channel } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    session.is_far = false;
+                }
                 return Ok(());
             }
             ToNode::Pause { channel, is_paused } => {

@@ -40,6 +40,8 @@ pub(crate) struct Guest<'a> {
     pub device: DeviceId,
     /// See [`instep_wire::Opening::failed_relays`].
     pub failed_relays: &'a [NodeIndex],
+    /// Whether it stays until its digests match, since it [is far](instep_wire::Opening::is_far).
+    pub is_far: bool,
 }
 
 #[derive(Debug, Default)]
@@ -262,7 +264,7 @@ impl Pool {
     ///
     /// A node that `is_swamped` also uses relays that are still filling. Its link then has room for their copies.
     pub fn hand(&mut self, guest: Guest<'_>, count: Count, is_swamped: bool, now: Now) -> Option<NodeIndex> {
-        if self.kept.contains_key(&guest.device) || guest.failed_relays.len() >= FAILED_RELAYS {
+        if guest.is_far || self.kept.contains_key(&guest.device) || guest.failed_relays.len() >= FAILED_RELAYS {
             return None;
         }
         let most = self.share.saturating_add(self.share / 8);

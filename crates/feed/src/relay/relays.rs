@@ -22,6 +22,8 @@ pub(crate) struct Relays {
     pub outbox: Outbox,
     /// How many devices have subscribed to each space since the last measurement.
     pub arrivals: BTreeMap<SpaceId, u32>,
+    /// The subscriptions that stay until their digests match, and some that no longer do.
+    pub far_devices: Vec<(instep_wire::ConnId, instep_wire::Channel)>,
     /// When the feed first looked at its timers.
     pub started_at: Option<Now>,
     /// When the loads are next reported.

@@ -53,6 +53,8 @@ pub(crate) struct Session {
     /// What the device came with, until the stream starts.
     pub(super) opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
     failed_relays: Vec<NodeIndex>,
+    /// See [`Guest::is_far`].
+    pub is_far: bool,
     pub(super) agreed: Option<Agreed>,
     /// Set until a barrier has shown the device to be a member, unless it was known for one.
     pub doubt: Option<Doubt>,
@@ -120,7 +122,7 @@ pub(crate) struct Subscription {
 impl Session {
     /// Its device, as a pool sees it.
     pub fn guest(&self) -> Guest<'_> {
-        Guest { device: self.device, failed_relays: &self.failed_relays }
+        Guest { device: self.device, failed_relays: &self.failed_relays, is_far: self.is_far }
     }
 
     pub fn new(subscription: Subscription, barrier: u64, config: &Config) -> Self {
@@ -142,6 +144,7 @@ impl Session {
             is_awaited: opening.is_awaited,
             opening: Some((cursors, opening)),
             failed_relays,
+            is_far: false,
             agreed: None,
             doubt: None,
             echo_until: None,

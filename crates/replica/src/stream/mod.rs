@@ -266,6 +266,7 @@ impl Stream {
             is_awaited,
             goal: self.position.goal.clone(),
             failed_relays: self.route.failed_relays(core.clock.now),
+            is_far: core.links.round_trip() > instep_wire::limits::FAR_ROUND_TRIP,
             ..Default::default()
         };
         self.phase = Phase::Opening(Box::new(Opening::subscribe(core, line, local.trees(), &self.position, terms)));
@@ -454,6 +455,9 @@ impl Stream {
     pub fn fetch(&mut self, core: &mut Core, local: &mut Local) -> Result<()> {
         self.heed_demands(local);
         let Phase::Following(following) = &mut self.phase else { return Ok(()) };
+        if following.covers(0) {
+            following.subscription.note_match(core);
+        }
         if following.covers(0) && !core.store.needs_scrub() {
             local.change_trees(core, |trees, core| trees.set_index_complete(core, true))?;
         }

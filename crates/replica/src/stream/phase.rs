@@ -90,6 +90,8 @@ pub(super) struct Subscription {
     pub inbox: Inbox,
     selection: Selection,
     is_paused: bool,
+    /// Whether the node has been asked not to hand the device on before its digests match.
+    is_kept: bool,
     has_sent_samples: bool,
     first_token: u64,
     token: u64,
@@ -126,6 +128,13 @@ impl Subscription {
     pub fn set_paused(&mut self, core: &mut Core, is_paused: bool) {
         if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
             self.line.send(core, &ToNode::Pause { channel: self.line.channel, is_paused });
+        }
+    }
+
+    /// Lets the node hand a far device on, now that its digests match.
+    pub fn note_match(&mut self, core: &mut Core) {
+        if std::mem::take(&mut self.is_kept) {
+            self.line.send(core, &ToNode::Matched { channel: self.line.channel });
         }
     }
 
@@ -169,6 +178,7 @@ impl Opening {
         terms: instep_wire::Opening,
     ) -> Self {
         let (space, token) = (trees.space(), terms.token);
+        let is_kept = terms.is_far;
         let (groups, claims) = claims::of(&core.store, space);
         let mut cursors = position.all_cursors(core, trees);
         cursors.retain(|ty, _| groups.is_empty() || ty.is_members());
@@ -192,6 +202,7 @@ impl Opening {
             inbox: Inbox::default(),
             selection,
             is_paused: false,
+            is_kept,
             has_sent_samples: false,
             first_token: token,
             token,

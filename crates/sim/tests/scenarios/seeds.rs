@@ -36,13 +36,6 @@ fn seeds_that_once_failed_keep_every_promise() {
     run_log_seed(36_978, false);
 }
 
-/// An open bug that has no scenario yet: `journal/bugs/thin-link-is-sent-to-a-relay-that-has-left.md`.
-#[test]
-#[should_panic(expected = "all digests agree and all writes are decided")]
-fn a_thin_link_converges_in_time_although_it_is_sent_to_a_relay_that_is_let_go() {
-    run_seed(38_974, false);
-}
-
 /// An open bug that has no scenario yet: `journal/bugs/backlog-is-offered-to-a-hung-node-at-each-dial.md`.
 #[test]
 #[should_panic(expected = "bytes while it waited")]

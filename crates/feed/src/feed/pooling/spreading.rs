@@ -214,6 +214,19 @@ impl Feed {
         }
     }
 
+    /// Whether a new subscription of a far device may stay until its digests match. Only so many do, since a whole crowd
+    /// seems far while the nodes are slow to answer its dials.
+    pub(crate) fn keep_far_device(&mut self, conn: ConnId, channel: Channel) -> bool {
+        let session = |conn, channel| self.connections.get(&conn)?.sessions.get(&channel);
+        let kept = &mut self.relays.far_devices;
+        kept.retain(|&(conn, channel)| session(conn, channel).is_some_and(|it| it.is_far));
+        let has_room = kept.len() < self.config.crowd_starts as usize;
+        if has_room {
+            kept.push((conn, channel));
+        }
+        has_room
+    }
+
     /// Thousands can come between two measurements, so a crowd has the pool planned at once.
     fn note_arrival(&mut self, me: NodeIndex, id: SpaceId) {
         let arrivals = self.relays.arrivals.entry(id).or_default();

@@ -1,7 +1,7 @@
 //! Who relays, and where devices go.
 
 use instep_node::FeedConfig;
-use instep_sim::{Crash, run_seed, secs};
+use instep_sim::{Crash, secs};
 
 use super::HotSpace;
 
@@ -71,11 +71,4 @@ fn moves_with_windows(owners_bytes: usize, relays_bytes: usize) -> usize {
 fn a_relay_with_a_larger_window_than_its_owner_keeps_its_devices() {
     let [equal, unequal] = [1000, 128 << 10].map(|relays_bytes| moves_with_windows(1000, relays_bytes));
     assert!(unequal <= equal + 2, "{unequal} moves, and {equal} with equal windows");
-}
-
-/// An open bug that has no scenario yet: `journal/bugs/device-on-a-long-link-is-handed-back-and-forth.md`.
-#[test]
-#[should_panic(expected = "all digests agree and all writes are decided")]
-fn a_device_on_a_long_link_converges_in_time_although_it_is_handed_on_before_it_can_compare() {
-    run_seed(45_798, false);
 }
