@@ -174,3 +174,28 @@ fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag) {
         }
     }
 }
+
+/// Restored folders and later releases must come to the same ids.
+#[test]
+fn ids_are_as_pinned_and_so_are_the_hashes_that_0_8_0_has_stored() {
+    let stager = Stager {
+        files: instep_payload::Files::open(instep_disk::SimDisk::new(0).shared()).unwrap(),
+        key: instep_model::SecretKey::from_seed([7; 32]),
+        nonces: std::sync::Arc::new(<rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0).into()),
+    };
+    let targets =
+        [Target::Append { object: Default::default(), parents: None }, Target::Create("note".parse().unwrap())];
+    let mut writes =
+        targets.map(|target| Staged { target, contents: vec![stager.patch(r#"{"b": 1, "a": 2}"#.into()).unwrap()] });
+    let key = stager.key_writes("form", &mut writes).unwrap();
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    let [edit, create] = writes.map(|write| write.contents[0].derived.unwrap());
+    let stored = [hex(&key.by_bytes.tag), hex(&key.by_bytes.earlier[..8]), hex(&key.by_value.earlier[..8])];
+    assert_eq!(
+        [stored.join(" "), format!("{} {} {}", edit.operation, create.operation, hex(&create.nonce))],
+        [
+            "6b9c4b805e09352250229497 f55f15cd900f3b51 1ee197d90bd04ba9",
+            "7a313c843a491a8f 1 6b974cdc639a66088b5258c960dc02bb"
+        ]
+    );
+}
