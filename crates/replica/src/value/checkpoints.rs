@@ -122,6 +122,19 @@ impl Prefix {
         }
     }
 
+    /// Counts those of its `later` changes that have since been stored right behind its first, among the `items` of a history
+    /// of this `length`. Otherwise every read would have to find them there again.
+    fn count_stored(&mut self, items: &VecDeque<Item>, length: u64) {
+        for item in items {
+            if item.ordinal != Some(self.stored + 1) || !self.later.remove(&item.id) {
+                break;
+            }
+            self.stored += 1;
+        }
+        self.later.shrink_to(2 * self.later.len());
+        self.length = self.length.max(length);
+    }
+
     /// Whether its changes have waited for just the twins among the `rest`, which have these `ids`. One of them would wait
     /// for a new twin, and a change outside it might not have waited for one that has gone.
     pub fn has_same_twins<'a>(&self, mut rest: impl Iterator<Item = &'a Item>, ids: &HashSet<ChangeId>) -> bool {
@@ -135,10 +148,10 @@ impl Prefix {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Checkpoint {
     prefix: Prefix,
-    text: String,
+    text: Arc<str>,
     deleted: bool,
     opaque: Option<ChangeId>,
 }
@@ -172,6 +185,16 @@ impl Kept {
         Ok(Merged { value: text.parse().map_err(|_| Error::Damaged)?, deleted: *deleted, opaque: *opaque })
     }
 
+    /// See [`Prefix::count_stored`]. The newest must have been found to hold for `items`.
+    pub fn count_stored(&mut self, items: &VecDeque<Item>, length: u64) {
+        let is_behind = |newest: &&mut Arc<Checkpoint>| {
+            items.front().is_some_and(|it| it.ordinal.is_some() && newest.prefix.later.contains(&it.id))
+        };
+        if let Some(newest) = self.checkpoints.last_mut().filter(is_behind) {
+            Arc::make_mut(newest).prefix.count_stored(items, length);
+        }
+    }
+
     /// Says whether there was one.
     pub fn drop_newest(&mut self) -> bool {
         self.checkpoints.pop().is_some()
@@ -184,8 +207,7 @@ impl Kept {
         if self.checkpoints.last().is_some_and(|last| 2 * saves(last) < last.text.len() as u64) {
             return;
         }
-        let (end, mut text) = (prefix.amount.distance() + UNSETTLED, value.to_string());
-        text.shrink_to_fit();
+        let (end, text) = (prefix.amount.distance() + UNSETTLED, value.to_string().into());
         self.checkpoints.push(Checkpoint { prefix, text, deleted: *deleted, opaque: *opaque }.into());
         // One goes if its neighbours are close enough together.
         for at in (1..self.checkpoints.len() - 1).rev() {

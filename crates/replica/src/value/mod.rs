@@ -143,6 +143,9 @@ impl Merge<'_> {
             let older = self.history.stored(stored + 1..std::mem::replace(&mut unread, stored) + 1, &mut room_bytes)?;
             older.into_iter().rev().for_each(|item| items.push_front(item));
             if let Some(order) = self.order(&items, is_all) {
+                if self.live.is_none() {
+                    self.kept.count_stored(&items, length);
+                }
                 return Ok(Plan { items, order });
             }
             if self.live.take().is_none() && !self.kept.drop_newest() {

@@ -104,3 +104,40 @@ fn a_read_begins_again_if_its_content_is_dropped_and_forgets_refused_writes() {
     depot.world.sync(crew);
     assert_eq!(depot.read_value(object).0, saved);
 }
+
+#[test]
+fn a_backlog_that_was_read_offline_is_quick_to_read_once_it_is_saved() {
+    let mut depot = Depot::new(0);
+    let (crew, object) = (depot.crew, depot.world.create(depot.crew, "order").object);
+    depot.world.isolate(crew);
+    for metre in 0..5000 {
+        depot.world.patch(crew, object, None, json!({"metre": metre}).to_string());
+    }
+    depot.read_value(object);
+    depot.world.reconnect(crew);
+    depot.world.sync(crew);
+    depot.world.run_for(instep_sim::secs(5));
+    let [(_, first, _), (value, again, _)] = [(); 2].map(|()| depot.read_value(object));
+    assert!(value["metre"] == 4999 && again < first / 20, "{again} reads of the disk, after {first}");
+}
+
+#[test]
+fn a_long_history_with_photos_comes_without_pauses_to_a_device_that_has_edited_its_start() {
+    let mut world = World::new(instep_sim::Options { check_each_step: false, ..instep_sim::Options::small(0) });
+    let space = world.create_space();
+    let [office, crew] = [(); 2].map(|()| world.join(space, &["order"]));
+    let object = world.create(office, "order").object;
+    world.sync(office);
+    world.sync(crew);
+    let backup = world.disk(crew).snapshot();
+    for step in 0..1500 {
+        let target = instep_replica::Target::Append { object, parents: None };
+        world.write_batch(crew, vec![(target, (step % 20 == 0).then_some(20_000))]).unwrap();
+    }
+    world.sync(crew);
+    world.restore(crew, &backup, false);
+    world.start(crew);
+    world.edit(crew, object);
+    let took = world.sync(crew);
+    assert!(took < instep_sim::secs(4), "it took {took:?}");
+}
