@@ -236,8 +236,19 @@ impl Jobs {
     }
 
     pub fn wrote_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
-        let (_, range) = self.content.entry(number).or_insert_with(|| (files.clone(), offset..offset));
         self.unsynced_content_bytes += len;
+        self.note_content(number, files, offset, len);
+    }
+
+    /// Notes content that an earlier process has written. If an fsync of its failed, that may be in the system's cache alone,
+    /// where no further fsync looks. So it is written again before its commits go.
+    pub fn found_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
+        self.recopy = true;
+        self.note_content(number, files, offset, len);
+    }
+
+    fn note_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
+        let (_, range) = self.content.entry(number).or_insert_with(|| (files.clone(), offset..offset));
         *range = range.start.min(offset)..range.end.max(offset + len as u64);
     }
 }

@@ -227,7 +227,7 @@ impl Index {
         Ok(())
     }
 
-    /// Deletes the content that is no longer wanted, and writes again what only the commits hold durably.
+    /// Deletes the content that is no longer wanted, and writes again what the commits hold and the files lack.
     fn restore_content(&mut self, from: Offset) -> Result<()> {
         if self.commits.synced() == self.commits.end() {
             // A file manager can leave files of its own here.
@@ -243,8 +243,12 @@ impl Index {
             if offset >= content.start {
                 content.end = content.end.max(offset + bytes.len() as u64);
                 self.unsettled.insert(number);
-                self.jobs.wrote_content(number, files, offset, bytes.len());
-                files.write_or_owe(offset, bytes);
+                if files.has(offset, bytes) {
+                    self.jobs.found_content(number, files, offset, bytes.len());
+                } else {
+                    self.jobs.wrote_content(number, files, offset, bytes.len());
+                    files.write_or_owe(offset, bytes);
+                }
             }
             Ok(())
         })

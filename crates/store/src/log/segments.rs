@@ -308,6 +308,12 @@ impl Segments {
         self.stand_in.get().is_some() && is_bad_sector(&self.read_files(offset - offset % PAGE_BYTES, &mut [0]))
     }
 
+    /// Whether these `bytes` can be read at `offset`.
+    pub fn has(&self, offset: u64, bytes: &[u8]) -> bool {
+        let mut stored = vec![0; bytes.len()];
+        self.read(offset, &mut stored).is_ok() && stored == bytes
+    }
+
     /// Writes `bytes`, or failing that keeps them readable in memory until a sync can write them.
     pub fn write_or_owe(&self, offset: u64, bytes: &[u8]) {
         if self.write(offset, bytes).is_err() {

@@ -333,3 +333,33 @@ fn a_torn_commit_that_a_quota_does_not_let_be_cut_off_keeps_no_device_from_openi
     disk.power_loss();
     assert_eq!(keys(&device(&disk, 1 << 20)), [b"kept", b"next"]);
 }
+
+#[test]
+fn opening_writes_no_content_that_the_files_have_and_none_is_lost_to_an_earlier_failed_fsync() {
+    for seed in 0..8 {
+        let disk = SimDisk::new(seed);
+        let mut store = device(&disk, 1 << 20);
+        for number in 0..100 {
+            hold(&mut store, &root(&ty(&format!("kind{number}")), 0), "text").unwrap();
+        }
+        store.commit_durably().unwrap();
+        let model = Model::read(&store);
+        drop(store);
+        for (path, _) in disk.files().into_iter().filter(|(path, _)| path.starts_with("store/content")) {
+            disk.fail_syncs(1);
+            disk.shared().open(&path).unwrap().sync().unwrap_err();
+        }
+
+        let writes = disk.writes();
+        let mut store = device(&disk, 1 << 20);
+        store.run_jobs();
+        assert!(disk.writes() - writes < 20, "{} writes", disk.writes() - writes);
+        store.flush_next();
+        store.put_meta(b"key", b"value").and_then(|()| store.remove_meta(b"key")).unwrap();
+        store.commit_durably().unwrap();
+        store.run_jobs();
+        disk.lose_unsynced();
+        drop(store);
+        assert_eq!(Model::read(&device(&disk, 1 << 20)), model);
+    }
+}
