@@ -10,8 +10,11 @@
 
 **Test.** `device_disk/photo_waits_for_a_disk_that_is_known_to_hang` in `checks/bugs`.
 
-## Left
+## Among large writes alone
 
-Only the store's fsyncs are timed. If a device makes nothing but large writes and receives nothing, none of those begins, so the disk is never found to hang. The first small write or received change ends that.
-Timing the payloads' fsyncs too was considered, and not built: one of gigabytes can take over 30 s on a sound card, and would then fail other writes.
-`device_disk/hung_disk_goes_unnoticed_among_photos` shows it.
+Only the store's fsyncs are timed. If a device made nothing but large writes and received nothing, none of those began, so the disk was never found to hang.
+Timing the payloads' fsyncs would not do: one of gigabytes can take over 30 s on a sound card, and would then fail other writes.
+
+So once a large write has lasted for 2 s, the store makes a small commit, whose fsync is timed as usual. The pauses double up to 32 s, since a write can also last because its bytes come slowly.
+
+**Tests.** `outcomes::a_disk_that_hangs_is_noticed…` in `crates/replica`; `device_disk/hung_disk_goes_unnoticed_among_photos` in `checks/bugs`.

@@ -9,7 +9,9 @@ use std::{
 };
 
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
-use instep_replica::{Commit, Edit, Keyed, LongWrite, Now, Replica, Staged, Stager, Stored, Target, WriteKey};
+use instep_replica::{
+    Commit, Edit, Keyed, LargeWrite, LongWrite, Now, Replica, Staged, Stager, Stored, Target, WriteKey,
+};
 
 use crate::{
     Result, Written,
@@ -33,6 +35,8 @@ pub(crate) struct Batch<'a> {
     space: SpaceId,
     time_ms: u64,
     key: Option<WriteKey>,
+    /// Held from its first large payload until the last has been filed.
+    large: Option<LargeWrite>,
     /// The writes that are not in `long`, each with its place in the batch.
     waiting: Vec<(usize, Staged)>,
     /// How many of their edits go to new objects.
@@ -62,7 +66,23 @@ struct Edits {
 impl<'a> Batch<'a> {
     pub(crate) fn new(driver: &'a Driver, space: SpaceId) -> Self {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        Self { driver, space, time_ms, key: None, waiting: Vec::new(), new_edits: 0, long: None, written: Vec::new() }
+        Self {
+            driver,
+            space,
+            time_ms,
+            key: None,
+            large: None,
+            waiting: Vec::new(),
+            new_edits: 0,
+            long: None,
+            written: Vec::new(),
+        }
+    }
+
+    /// Fails while fsyncs hang, since a large payload would wait for one.
+    pub(crate) fn expect_large_payload(&mut self) -> Result<()> {
+        self.large = Some(self.driver.update(|core, now| Ok(core.replica.begin_large_write(now)?))?);
+        Ok(())
     }
 
     /// Takes all of a batch at once, since each of its ids depends on all of it.

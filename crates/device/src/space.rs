@@ -203,7 +203,7 @@ impl Space {
                 }
             }
             if write.may_be_large() {
-                self.driver.read(instep_replica::Replica::check_disk_answers)?;
+                batch.expect_large_payload()?;
             }
             let staged = write.stage(&self.driver.stager)?;
             if staged.contents.iter().any(instep_replica::Content::is_draft) {

@@ -44,6 +44,7 @@ mod value;
 mod verify;
 mod view;
 
+pub use crate::core::LargeWrite;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use event::{Commit, Event, Output, SyncToken};

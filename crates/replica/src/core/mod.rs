@@ -5,6 +5,7 @@ mod clock;
 mod durability;
 mod lately_saved;
 pub(crate) mod links;
+mod probes;
 mod room;
 mod txn;
 
@@ -20,6 +21,7 @@ use instep_store::device::Store;
 use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
+pub use self::probes::LargeWrite;
 pub(crate) use self::{
     clock::Clock,
     durability::STORAGE_PAUSE,
@@ -47,6 +49,7 @@ pub(crate) struct Core {
     channels: BTreeMap<Channel, SpaceId>,
     last_channel: Channel,
     durability: Durability,
+    probes: probes::Probes,
     pub room: DiskRoom,
     /// A catch-up has the processor and the disk to itself until then.
     pub catching_up_until: Now,
@@ -80,6 +83,7 @@ impl Core {
             rng,
             channels: BTreeMap::new(),
             last_channel: 0,
+            probes: Default::default(),
             durability: Durability::default(),
             room,
             catching_up_until: Now::ZERO,

@@ -281,6 +281,7 @@ impl Replica {
         self.renew_credit();
         self.core.tend_links();
         self.core.collect_store_jobs();
+        self.core.probe_disk();
         self.core.start_sync();
         let clock = &mut self.core.clock;
         self.core.room.next_look().into_iter().for_each(|at| clock.wake(at));

@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use self::{agenda::Agenda, heal::Scrub, leave::Leaving};
 use crate::{
-    Barrier, Commit, Config, Error, Passage, Result, SyncToken,
+    Barrier, Commit, Config, Error, LargeWrite, Passage, Result, SyncToken,
     core::{Core, DiskRoom},
     meta::{self, Joined, Table, undamaged},
     outbox::{Work, decode_record},
@@ -120,8 +120,11 @@ impl Replica {
     }
 
     /// Fails while fsyncs hang. Ask before a [`Stager`] is given large content, whose own fsync would hang too.
-    pub fn check_disk_answers(&self) -> Result<()> {
-        self.core.check_disk_answers()
+    /// Keep what it gives until that content is filed, so that a disk which hangs meanwhile is noticed.
+    pub fn begin_large_write(&mut self, now: Now) -> Result<LargeWrite> {
+        self.stir(now);
+        self.core.check_disk_answers()?;
+        Ok(self.core.watch_large_write())
     }
 
     /// Has the next `poll` tell of an fsync that has ended, without the slice of work that a `tick` would do first.

@@ -196,3 +196,43 @@ fn a_device_that_was_stopped_cleanly_opens_without_an_fsync() {
     let _replica = Replica::open(alone.disk.shared(), config(), 0, alone.now).unwrap();
     assert_eq!(alone.disk.syncs(), syncs, "opening waits for an fsync");
 }
+
+#[test]
+fn a_disk_that_hangs_is_noticed_among_large_writes_alone() {
+    let mut alone = Alone::new(0);
+    let syncs_in = |alone: &mut Alone, seconds| {
+        let before = alone.disk.syncs();
+        for _ in 0..seconds {
+            alone.run();
+        }
+        alone.disk.syncs() - before
+    };
+    syncs_in(&mut alone, 3);
+    let quick = alone.replica.begin_large_write(alone.now).unwrap();
+    assert_eq!(syncs_in(&mut alone, 1), 0);
+    drop(quick);
+    assert_eq!(syncs_in(&mut alone, 60), 0);
+
+    // On a sound disk a write may last for any time.
+    let slow = alone.replica.begin_large_write(alone.now).unwrap();
+    assert!((1..40).contains(&syncs_in(&mut alone, 300)));
+    drop((slow, alone.replica.begin_large_write(alone.now).unwrap()));
+
+    let (_hung, mut jobs) = (alone.replica.begin_large_write(alone.now).unwrap(), Vec::new());
+    for _ in 0..33 {
+        alone.now += Now::from_secs(1);
+        alone.replica.tick(alone.now);
+        while let Some(output) = alone.replica.poll(alone.now) {
+            if let Output::Job(job) = output {
+                jobs.push(job);
+            }
+        }
+    }
+    let error = alone.replica.begin_large_write(alone.now).unwrap_err();
+    assert!(error.to_string().contains("does not answer"), "{error}");
+    for job in jobs {
+        job.run();
+    }
+    alone.run();
+    alone.replica.begin_large_write(alone.now).unwrap();
+}
