@@ -6,22 +6,25 @@
 
 **Cause.** Opening took the bytes of every file that it found for durable. That holds for files that instep has written, but `tar` and `cp` leave theirs in the system's cache for about 30 s.
 
-**Fix.** Opening a store makes the whole folder durable, unless it has done so before in this very folder. The lock file's time of modification notes that: it is set to an hour before the inode of `store/format` last changed, which no copy keeps.
-`rsync` may leave that file alone, and shows in a file of the index that is backdated and was born after the note.
+**Earlier fixes.** 0.8.0 synced the folder only if it looked copied, by a note in the lock file's time and by the times of other files. Each tester found a restore that did not show:
+`rsync -rc`, payloads alone, anything after a kill. Such files look exactly like a killed process's own last writes.
 
-**Second fix.** A model testing that fix restored with `rsync -rc`, and with `rsync -a` where only payloads differed. Neither showed. The note now also tells of a clean close, after which any change under `store/` or `payloads/` is another program's.
-A node that is given `--recover` goes by no note. Another model found that `syncfs` left out a `payloads/` that is a mount point.
+**Fix.** Every opening of a device or node makes the whole folder durable, and fails if it cannot. The guessing is gone. So a device whose fsyncs fail no longer opens to offer its outbox.
 
-| not chosen | why |
-|---|---|
-| `syncfs` at every opening | Each command would wait for all other programs' writes. It is used only for a folder of over 1,000 files |
-| An fsync of each file at every opening | Even a clean file costs a flush of the disk's cache, and a folder can have millions |
-| Take any change after a kill for a copy too | Tablets kill apps all the time, so most openings would sync everything |
-| The signs of a copy that nodes and devices already have | They need birth times, and a device's lasts until it has synced |
+**Cost.** Medians of nine commands in ms, on ext4 and a loaded machine, against 0.8.0:
 
-**Cost.** The first opening of a new, copied or upgraded folder takes an fsync for each file, or one `syncfs`. So does every opening on exFAT through FUSE, where the note does not hold. If those fail it goes on with a warning, since a full disk has to open. Keys and cluster files outside the folder are not covered.
+| files and folders | way | `put` | `ls` |
+|---|---|---|---|
+| 25 | an fsync each | 68 → 94; 21 → 26 when it was quieter | 44 → 37 |
+| 325 | an fsync each | 64 → 167 | 51 → 43 |
+| 925 | an fsync each | 57 → 504 | 41 → 40 |
+| 20,025 | `syncfs` | 73 → 99 | 46 → 61 |
 
-**Left.** After a kill, files that `rsync` puts back without their times, in place, or among the payloads alone look like the process's own last writes. `sync` after such a restore makes it safe. `and_after_such_a_change…` is expected to fail.
-So do payloads that `cp` puts back. After a clean close, two restores still go unnoticed, and have no test: a payload that is overwritten in place, and `rsync -a` from a snapshot of a running device, which brings back its note.
+Even a clean file's fsync flushes the disk's cache, and 16 threads made a thousand no quicker. So `syncfs` now takes over at 100 files, not 1,000.
+It waits for other programs' writes: 3 to 7 ms with none, and 0.9 s once beside several builds.
 
-**Tests.** `device_damage/power_cut_empties_a_folder_that_was_just_restored` in `checks/bugs`; `real::copied::tests` in `crates/disk`.
+A command that only looks confirms nothing, so it puts the sync off until a request writes or needs the cluster. Opening read-only for those was not chosen: the damage that a read finds would be forgotten, and never mended.
+
+Keys and cluster files outside the folder are not covered.
+
+**Tests.** `device_damage/power_cut_empties_…` in `checks/bugs`, of which the one after a kill fails on 0.8.0; `mistakes::every_opening_syncs…` in `crates/cli`.

@@ -111,6 +111,28 @@ def power_cut_empties_a_folder_that_was_just_restored(rig: Rig) -> Seen:
     shell("tar", "-C", disk.path, "-xf", backup)
     if rig.is_control:
         shell("sync", "-f", disk.path)
+    return _write_and_cut_power(rig, tablet, disk)
+
+
+@case(15)
+def power_cut_empties_a_payload_that_was_put_back_after_a_kill(rig: Rig) -> Seen:
+    """In the control, `sync` follows the restore."""
+    rig.start()
+    disk = rig.disk(Ext4, 128)
+    tablet = rig.device("tablet", disk=disk)
+    rig.offline(tablet)
+    tablet.create("photo", os.urandom(100_000))
+    tablet.kill()
+    (photo,) = tablet.data.glob("payloads/*/*/*-100000")
+    data = photo.read_bytes()
+    photo.unlink()
+    photo.write_bytes(data)
+    if rig.is_control:
+        shell("sync", "-f", disk.path)
+    return _write_and_cut_power(rig, tablet, disk)
+
+
+def _write_and_cut_power(rig: Rig, tablet: Device, disk: Ext4) -> Seen:
     tablet.start()
     tablet.create("order", {"done": True})
     tablet.kill()

@@ -139,15 +139,17 @@ impl Drop for Server {
     }
 }
 
-async fn go_online(State((device, is_offline)): State<(Device, Arc<AtomicBool>)>, request: Request) -> Request {
+async fn go_online(State((device, is_offline)): State<(Device, Arc<AtomicBool>)>, request: Request) -> Result<Request> {
     if is_offline.load(Relaxed) && !request.headers().contains_key(OFFLINE_HEADER) {
-        let _ = tokio::task::spawn_blocking(move || {
+        let begin = move || {
+            device.sync_folder()?;
             device.go_online();
             is_offline.store(false, Relaxed);
-        })
-        .await;
+            Ok::<_, instep_device::Error>(())
+        };
+        tokio::task::spawn_blocking(begin).await.map_err(|error| Code::Unavailable.because(error.to_string()))??;
     }
-    request
+    Ok(request)
 }
 
 async fn order_imports(State(writing): State<Arc<RwLock<()>>>, request: Request, next: Next) -> Result<Response> {

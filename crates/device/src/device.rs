@@ -1,7 +1,13 @@
 //! Making, opening and stopping a device.
 
-use std::{fmt, path::Path, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
+use instep_disk::Disk;
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
 use instep_net::{Dialer, Endpoint, TcpDialer};
 use instep_replica::{Config, Now, Replica};
@@ -36,6 +42,10 @@ pub struct Options {
     /// Never connect, and leave the folder as it is, so that it need not be writable. Calls that write or wait for the
     /// cluster fail with [`Error::ReadOnly`](crate::Error::ReadOnly).
     pub read_only: bool,
+    /// Leaves the folder's sync to [`Device::sync_folder`], for a program that may only read. It must call that before it
+    /// writes or goes online.
+    #[doc(hidden)]
+    pub puts_off_sync: bool,
 }
 
 /// An open device folder. Clones share it; it closes when the last clone and [`Space`] is dropped.
@@ -46,6 +56,8 @@ pub struct Device {
     pub(crate) driver: Arc<Driver>,
     id: DeviceId,
     admin: DeviceId,
+    /// Until the whole folder has been synced.
+    unsynced: Arc<Mutex<Option<Arc<dyn Disk>>>>,
 }
 
 impl Device {
@@ -69,7 +81,7 @@ impl Device {
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         let waiting = Arc::default();
         let options = Options { offline: options.offline || options.read_only, ..options };
-        let ((endpoint, replica), key) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
+        let ((endpoint, replica, disk), key) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
             let endpoint = Endpoint::new(&key);
             let mut config = Config::new(key, cluster);
             config.beat = options.beat.unwrap_or(config.beat);
@@ -78,11 +90,21 @@ impl Device {
             // What a reader writes stays in its memory.
             config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
             config.waiting = Some(Arc::clone(&waiting));
-            Ok((endpoint, Replica::open(disk, config, instep_net::fresh_random(), Now::ZERO)?))
+            Ok((endpoint, Replica::open(disk.clone(), config, instep_net::fresh_random(), Now::ZERO)?, disk))
         })?;
         (!options.read_only).then(|| key.mend());
+        let unsynced = Arc::new(Mutex::new(Some(disk)));
+        if !options.puts_off_sync {
+            folder::sync_once(&unsynced)?;
+        }
         let (id, admin) = (replica.id(), replica.map().admin);
-        Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, waiting, options)?), id, admin })
+        Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, waiting, options)?), id, admin, unsynced })
+    }
+
+    /// See [`Options::puts_off_sync`].
+    #[doc(hidden)]
+    pub fn sync_folder(&self) -> Result<()> {
+        folder::sync_once(&self.unsynced)
     }
 
     /// The public key, which a space's admin grants access to.

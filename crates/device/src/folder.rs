@@ -1,6 +1,10 @@
 //! A device's folder: its key, its copy of the cluster file and the token of its HTTP API, beside the replica's files.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    path::Path,
+    sync::{Arc, Mutex},
+};
 
 use instep_disk::{Disk, LOCK_FILE, RealDisk, ShadowDisk, durable};
 use instep_model::{ClusterMap, SecretKey};
@@ -8,6 +12,7 @@ use instep_net::{read_cluster, write_cluster, write_key, write_token};
 
 use crate::{
     Error, Result,
+    driver::locked,
     key::{self, KEY_FILE, SPARE_KEY_FILE, StoredKey},
 };
 
@@ -82,6 +87,16 @@ pub(crate) fn lacks_token(dir: &Path) -> bool {
 pub(crate) fn replace_token(dir: &Path) -> Result<()> {
     RealDisk::open(dir)?.remove(TOKEN_FILE)?;
     Ok(write_token(&dir.join(TOKEN_FILE))?)
+}
+
+/// Makes durable whatever another program has put in the folder, unless that has been done.
+pub(crate) fn sync_once(unsynced: &Mutex<Option<Arc<dyn Disk>>>) -> Result<()> {
+    let mut unsynced = locked(unsynced);
+    if let Some(disk) = &*unsynced {
+        disk.sync_all().map_err(|error| io::Error::new(error.kind(), format!("cannot sync the folder: {error}")))?;
+    }
+    *unsynced = None;
+    Ok(())
 }
 
 /// Reads the folder's key and cluster, and lets `open` take its disk.

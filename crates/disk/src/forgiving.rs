@@ -68,8 +68,8 @@ impl Disk for ForgivingDisk {
         self.0.is_backdated(path)
     }
 
-    fn sync_if_copied(&self, witness: &str) -> io::Result<()> {
-        self.0.sync_if_copied(witness)
+    fn sync_all(&self) -> io::Result<()> {
+        self.0.sync_all()
     }
 
     fn keep_in_place(&self, path: &str) -> io::Result<()> {

@@ -78,9 +78,9 @@ pub trait Disk: Debug + Send + Sync {
         Ok(false)
     }
 
-    /// Makes the whole locked directory durable, if another program may have put it there since the last call. The file
-    /// `witness`, which should seldom change, shows that.
-    fn sync_if_copied(&self, _witness: &str) -> io::Result<()> {
+    /// Makes the whole directory durable, with whatever another program has put there. Call it at each opening, before
+    /// anything is confirmed.
+    fn sync_all(&self) -> io::Result<()> {
         Ok(())
     }
 

@@ -8,12 +8,7 @@ use instep_model::{DeviceId, SpaceId};
 use instep_store::Store;
 use instep_wire::{ConnId, Now};
 
-use crate::{
-    driver::{Config, DialId, Error, Output},
-    protocol::incoming::{Incoming, Sides},
-    saver::{Report, Saver},
-    status::{SpaceStatus, Status},
-};
+use crate::{Config, DialId, Error, Incoming, Output, Report, Saver, SpaceStatus, Status, incoming::Sides};
 
 /// One sync node: a [`Saver`], and the [`Feed`] that serves its devices. It is `Send`.
 pub struct Node {
@@ -150,7 +145,7 @@ impl Node {
 
     /// The store, for checks. Its index holds the visible changes.
     pub fn store(&self) -> &Store {
-        self.saver.store()
+        &self.saver.shared.log.store
     }
 
     /// The figures of the devices' sessions.

@@ -129,13 +129,6 @@ impl Folder {
         Ok((folder, stored.is_none()))
     }
 
-    /// Makes durable what another program has put here. A full or failing disk must still open, and the next opening tries again.
-    pub fn sync_if_copied(&self) {
-        if let Err(error) = self.disk.sync_if_copied(FORMAT_PATH) {
-            tracing::warn!(%error, "cannot make sure that the folder is on the disk");
-        }
-    }
-
     /// Marks the store as made.
     pub fn write_format(&self, upgrade: Upgrade) -> Result<()> {
         self.write_small_file(FORMAT_PATH, &self.format(upgrade))

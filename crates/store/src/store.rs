@@ -30,10 +30,6 @@ impl<S: Side> StoreOf<S> {
     /// A node's index that is unreadable, or ahead of its log, starts empty, metadata included.
     pub fn open(disk: Arc<dyn Disk>, config: Config) -> Result<Self> {
         let (folder, is_new) = Folder::lock(disk, S::LAYOUT, &config)?;
-        // Opening writes too, and that must not be taken for another program's change.
-        if !is_new {
-            folder.sync_if_copied();
-        }
         let mut store = S::open(&folder, || {
             if !is_new {
                 return Index::open(&folder);
@@ -42,10 +38,6 @@ impl<S: Side> StoreOf<S> {
             Index::create(&folder, 0).and_then(|index| folder.write_format(Upgrade::Done).map(|()| (index, false)))
         })?;
         store.is_new = is_new;
-        // A device's key can be a copy although it has no store yet.
-        if is_new {
-            folder.sync_if_copied();
-        }
         // Until this has succeeded, long histories are only slow.
         if let Err(error) = store.finish_upgrade() {
             tracing::warn!(%error, "cannot index the long histories yet");

@@ -26,8 +26,8 @@ pub struct Host {
 }
 
 impl Host {
-    /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`]. If `offline`, it connects only
-    /// once some request needs the cluster.
+    /// Opens the device and serves it on `listener`. `role` comes from [`Folder::try_host`]. If `offline`, it syncs its folder
+    /// and connects only once some request does more than look.
     pub fn start(
         folder: &Folder,
         role: Lock,
@@ -38,7 +38,8 @@ impl Host {
         let device = wait_for(|| {
             // A reader gives way once it sees that there is a host.
             let may_be_read = folder.has_reader()?;
-            let options = Options { observer: Some(observer.clone()), offline, ..Options::default() };
+            let options =
+                Options { observer: Some(observer.clone()), offline, puts_off_sync: offline, ..Options::default() };
             match Device::open_with(&folder.path, options) {
                 Err(Error::Locked(_)) if may_be_read => Ok(None),
                 device => explain(folder, device).map(Some),

@@ -133,9 +133,6 @@ fn options(run: &Run) -> Result<Options> {
         return Err(bad_input(format!("the folder {why}")));
     }
     let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?.keeping_open(files.store));
-    if run.recover {
-        disk.take_for_copy();
-    }
 
     let mut options = Options::new(key, map, disk, listener);
     options.http = http;

@@ -182,3 +182,23 @@ fn a_patch_that_is_not_quite_json_does_not_become_bytes() {
     device.pipe(&change, b"\xff\xd8\xff\xe0\0\x10JFIF").text();
     device.pipe(&change, "text in place of those bytes").text();
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn every_opening_syncs_the_whole_folder_or_fails_unless_it_only_looks() {
+    let cluster = Cluster::offline();
+    let tablet = cluster.device("tablet", "order");
+    tablet.pipe("put - --type order", "{}").text();
+    // The system refuses an fsync of this file.
+    let stray = cluster.path("tablet/payloads/deep/down");
+    fs::create_dir_all(stray.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink("/proc/version", &stray).unwrap();
+    let error = instep_device::Device::open(cluster.path("tablet")).unwrap_err().to_string();
+    assert!(error.contains("cannot sync the folder") && error.contains("deep/down"), "{error}");
+    tablet.pipe("put - --type order", "{}").fails(1, "cannot sync the folder");
+    assert_eq!(tablet.run("unsaved").text().lines().count(), 1);
+    // This opens the device as one that only looks, and then asks for more.
+    tablet.run("refused --retry").fails(1, "cannot sync the folder");
+    fs::remove_file(stray).unwrap();
+    tablet.pipe("put - --type order", "{}").text();
+}

@@ -1,12 +1,12 @@
 //! A directory of the operating system's file system.
 
 mod birth;
-mod copied;
 pub(crate) mod descriptors;
 mod identity;
 #[cfg(target_os = "linux")]
 mod in_place;
 mod moved;
+mod whole;
 
 use std::{
     collections::BTreeSet,
@@ -45,7 +45,6 @@ struct Claim {
     held: Mutex<Weak<Identity>>,
     /// The directory itself, wherever it is moved.
     folder: Mutex<Weak<fs::File>>,
-    note: Mutex<Weak<copied::Note>>,
 }
 
 impl Claim {
@@ -74,8 +73,8 @@ impl RealDisk {
         let given = root.as_ref();
         let root =
             durable::make_folder(given).and_then(|()| fs::canonicalize(given)).map_err(|error| naming(given, error))?;
-        let (held, folder, note) = Default::default();
-        let claim = Arc::new(Claim { path: root.join(lock::FILE), held, folder, note });
+        let (held, folder) = Default::default();
+        let claim = Arc::new(Claim { path: root.join(lock::FILE), held, folder });
         Ok(RealDisk {
             root,
             anchored: Mutex::default(),
@@ -102,12 +101,6 @@ impl RealDisk {
     /// Keeps up to this many files open, in place of 128. Others are opened again when they are used.
     pub fn keeping_open(self, files: usize) -> RealDisk {
         RealDisk { descriptors: Descriptors::new(true, files.max(1)), ..self }
-    }
-
-    /// Has the next [`Disk::sync_if_copied`] take the directory for a copy, whether or not it shows that.
-    pub fn take_for_copy(&self) {
-        // A lock file that is missing, or that takes no time from this user, has no note.
-        copied::forget_note(&self.root).ok();
     }
 
     /// The directory.
@@ -269,9 +262,8 @@ impl Disk for RealDisk {
         if in_place::mark(&self.place(path)?)? { self.sync_dir(folder_of(path)) } else { Ok(()) }
     }
 
-    fn sync_if_copied(&self, witness: &str) -> io::Result<()> {
-        let note = locked(&self.claim.note).upgrade().unwrap_or_default();
-        note.sync_if_copied(&self.root, &self.place(witness)?)
+    fn sync_all(&self) -> io::Result<()> {
+        whole::sync(&self.root).and_then(|()| self.claim.confirm())
     }
 
     fn room(&self) -> Room {
@@ -295,9 +287,7 @@ impl Disk for RealDisk {
         *locked(&self.claim.held) = Arc::downgrade(&identity);
         let folder = Arc::new(fs::File::open(&self.root).map_err(|error| naming(&self.root, error))?);
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
-        let note = Arc::default();
-        *locked(&self.claim.note) = Arc::downgrade(&note);
-        Ok(Lock { _guard: Box::new((note, identity, folder, lock, second_lock)) })
+        Ok(Lock { _guard: Box::new((identity, folder, lock, second_lock)) })
     }
 }
 

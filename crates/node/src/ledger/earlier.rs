@@ -11,8 +11,13 @@ use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::Deserialize;
 
-use super::{Boots, Floors, Ledger, LossId, Losses, Pledges};
-use crate::map::{Agreement, Lane, Layout};
+use super::{Boots, Ledger};
+use crate::{
+    agreement::Agreement,
+    layout::{Lane, Layout},
+    peers::{Floors, Pledges},
+    restore::{LossId, Losses},
+};
 
 /// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
 #[derive(Deserialize)]

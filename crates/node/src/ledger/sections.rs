@@ -10,7 +10,7 @@ use instep_model::{DeviceId, NodeIndex};
 use instep_wire::{encode, read};
 
 use super::Ledger;
-use crate::map::Layout;
+use crate::layout::Layout;
 
 type Tag = u16;
 /// The sections, by tag.
@@ -81,7 +81,6 @@ sections! {
     }
     unstored {
         old_keepers,
-        places,
     }
 }
 
