@@ -6,7 +6,7 @@
 
 **Cause.** Offers of large payloads are paced, so that they cannot fill a thin link. Only a saved one let the next go at once. No payload went up either, so the link's rate stayed at its first guess.
 
-**Fix.** A final refusal lets the next go too (`replica/src/core/links/pace.rs`). That offer is never repeated, which is all that the pace guards against.
+**Fix.** A final refusal lets the next go too (`replica/src/links/pace.rs`). That offer is never repeated, which is all that the pace guards against.
 
 **Test.** `access::a_revoked_devices_photos_are_refused…`.
 

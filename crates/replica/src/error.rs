@@ -3,6 +3,7 @@
 use std::io;
 
 use instep_model::{ChangeId, InvalidChange, InvalidPatch, SpaceId, TreeId, TypeName};
+use serde::Serialize;
 
 /// The result of a call on a replica.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -39,7 +40,7 @@ pub enum Error {
     KeyReused(TreeId),
     /// The key's write is this change, which is on the refused list for this reason.
     #[error("{1} (this key's write is on the refused list as {0}: retry it, or discard it and write again)")]
-    KeyRefused(ChangeId, crate::Refusal),
+    KeyRefused(ChangeId, Refusal),
     /// Leaving the space would lose local writes.
     #[error("leaving would lose writes ({unsaved} unsaved, {refused} refused): sync, and retry or discard the refused")]
     UnsavedWrites {
@@ -84,6 +85,30 @@ impl Error {
             Self::Locked => "locked",
             Self::Storage(_) => "storage",
         }
+    }
+}
+
+/// Why a change is on the refused list. It reads as its `reason`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Refusal {
+    /// For a person to read.
+    pub reason: String,
+    /// If false, no node has the change, and only a retry can save it. If true, a node may have taken an earlier offer of
+    /// it. Should the change then turn up in the cluster, it leaves the list and is reported as saved.
+    pub in_doubt: bool,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.reason.fmt(f)
+    }
+}
+
+impl std::ops::Deref for Refusal {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.reason
     }
 }
 

@@ -11,20 +11,24 @@
 //! | `error`, `problem`, `view`, `event`, `config` | the terms of the interface |
 //! | `meta`, `upgrade` | the layout of the stored records, and of earlier releases' |
 //! | `stage` | content and signatures, which are made without the replica |
-//! | `core` | what all spaces share: the store and its one open commit, the disk's room, the links |
+//! | `clock`, `links` | the time, and the connections to nodes |
+//! | `core` | what all spaces share: those, the store with its one open commit, and the disk's room |
 //! | `outage`, `route` | which node a space turns to, and when |
 //! | `trees` | what the cluster has shown: stubs, content, the selection and pins |
+//! | `scrub` | the search for damage |
 //! | `outbox` | the device's own changes over those, until they are saved or refused |
 //! | `stream` | the session with a node, and all that is asked for in it |
 //! | `syncs` | whatever waits for a read barrier |
-//! | `value`, `read`, `status` | what the application is shown. They have shared references only |
+//! | `value`, `read`, `status` | what the application is shown. They change no other part |
 //! | `space` | the order in which those parts take their turn |
 //! | `rebuild`, `verify`, `replica` | checking a stopped device, and the calls of the application and of the driver |
 
+mod clock;
 mod config;
 mod core;
 mod error;
 mod event;
+mod links;
 mod meta;
 mod outage;
 mod outbox;
@@ -33,6 +37,7 @@ mod read;
 mod rebuild;
 mod replica;
 mod route;
+mod scrub;
 mod space;
 mod stage;
 mod status;
@@ -46,7 +51,7 @@ mod view;
 
 pub use crate::core::LargeWrite;
 pub use config::Config;
-pub use error::{Error, Result};
+pub use error::{Error, Refusal, Result};
 pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
@@ -63,6 +68,6 @@ pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use syncs::{Barrier, Passage};
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refusal, Refused, SaveState, Side,
-    State, Status, Unsaved,
+    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,
+    Unsaved,
 };

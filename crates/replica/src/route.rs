@@ -7,7 +7,8 @@ use instep_wire::{ConnId, Cut, Now, StallWatch, limits::FAILED_RELAYS};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::{
-    core::{Core, links::Positions},
+    core::Core,
+    links::Positions,
     outage::{LONGEST_PAUSE, Outage},
 };
 
@@ -138,7 +139,9 @@ impl Route {
 
     /// Notes the node whose stream has begun.
     pub fn served_by(&mut self, node: NodeIndex) {
-        (self.homing, self.has_stood_by, self.sent_to) = (None, false, None);
+        self.homing = None;
+        self.has_stood_by = false;
+        self.sent_to = None;
         self.relay = Some(node).filter(|node| !self.owners.contains(node));
         self.host = self.relay.map_or(Some(node), |_| self.host);
     }
@@ -202,7 +205,9 @@ impl Route {
         let Some(turn) = link.and_then(|link| self.owners.iter().position(|owner| *owner == link.node)) else {
             return false;
         };
-        (self.turn, self.detour, self.outage.until) = (turn, Vec::new(), Now::ZERO);
+        self.turn = turn;
+        self.detour = Vec::new();
+        self.outage.until = Now::ZERO;
         true
     }
 
@@ -240,8 +245,12 @@ impl Route {
 
     /// Forgets past failures.
     pub fn worked(&mut self) {
-        (self.attempts, self.outage, self.rivals) = (0, Outage::default(), Vec::new());
-        (self.has_redialled, self.has_asked_in_vain, self.detour_rival) = (false, false, None);
+        self.attempts = 0;
+        self.outage = Outage::default();
+        self.rivals = Vec::new();
+        self.has_redialled = false;
+        self.has_asked_in_vain = false;
+        self.detour_rival = None;
         self.is_told_closed = false;
     }
 

@@ -8,7 +8,7 @@ use instep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, Refusal};
 
 /// How much of an object is here. It is derived from the selection and the heads, never stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -163,30 +163,6 @@ pub struct Refused {
     pub reason: String,
     /// See [`Refusal::in_doubt`].
     pub in_doubt: bool,
-}
-
-/// Why a change is on the refused list. It reads as its `reason`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Refusal {
-    /// For a person to read.
-    pub reason: String,
-    /// If false, no node has the change, and only a retry can save it. If true, a node may have taken an earlier offer of
-    /// it. Should the change then turn up in the cluster, it leaves the list and is reported as saved.
-    pub in_doubt: bool,
-}
-
-impl std::fmt::Display for Refusal {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.reason.fmt(f)
-    }
-}
-
-impl std::ops::Deref for Refusal {
-    type Target = str;
-
-    fn deref(&self) -> &str {
-        &self.reason
-    }
 }
 
 /// What became of a local change.

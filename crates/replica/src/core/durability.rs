@@ -97,13 +97,16 @@ impl Core {
         if synced > self.durability.told {
             self.durability.told = synced;
             self.tell(Event::Durable(Commit(synced)));
-            (self.durability.failure, self.durability.watch) = (None, None);
+            self.durability.failure = None;
+            self.durability.watch = None;
             self.clock.again();
         }
         while let Some((_, event)) = self.durability.events.pop_front_if(|(commit, _)| *commit <= synced) {
             self.tell(event);
         }
-        any_error.iter().for_each(|error| tracing::warn!(%error, "the store's background work failed"));
+        if let Some(error) = &any_error {
+            tracing::warn!(%error, "the store's background work failed");
+        }
         if synced == self.store.committed() {
             return;
         }

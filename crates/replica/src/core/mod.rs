@@ -1,10 +1,8 @@
 //! What all of a replica's spaces share: the store and its open commit, the disk's room, the connections, the clock's last
 //! reading and the output queue. It knows nothing of a space.
 
-mod clock;
 mod durability;
 mod lately_saved;
-pub(crate) mod links;
 mod probes;
 mod room;
 mod txn;
@@ -14,21 +12,25 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use bytes::Bytes;
 use instep_disk::{Disk, Job, Ticket};
-use instep_model::SpaceId;
+use instep_model::{NodeIndex, SpaceId};
 use instep_payload::{Fetcher, Files};
 use instep_store::device::Store;
 use instep_wire::{Channel, ConnId, Now, PayloadKey, ToNode};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 pub use self::probes::LargeWrite;
+use self::{durability::Durability, lately_saved::LatelySaved, txn::Txn};
 pub(crate) use self::{
-    clock::Clock,
     durability::STORAGE_PAUSE,
     room::{Claim, DiskRoom, Level},
 };
-use self::{durability::Durability, lately_saved::LatelySaved, links::Links, txn::Txn};
-use crate::{Config, Event, Output, Result, Stager};
+use crate::{
+    Config, Event, Output, Result, Stager,
+    clock::Clock,
+    links::{Links, Net},
+};
 
 #[derive(Debug)]
 pub(crate) struct Core {
@@ -95,12 +97,30 @@ impl Core {
         self.outputs.push_back(Output::Event(event));
     }
 
-    /// Sends a message, and says how many bytes it took.
+    /// The connections, for acting on them. The commonest acts have short ways below.
+    pub fn net(&mut self) -> Net<'_> {
+        let Self { links, config, clock, outputs, fetcher, .. } = self;
+        Net { links, config, clock, outputs, fetcher }
+    }
+
+    /// [`Net::dial`].
+    pub fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
+        self.net().dial(node)
+    }
+
+    /// [`Net::using`].
+    pub fn using(&mut self, conn: ConnId) -> Option<bool> {
+        self.net().using(conn)
+    }
+
+    /// [`Net::send`].
     pub fn send(&mut self, conn: ConnId, message: &ToNode) -> u64 {
-        let frame = instep_wire::encode(message);
-        let bytes = frame.len() as u64;
-        self.send_frame(conn, frame);
-        bytes
+        self.net().send(conn, message)
+    }
+
+    /// [`Net::send_frame`].
+    pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
+        self.net().send_frame(conn, frame);
     }
 
     pub fn spawn<T: Send + 'static>(

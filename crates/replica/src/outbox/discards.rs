@@ -2,25 +2,22 @@
 
 use instep_model::{ChangeId, SpaceId};
 use instep_store::device::Store;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::{Seq, refused::refusal};
-use crate::{
-    Refusal, Result,
-    meta::{self, Table},
-};
+use crate::{Refusal, Result, meta::Table, upgrade};
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize)]
 pub(super) struct Discard {
     /// Its number in the outbox.
     pub seq: Seq,
-    /// Whether its refusal was final. Up to 0.8.0 that was not stored, nor known.
+    /// Whether its refusal was final.
     pub is_final: bool,
 }
 
 impl Discard {
     pub fn decode(value: &[u8]) -> Option<Self> {
-        meta::decode(value).or_else(|_| meta::decode(value).map(|seq| Self { seq, is_final: false })).ok()
+        upgrade::discard(value).ok().map(|(seq, is_final)| Self { seq, is_final })
     }
 
     pub fn read(store: &Store, space: SpaceId, id: ChangeId) -> Result<Option<Self>> {

@@ -15,6 +15,7 @@ use crate::{
     meta::{self, Table, undamaged},
     outbox::Local,
     stage::write_key::{Earlier, Fingerprint, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
+    upgrade,
 };
 
 /// What a key has created. The hash of its batch's earlier writes is stored after it, but was not up to 0.7.0.
@@ -157,8 +158,7 @@ impl Local {
     /// A write that was refused and then discarded has left no object, and its key is free again.
     fn created_with(&self, core: &Core, name: &[u8]) -> Result<Option<(Created, Option<Earlier>)>> {
         let Some(record) = core.store.meta(&Table::Keys.key(self.id, name))? else { return Ok(None) };
-        let whole = meta::decode::<(Created, Earlier)>(&record).map(|(created, earlier)| (created, Some(earlier)));
-        let (created, earlier) = whole.or_else(|_| meta::decode(&record).map(|created| (created, None)))?;
+        let (created, earlier) = upgrade::key_record::<Created, Earlier>(&record)?;
         if self.refused.changes.contains_key(&created.change) {
             return Ok(Some((created, earlier)));
         }

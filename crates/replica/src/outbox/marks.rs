@@ -20,6 +20,7 @@ use crate::{
     core::Core,
     meta::{self, Table},
     outbox::Local,
+    upgrade,
 };
 
 /// One slice stores or clears away at most this many records.
@@ -68,7 +69,7 @@ impl Mark {
     }
 
     fn decode(value: &[u8]) -> Self {
-        let (is_tagged, is_in_doubt) = meta::decode(value).unwrap_or_default();
+        let (is_tagged, is_in_doubt) = upgrade::mark(value);
         Self::new(is_tagged, if is_in_doubt { Origin::InDoubt } else { Origin::Found })
     }
 

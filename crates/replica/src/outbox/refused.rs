@@ -19,17 +19,11 @@ use crate::{
     Commit, Error, Event, Refusal, Refused, Result,
     core::Core,
     meta::{Table, undamaged},
-    outbox::Local,
-    outbox::reclaim::store_dropped_payload,
+    outbox::{Local, reclaim::store_dropped_payload},
+    upgrade::{self, StoredRefusal},
 };
 
-/// Set in the stored reason if the change's number and its batch's follow. 0.5.0 stored neither.
-const NUMBERED: u8 = 0x80;
-
-/// Set if the length of its batch follows those. Up to 0.7.0 that was not stored.
-const SIZED: u8 = 0x40;
-
-/// Set if the refusal is final. Up to 0.8.0 the device did not know, so what it listed then is in doubt.
+/// Set in the stored reason if the refusal is final. Up to 0.8.0 the device did not know, so what it listed then is in doubt.
 const FINAL: u8 = 0x20;
 
 /// Why a change was refused. The numbers are stored.
@@ -293,19 +287,9 @@ impl RefusedList {
     }
 
     pub fn decode(value: &[u8], space: SpaceId) -> Result<(Ruling, Record, Option<Place>)> {
-        let (number, mut record) = value.split_first().ok_or(Error::Damaged)?;
-        fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
-            let (first, rest) = bytes.split_first_chunk().ok_or(Error::Damaged)?;
-            *bytes = rest;
-            Ok(*first)
-        }
-        let mut place = None;
-        if number & NUMBERED != 0 {
-            let (seq, last) = (Seq::from_be_bytes(take(&mut record)?), Seq::from_be_bytes(take(&mut record)?));
-            let changes = (number & SIZED != 0).then(|| take(&mut record).map(u32::from_be_bytes)).transpose()?;
-            place = Some(Place { seq, last, changes: changes.unwrap_or(0) });
-        }
-        let (reason, _) = REASONS.get(usize::from(number & !(NUMBERED | SIZED | FINAL))).ok_or(Error::Damaged)?;
+        let StoredRefusal { reason: number, numbers, changes, record } = upgrade::refusal(value)?;
+        let place = numbers.map(|(seq, last)| Place { seq, last, changes });
+        let (reason, _) = REASONS.get(usize::from(number & !FINAL)).ok_or(Error::Damaged)?;
         let ruling =
             Ruling { reason: *reason, is_final: number & FINAL != 0, commit: 0, open_offers: OpenOffers::UNKNOWN };
         Ok((ruling, decode_record(record, space)?, place))
@@ -313,7 +297,7 @@ impl RefusedList {
 
     fn store(store: &mut Store, space: SpaceId, record: &Record, ruling: Ruling, place: Place) -> Result<()> {
         let (seq, last, changes) = (place.seq.to_be_bytes(), place.last.to_be_bytes(), place.changes);
-        let flags = NUMBERED | SIZED | if ruling.is_final { FINAL } else { 0 };
+        let flags = upgrade::PLACED | if ruling.is_final { FINAL } else { 0 };
         let mut value = [&[ruling.reason as u8 | flags][..], &seq, &last, &changes.to_be_bytes()].concat();
         record.encode(&mut value);
         Ok(store.put_meta(&Table::Refused.key(space, &record.change.id().0), &value)?)

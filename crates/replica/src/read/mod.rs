@@ -123,8 +123,11 @@ impl Reader<'_> {
             if id != root {
                 step.operation = change.operation().map(|operation| operation.id);
                 let Body { parents, time_ms, kind, payload, .. } = change.into_body();
-                (step.parents, step.time_ms, step.kind) = (parents, time_ms, Some(kind));
-                (step.size, step.payload_hash) = (payload.len(), Some(payload.hash()));
+                step.parents = parents;
+                step.time_ms = time_ms;
+                step.kind = Some(kind);
+                step.size = payload.len();
+                step.payload_hash = Some(payload.hash());
                 if let Payload::Inline(bytes) = payload
                     && inline_bytes < PAGE_INLINE_BYTES
                 {

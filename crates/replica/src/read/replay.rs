@@ -177,7 +177,8 @@ impl<'a> Replay<'a> {
         let mut left = 0;
         if walked.length + STAGE_CHANGES < held.length {
             let changes = read(walked.length + 1..walked.length + 1 + STAGE_CHANGES, STAGE_BYTES)?.changes;
-            (walked.last, walked.length) = (changes.last().map(|it| it.offset), walked.length + changes.len() as u64);
+            walked.last = changes.last().map(|it| it.offset);
+            walked.length += changes.len() as u64;
             walked.add(changes.iter().map(Step::stored).collect())?;
             left = held.length - walked.length;
         }
@@ -211,7 +212,8 @@ impl<'a> Replay<'a> {
             new.extend(queued().map(Step::queued));
             walked.add(new)?;
         }
-        (walked.last, walked.length) = (last, stub.map_or(0, |stub| stub.held.length));
+        walked.last = last;
+        walked.length = stub.map_or(0, |stub| stub.held.length);
         // Damage can take the content from under unsaved changes.
         if !heads.iter().all(|head| walked.steps.contains_key(head)) {
             core.store.doubt_history(local.id(), ty, walked.tree);
@@ -244,7 +246,10 @@ impl<'a> Replay<'a> {
                 }
                 let parents = self.walked.steps[id].parents.iter();
                 if covered.contains(id) {
-                    parents.for_each(|parent| _ = (covered.insert(*parent), wanted.remove(parent)));
+                    for parent in parents {
+                        covered.insert(*parent);
+                        wanted.remove(parent);
+                    }
                 } else {
                     wanted.remove(id);
                     wanted.extend(parents.filter(|parent| !covered.contains(*parent)));

@@ -39,7 +39,9 @@ impl Snapshot {
         })?;
         if let Some((first, last)) = objects.first().zip(objects.last()).filter(|(first, last)| first <= last) {
             for (id, heads) in self.edited.range(first..=last) {
-                objects.binary_search(id).into_iter().for_each(|at| all[at] = heads.clone());
+                if let Ok(at) = objects.binary_search(id) {
+                    all[at] = heads.clone();
+                }
             }
         }
         Ok(all)

@@ -80,7 +80,8 @@ impl Agenda {
     pub fn take_due(&mut self, setting: Setting, now: Now) -> Option<BTreeSet<SpaceId>> {
         let mut due = std::mem::take(&mut self.stirred);
         if std::mem::replace(&mut self.setting, setting) != setting || now >= self.sweep_at {
-            (self.sweep_at, self.owes_restless) = (now + SWEEP, false);
+            self.sweep_at = now + SWEEP;
+            self.owes_restless = false;
             return None;
         }
         due.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, space)| space));
@@ -122,7 +123,9 @@ impl Agenda {
             None => self.timer_of.remove(&space),
         };
         if before != wake_at {
-            before.map(|at| self.timers.remove(&(at, space)));
+            if let Some(at) = before {
+                self.timers.remove(&(at, space));
+            }
             self.timers.extend(wake_at.map(|at| (at, space)));
         }
     }

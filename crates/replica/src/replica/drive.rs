@@ -13,7 +13,8 @@ use instep_wire::{
 use super::{Replica, agenda::Setting};
 use crate::{
     Output,
-    core::{Level, links::Upload},
+    core::Level,
+    links::Upload,
     meta,
     space::Space,
     stream::{self, Following, INBOX_BYTES, Inbox, NEWS_BYTES, Stream},
@@ -30,7 +31,7 @@ impl Replica {
     /// The dial of `conn` succeeded.
     pub fn connected(&mut self, conn: ConnId, now: Now) {
         self.stir(now);
-        self.core.connected(conn);
+        self.core.net().connected(conn);
     }
 
     /// The node has said what it can do. That comes before its frames.
@@ -57,11 +58,11 @@ impl Replica {
         }
         self.stir(now);
         if frame.len() > HUSHED_FRAME_BYTES {
-            self.core.stir_link(conn, now);
+            self.core.net().stir_link(conn, now);
         }
         let (message, bytes) = match self.core.links.open.get_mut(&conn).map(|link| link.fragments.read(&frame)) {
             Some(Ok(Some(whole))) => whole,
-            Some(Err(malformed)) => return self.core.close(conn, malformed.0),
+            Some(Err(malformed)) => return self.core.net().close(conn, malformed.0),
             None | Some(Ok(None)) => return,
         };
         match message {
@@ -84,9 +85,10 @@ impl Replica {
                 space.local_mut().offers_mut().take_recalled(request, self.core.clock.now);
             }
             ToDevice::Sought { space, keys, ends } => {
-                self.core.answer_appeal(conn, space, &keys, ends);
+                let held = keys.iter().map(|key| !self.core.files.lacks(key)).collect();
+                self.core.net().answer_appeal(conn, space, held, ends);
             }
-            ToDevice::Seeking { space, node, list } => self.core.meet_seeker(space, node, list),
+            ToDevice::Seeking { space, node, list } => self.core.net().meet_seeker(space, node, list),
             ToDevice::Beats { added, removed, age_ms, stamp } => {
                 let Some(link) = self.core.links.open.get_mut(&conn) else { return };
                 let mut channels = std::mem::take(&mut link.idle_channels);
@@ -122,7 +124,7 @@ impl Replica {
     pub fn closed(&mut self, conn: ConnId, now: Now) {
         self.stir(now);
         self.core.links.note_failure(conn, "the connection failed");
-        self.core.forget_link(conn);
+        self.core.net().forget_link(conn);
     }
 
     /// The network is back: forget all back-off, and replace connections that have gone quiet.
@@ -130,7 +132,7 @@ impl Replica {
         self.stir(now);
         self.agenda.stir_all();
         let core = &mut self.core;
-        core.test_links();
+        core.net().test_links();
         for space in self.spaces.values_mut() {
             space.wake(core);
         }
@@ -152,7 +154,9 @@ impl Replica {
         if self.core.clock.wake_at.is_some() {
             self.agenda.stir_all();
         }
-        wake_at.into_iter().for_each(|at| self.core.clock.wake(at));
+        if let Some(at) = wake_at {
+            self.core.clock.wake(at);
+        }
         self.is_applying = self.apply_inboxes();
         self.renew_credit();
         // Between the slices of one frame, there is mostly nothing else to do.
@@ -168,7 +172,10 @@ impl Replica {
     pub fn next_wake(&self) -> Option<Now> {
         let clock = &self.core.clock;
         let stirred = (self.stirred || self.is_applying).then_some(clock.now);
-        [stirred, clock.wake_at, self.core.fetcher.next_wake(), self.next_scrub()].into_iter().flatten().min()
+        [stirred, clock.wake_at, self.core.fetcher.next_wake(), self.scrub.next_at(&self.core)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The next thing for the driver to do.
@@ -204,7 +211,7 @@ impl Replica {
     fn renew_credit(&mut self) {
         let room_bytes = INBOX_BYTES as isize - self.inbox_bytes() as isize;
         for conn in Vec::from_iter(self.core.links.open.keys().copied()) {
-            self.core.renew_credit(conn, room_bytes);
+            self.core.net().renew_credit(conn, room_bytes);
         }
     }
 
@@ -270,21 +277,27 @@ impl Replica {
             takes_bulk: core.room.bulk_bytes() > 0,
         };
         core.fetcher.hold(!setting.disk_works || setting.level < Level::Content);
-        core.links.give_turns(core.clock.now).into_iter().for_each(|id| self.agenda.stir(id));
+        for id in core.links.give_turns(core.clock.now) {
+            self.agenda.stir(id);
+        }
         let due = self.agenda.take_due(setting, core.clock.now);
         let mut due = due.map_or_else(|| Vec::from_iter(self.spaces.keys().copied()), Vec::from_iter);
         // Whichever goes first takes the room on the link, so that must not always be the same space.
         due.sort_by_cached_key(|id| self.spaces.get(id).map(|space| space.local().offered_at()));
-        due.into_iter().for_each(|id| self.take_turn(id));
+        for id in due {
+            self.take_turn(id);
+        }
         self.download();
         self.upload();
         self.renew_credit();
-        self.core.tend_links();
+        self.core.net().tend_links();
         self.core.collect_store_jobs();
         self.core.probe_disk();
         self.core.start_sync();
         let clock = &mut self.core.clock;
-        self.core.room.next_look().into_iter().for_each(|at| clock.wake(at));
+        if let Some(at) = self.core.room.next_look() {
+            clock.wake(at);
+        }
         // The inboxes have waited for this look.
         self.is_applying |= was_full && setting.level > Level::Nothing;
         clock.wake(if self.core.links.changes == setting.link_changes {
@@ -312,7 +325,7 @@ impl Replica {
             self.agenda.receiving.insert(id);
             self.core.clock.again();
             if space.stream().inbox().is_some_and(|inbox| inbox.bytes() > INBOX_LIMIT_BYTES) {
-                self.core.close(conn, "too much has arrived that is not yet applied");
+                self.core.net().close(conn, "too much has arrived that is not yet applied");
             }
         }
     }
@@ -368,11 +381,11 @@ impl Replica {
             return;
         }
         for conn in Vec::from_iter(core.links.open.keys().copied()) {
-            core.open_lanes(conn);
+            core.net().open_lanes(conn);
             let main = core.links.main_of(conn);
             let brings_back = core.links.open.get(&main).is_some_and(|link| link.brings_back);
             while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.frame_bytes())
-                && (has_room && core.feed_lane(conn) || !core.links.leaves_to_lanes(conn))
+                && (has_room && core.net().feed_lane(conn) || !core.links.leaves_to_lanes(conn))
                 && let Some(link) = core.links.open.get_mut(&conn)
                 && (has_room || now >= link.uploaded + UPLOAD_TURN && !link.is_crossing(link.upload_place, now))
                 && let Some(Upload { request, key, part, rest }) = link.uploads.pop_front()
@@ -435,7 +448,7 @@ impl Replica {
                     self.agenda.stir(key.space);
                     match setback {
                         Setback::Disk(_) | Setback::NoRoom => core.clock.again(),
-                        Setback::Wrong(conn) => core.close(conn, "a payload failed its hash"),
+                        Setback::Wrong(conn) => core.net().close(conn, "a payload failed its hash"),
                         Setback::Missing(_) => space.payload_missing(core, &key),
                     }
                 }

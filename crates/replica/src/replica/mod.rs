@@ -20,13 +20,14 @@ use instep_store::device::Store;
 use instep_wire::{Now, limits::CHANNELS};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use self::{agenda::Agenda, heal::Scrub, leave::Leaving};
+use self::{agenda::Agenda, leave::Leaving};
 use crate::{
     Barrier, Commit, Config, Error, LargeWrite, Passage, Result, SyncToken,
     core::{Core, DiskRoom},
     meta::{self, Joined, Table, undamaged},
     outbox::{Work, decode_record},
     read::LongHistories,
+    scrub::Scrub,
     space::Space,
     value::Memos,
 };

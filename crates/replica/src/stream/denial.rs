@@ -8,12 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use instep_model::{ChangeId, TypeName};
 use instep_wire::{ConnId, Now, ToNode, Verdict};
 
-use crate::{
-    Result,
-    core::{Clock, Core},
-    outage::Outage,
-    trees::Trees,
-};
+use crate::{Result, clock::Clock, core::Core, outage::Outage, trees::Trees};
 
 /// The longest wait for a node to take in the membership that it was offered after a denial.
 const APPEAL_PATIENCE: Duration = Duration::from_secs(2);

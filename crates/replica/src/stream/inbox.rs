@@ -195,7 +195,9 @@ impl Inbox {
                 slice.spent += LOOK_UP_COST;
             }
             let is_feed = matches!(message, ToDevice::Feed { .. });
-            step.change().into_iter().filter(|_| is_feed).for_each(|change| self.recent.note(change));
+            if let Some(change) = step.change().filter(|_| is_feed) {
+                self.recent.note(change);
+            }
             read.next += 1;
         }
         let is_bulk = |ty| matches!(message, ToDevice::Feed { .. }) && is_bulk(ty);

@@ -40,13 +40,16 @@ impl Lacking {
         watched.missed_at = now;
         let is_too_long = now >= watched.since + PATIENCE.after(watched.left);
         if is_too_long {
-            (watched.since, watched.left) = (now, watched.left + 1);
+            watched.since = now;
+            watched.left += 1;
         }
         is_too_long
     }
 
     pub fn note_arrival(&mut self, key: &PayloadKey) {
-        self.0.iter_mut().for_each(|watched| watched.has_come |= watched.key == *key);
+        if let Some(watched) = &mut self.0 {
+            watched.has_come |= watched.key == *key;
+        }
     }
 
     /// The payload for which a node has been left, if it is still missed.

@@ -51,10 +51,8 @@ pub(crate) use self::{
 };
 use crate::{
     Result,
-    core::{
-        Core,
-        links::{Debtor, Stall},
-    },
+    core::Core,
+    links::{Debtor, Stall},
     outbox::{Footing, Local},
     route::Route,
 };
@@ -400,9 +398,9 @@ impl Stream {
                 && local.trees().downloads().stash().payloads().next().is_none()
         };
         match &self.phase {
-            Phase::Dialling(line) if core.has_lasted(line.conn) => self.route.worked(),
+            Phase::Dialling(line) if core.net().has_lasted(line.conn) => self.route.worked(),
             Phase::Idle | Phase::Dialling(_) => {}
-            Phase::Opening(_) | Phase::Following(_) => core.review_opening(self.space, received, is_through),
+            Phase::Opening(_) | Phase::Following(_) => core.net().review_opening(self.space, received, is_through),
         }
         self.watch_for_stall(core, is_awaited);
         if let Some(node) = self.following().filter(|following| !following.covers(0)).map(Following::node) {
@@ -421,7 +419,7 @@ impl Stream {
         let Line { node, conn, .. } = subscription.line;
         let debtor = Debtor { node, conn, is_hungry: self.following().is_some() && is_flowing && has_room };
         let others = self.route.alternatives(node);
-        if let Stall::Leave { next } = core.watch_for_stall(&mut self.route.stall, debtor, &others) {
+        if let Stall::Leave { next } = core.net().watch_for_stall(&mut self.route.stall, debtor, &others) {
             self.end_session(core);
             if let Some(next) = next {
                 self.route.turn_to(next);

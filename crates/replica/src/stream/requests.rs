@@ -8,7 +8,7 @@ use instep_payload::{Flight, Window};
 use instep_wire::{Channel, Fetch, Now, RequestId, ToNode};
 
 use super::Line;
-use crate::core::{Clock, Core};
+use crate::{clock::Clock, core::Core};
 
 /// The most content that is asked for at once.
 const WINDOW_BYTES: u64 = 4 << 20;

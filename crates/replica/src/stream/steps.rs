@@ -172,7 +172,9 @@ impl Steps {
             let mut recent = RecentIds::default();
             for (step, found) in read.steps.iter_mut().zip(&read.foreseen) {
                 recent.resolve(step, found.as_ref().and_then(Foreseen::stub));
-                step.change().into_iter().filter(|_| is_feed).for_each(|change| recent.note(change));
+                if let Some(change) = step.change().filter(|_| is_feed) {
+                    recent.note(change);
+                }
             }
         }
         let is_open = |step: &Step| matches!(step, Step::Unresolved(_)) || is_feed && step.change().is_some();

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use instep_wire::Now;
 
-use crate::{SyncToken, core::Clock};
+use crate::{SyncToken, clock::Clock};
 
 /// An app does not say what it does after a `sync`, so it is given this long to close the device.
 const GRACE: Duration = Duration::from_millis(20);
@@ -25,7 +25,8 @@ pub(crate) struct Aftermath {
 
 impl Aftermath {
     pub fn begin(&mut self) {
-        (self.is_held, self.heard_at) = (true, None);
+        self.is_held = true;
+        self.heard_at = None;
     }
 
     /// Whether nothing may be applied, by this session or a later one.

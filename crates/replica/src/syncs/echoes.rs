@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use instep_wire::Now;
 
 use crate::{
-    core::Clock,
+    clock::Clock,
     outbox::{Outbox, Seq},
     stream::Following,
 };

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use instep_wire::Now;
 
-use crate::core::Clock;
+use crate::clock::Clock;
 
 /// How long a try may take once it has its cut, besides a few round trips.
 const SHORT: Duration = Duration::from_secs(2);
@@ -83,7 +83,9 @@ impl LastStep {
             pause.look = Some(now);
             return false;
         }
-        (self.pause, self.look, self.failed_tries) = (None, Some(now), self.failed_tries + 1);
+        self.pause = None;
+        self.look = Some(now);
+        self.failed_tries += 1;
         self.highest_bytes = self.highest_bytes.max(backlog());
         true
     }
@@ -96,7 +98,8 @@ impl LastStep {
         clock.again();
         // Small payloads that pass a large one come and go, and are no trend.
         if fetched > 0 && backlog > self.highest_bytes + fetched / 8 {
-            (self.highest_bytes, self.highs) = (backlog, self.highs + 1);
+            self.highest_bytes = backlog;
+            self.highs += 1;
             if self.highs >= HIGHS {
                 self.begin();
             }

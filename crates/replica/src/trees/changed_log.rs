@@ -131,7 +131,8 @@ impl ChangedLog {
         let Some(mut extent) = self.extent(store)? else { return Table::Changed.remove(store, self.space, &[]) };
         let note = Note { ty: ty.clone(), objects, stamp: self.stamp };
         Table::Changed.put(store, self.space, &extent.end.to_be_bytes(), &note)?;
-        (extent.end, extent.weight) = (extent.end + 1, extent.weight + note.weight());
+        extent.end += 1;
+        extent.weight += note.weight();
         while extent.weight > self.most_weight && extent.first + 1 < extent.end {
             let weight = self.note(store, extent.first)?.map_or(1, |oldest| oldest.weight());
             // The oldest cursor that must hold needs the note before it too.
@@ -139,7 +140,8 @@ impl ChangedLog {
                 break;
             }
             Table::Changed.remove(store, self.space, &extent.first.to_be_bytes())?;
-            (extent.first, extent.weight) = (extent.first + 1, extent.weight.saturating_sub(weight));
+            extent.first += 1;
+            extent.weight = extent.weight.saturating_sub(weight);
         }
         Table::Changed.put(store, self.space, &[], &extent)
     }

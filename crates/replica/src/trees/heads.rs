@@ -1,7 +1,7 @@
 //! Moving known heads. Every entry of the index that syncing adds, changes or removes goes through [`Trees::move_heads`].
 
 use instep_model::{Change, Heads, Root, TreeId, TypeName};
-use instep_store::{Foreseen, HeadsRun, Stub};
+use instep_store::{Foreseen, HeadsRun, Stub, Tip};
 use instep_wire::{Told, TreeRef};
 
 use super::{Gain, Source, Trees};
@@ -78,6 +78,11 @@ impl Trees {
             }
         }
         Ok(true)
+    }
+
+    /// Writes a stub without its content, for a caller that changes memory itself once that is committed. No head moves.
+    pub(super) fn drop_content(&self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
+        Ok(core.store.update(self.space, ty, &Stub { held: Tip::default(), ..stub.clone() })?)
     }
 
     fn note_entry(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) {

@@ -28,7 +28,9 @@ impl Ranking {
     }
 
     pub fn note_found(&mut self, ty: &TypeName) {
-        self.0.iter_mut().for_each(|(_, weight)| *weight -= *weight / FADING);
+        for (_, weight) in &mut self.0 {
+            *weight -= *weight / FADING;
+        }
         let at = self.0.iter().position(|(other, _)| other == ty).unwrap_or_else(|| {
             self.0.truncate(TYPES - 1);
             self.0.push((ty.clone(), 0));

@@ -46,7 +46,9 @@ impl Remains {
     pub fn load(store: &Store, space: SpaceId) -> Result<Self> {
         let mut remains = Self::default();
         for entry in Table::Remains.scan(store, space) {
-            meta::decode(&entry?.1).into_iter().for_each(|(ty, of_type)| remains.set(&ty, Some(of_type)));
+            if let Ok((ty, of_type)) = meta::decode(&entry?.1) {
+                remains.set(&ty, Some(of_type));
+            }
         }
         Ok(remains)
     }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{Heads, Selection, TreeId, TypeName};
-use instep_store::{Stub, Tip};
+use instep_store::Stub;
 use instep_wire::{PayloadKey, Record};
 
 use super::{Pins, Remains, Trees};
@@ -182,8 +182,7 @@ impl Trees {
         }
         let commit = core.transact_freeing(|core| {
             if let Some(stub) = &held {
-                // The known heads stay as they are.
-                core.store.update(self.space, ty, &Stub { held: Tip::default(), ..stub.clone() })?;
+                self.drop_content(core, ty, stub)?;
                 Remains::store(&mut core.store, self.space, ty, Some(remains))?;
             }
             self.changed_log.add_objects(&mut core.store, ty, [tree])?;

@@ -11,6 +11,7 @@ mod damaged_batches;
 mod fetching;
 mod full_disk;
 mod lacking;
+mod layers;
 mod leases;
 mod links;
 mod many_heads;

@@ -105,7 +105,8 @@ impl BacklogReserve {
         self.total.remove(old.unwrap_or_default());
         self.total.add(claim);
         if self.drained_bytes >= DRAINED_PER_QUEUED * self.total.record_bytes {
-            (self.drained_bytes, self.unflushed_bytes) = (0, 0);
+            self.drained_bytes = 0;
+            self.unflushed_bytes = 0;
         }
     }
 
@@ -212,7 +213,8 @@ impl Core {
             if !has_freed {
                 room.backlog.shrink_to(kept.saturating_sub(loan));
             }
-            (room.backlog.lent_until, room.is_refused) = (now + PAUSES.longest, false);
+            room.backlog.lent_until = now + PAUSES.longest;
+            room.is_refused = false;
         } else if kept > 2 * wanted {
             room.backlog.shrink_to(wanted);
         } else if kept < wanted

@@ -142,7 +142,8 @@ impl DiskRoom {
             self.pause = if is_again { PAUSES.following(self.pause) } else { PAUSES.first };
             self.refill_at = now + self.pause;
         }
-        (self.is_refused, self.level) = (true, Level::Nothing);
+        self.is_refused = true;
+        self.level = Level::Nothing;
         self.reserve.shrink_to(self.whole_bytes / 2);
     }
 

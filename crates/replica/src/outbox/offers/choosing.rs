@@ -7,7 +7,7 @@ use instep_payload::Share;
 use instep_wire::{ConnId, Now};
 
 use super::{LOOKS, Offers, Outbox, Progress, Sent, Seq, Size, Stage, parts::goes_in_parts};
-use crate::{core::Clock, core::links::Pace};
+use crate::{clock::Clock, links::Pace};
 
 const WINDOW_BATCHES: usize = 4096;
 

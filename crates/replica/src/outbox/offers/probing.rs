@@ -11,7 +11,7 @@ use std::time::Duration;
 use instep_wire::Now;
 
 use super::{Outbox, Sent, Seq, Stage};
-use crate::core::Clock;
+use crate::clock::Clock;
 
 /// One failure is a node's, and the next owner gets everything at once.
 const FAILED_FLIGHTS: u32 = 2;

@@ -97,7 +97,8 @@ impl Default for Filler {
 impl Filler {
     /// Says that trees may have become pending without a hint.
     pub fn search(&mut self) {
-        (self.eager, self.sweeps) = (true, 0);
+        self.eager = true;
+        self.sweeps = 0;
     }
 
     /// The trees that are known to be on their way, or about to be asked for.
@@ -151,7 +152,8 @@ impl Filler {
         if pending <= self.hints.len() + self.asked.len() + downloading {
             self.unexplained_since = None;
             if pending == 0 {
-                (self.sweeps, self.eager) = (0, false);
+                self.sweeps = 0;
+                self.eager = false;
                 self.hints.clear();
             }
             return;
@@ -159,7 +161,9 @@ impl Filler {
         let since = *self.unexplained_since.get_or_insert(core.clock.now);
         if self.eager || core.clock.due(since + SWEEP_PAUSES.after(self.sweeps)) {
             self.sweeps += u32::from(!self.eager);
-            (self.sweep, self.eager, self.unexplained_since) = (Some(Prefix::MIN), false, None);
+            self.sweep = Some(Prefix::MIN);
+            self.eager = false;
+            self.unexplained_since = None;
         }
     }
 }

@@ -89,7 +89,9 @@ impl Parts {
             self.changes = fitting.min(self.changes.saturating_mul(2)).min(self.most_changes).max(1);
         }
         self.width = if rest.is_some() { 1 } else { MOST_PARTS.min(self.width + 1) };
-        rest.into_iter().for_each(|rest| self.go_back(rest));
+        if let Some(rest) = rest {
+            self.go_back(rest);
+        }
         (end > 0).then_some(end)
     }
 }

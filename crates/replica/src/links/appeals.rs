@@ -1,14 +1,13 @@
 //! Telling an owner which of the large payloads that the cluster has lost are here. It then asks for them.
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::{ConnId, PayloadKey, ToNode};
+use instep_wire::{ConnId, ToNode};
 
-use crate::core::Core;
+use super::Net;
 
-impl Core {
-    /// Answers one page of an owner's list. The last one `ends` with the list's name.
-    pub fn answer_appeal(&mut self, conn: ConnId, space: SpaceId, keys: &[PayloadKey], ends: Option<u64>) {
-        let held = Vec::from_iter(keys.iter().map(|key| !self.files.lacks(key)));
+impl Net<'_> {
+    /// Answers one page of an owner's list, with whether each is `held` here. The last one `ends` with the list's name.
+    pub fn answer_appeal(&mut self, conn: ConnId, space: SpaceId, held: Vec<bool>, ends: Option<u64>) {
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         link.brings_back |= held.contains(&true);
         // One that has any keeps coming back, since the link may end before they have gone up.

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::NodeIndex;
 use instep_wire::{Approach, ConnId, Now, ToNode, limits::SOUNDING_BYTES};
 
-use super::{Connection, Links, THIN_BYTES_PER_S};
-use crate::core::Core;
+use super::{Connection, Links, Net, THIN_BYTES_PER_S};
 
 /// For this long after a stall, dials ask for short packets. They cost less than a hundredth of the link.
 const WARY: Duration = Duration::from_secs(600);
@@ -86,11 +85,13 @@ impl Links {
         self.downlink.doubtful_round_trip(self.round_trip)
     }
 
-    /// Takes in the answer to [`Core::sound`].
+    /// Takes in the answer to [`Net::sound`].
     pub fn sounded(&mut self, conn: ConnId, now: Now) {
         let sending = Duration::from_secs_f64(SOUNDING_BYTES as f64 / THIN_BYTES_PER_S);
         let link = self.open.get_mut(&conn).filter(|link| now < link.sounding_at + link.path.round_trip() + sending);
-        link.into_iter().for_each(|link| link.broad_at = now);
+        if let Some(link) = link {
+            link.broad_at = now;
+        }
     }
 
     /// When a connection that has not answered since a change of network is given up.
@@ -102,10 +103,12 @@ impl Links {
     }
 }
 
-impl Core {
+impl Net<'_> {
     /// Asks `node` for an echo, or dials it. Either way it is heard within two round trips, if it can be reached.
     pub(super) fn call(&mut self, node: NodeIndex) {
-        self.dial_with(node, Approach::Wary).into_iter().for_each(|conn| self.call_on(conn));
+        if let Some(conn) = self.dial_with(node, Approach::Wary) {
+            self.call_on(conn);
+        }
     }
 
     fn call_on(&mut self, conn: ConnId) {

@@ -7,8 +7,7 @@ use instep_wire::{
     limits::{HEARTBEAT, HUSHED_BEAT, HUSHED_HEARTBEAT},
 };
 
-use super::Connection;
-use crate::core::Core;
+use super::{Connection, Net};
 
 /// A connection is hushed once it has carried nothing but beats for this long.
 const IDLE: Duration = Duration::from_secs(20);
@@ -27,7 +26,7 @@ impl Connection {
     }
 }
 
-impl Core {
+impl Net<'_> {
     pub(super) fn hush_if_idle(&mut self, conn: ConnId) {
         let link = self.links.open.get_mut(&conn).filter(|link| !link.is_hushed && self.config.beat >= QUICK_BEAT);
         if let Some(link) = link.filter(|link| self.clock.due(link.stirred + IDLE)) {

@@ -19,6 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
+use instep_payload::Fetcher;
 use instep_wire::{
     Approach, Beginnings, Channel, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId,
     ToNode,
@@ -36,7 +37,7 @@ pub(crate) use self::{
     positions::Positions,
     stall::{Debtor, Stall},
 };
-use crate::{Output, core::Core};
+use crate::{Config, Output, clock::Clock};
 
 /// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
@@ -343,13 +344,32 @@ impl Links {
         self.queue = self.downlink.queue(self.round_trip, now);
         let trust = HEARTBEAT + HEARTBEAT_SLACK.max(self.lag() / 2 + self.queue / 2);
         for link in self.open.values_mut().filter(|link| link.up) {
-            (link.trust, link.bytes_per_s) =
-                (trust + link.hush(), self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S));
+            link.trust = trust + link.hush();
+            link.bytes_per_s = self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S);
         }
     }
 }
 
-impl Core {
+/// The connections, with what it takes to dial, send on and close them. It has no access to the store.
+#[derive(Debug)]
+pub(crate) struct Net<'a> {
+    pub links: &'a mut Links,
+    pub config: &'a Config,
+    pub clock: &'a mut Clock,
+    pub outputs: &'a mut VecDeque<Output>,
+    /// It is told of each connection that ends.
+    pub fetcher: &'a mut Fetcher,
+}
+
+impl Net<'_> {
+    /// Sends a message, and says how many bytes it took.
+    pub fn send(&mut self, conn: ConnId, message: &ToNode) -> u64 {
+        let frame = instep_wire::encode(message);
+        let bytes = frame.len() as u64;
+        self.send_frame(conn, frame);
+        bytes
+    }
+
     /// The connection to `node`, which may still be dialling. `None` if the map has no such node.
     pub fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
         self.dial_with(node, self.links.approach(self.clock.now))
@@ -385,17 +405,23 @@ impl Core {
         let now = self.clock.now;
         let Some(link) = self.links.open.get_mut(&conn) else { return };
         let round_trip = now.saturating_sub(link.heard) / 2;
-        (link.up, link.heard, link.used, link.path) = (true, now + 2 * round_trip, now, Path::new(round_trip));
+        link.up = true;
+        link.heard = now + 2 * round_trip;
+        link.used = now;
+        link.path = Path::new(round_trip);
         let (fragments, begun) = self.links.beginnings.resume();
         link.fragments = fragments;
         self.links.doubts.clear(link.node);
-        (self.links.changes, self.links.failure) = (self.links.changes + 1, None);
+        self.links.changes += 1;
+        self.links.failure = None;
         self.links.downlink.dialled(round_trip);
         self.links.uplink.first_bytes = self.links.uplink.first_bytes.max(self.links.downlink.first_window_bytes());
         self.links.review(now);
         self.probe(conn, true);
         self.renew_credit(conn, isize::MAX / 2);
-        begun.inspect(|begun| _ = self.send(conn, begun));
+        if let Some(begun) = begun {
+            self.send(conn, &begun);
+        }
     }
 
     /// Keeps a connection open, and says whether it is up. `None` if it is gone.
@@ -456,7 +482,9 @@ impl Core {
                 self.links.openings.note_cut(conn, self.clock.now);
                 self.links.beginnings.keep(link.fragments, link.heard >= link.dialled_at + LASTING);
             }
-            link.lane.into_iter().for_each(|lane| self.lane_ended(lane));
+            if let Some(lane) = link.lane {
+                self.lane_ended(lane);
+            }
         }
         self.links.overdue.remove(&conn);
         self.fetcher.closed(conn);

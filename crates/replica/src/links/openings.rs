@@ -12,8 +12,7 @@ use std::{
 use instep_model::SpaceId;
 use instep_wire::{ConnId, Now};
 
-use super::Links;
-use crate::core::Core;
+use super::{Links, Net};
 
 /// The turn of a space that is far behind ends once it has been sent this much. It stays subscribed.
 const TURN_BYTES: u64 = 16 << 10;
@@ -106,7 +105,8 @@ impl Openings {
         self.turns.insert(place.1, Turn { conn, began: None });
         if std::mem::take(&mut self.is_cut) {
             self.tries = if self.served == 0 { self.tries + 1 } else { 1 };
-            (self.back_at, self.served) = (now, 0);
+            self.back_at = now;
+            self.served = 0;
         }
     }
 
@@ -116,7 +116,8 @@ impl Openings {
             self.served_at.insert(space, now);
             self.room = self.room.map(|room| room + 1);
             if self.turns.is_empty() && self.waiting.is_empty() {
-                (self.room, self.first_cut_at) = (None, None);
+                self.room = None;
+                self.first_cut_at = None;
             }
         }
     }
@@ -132,7 +133,7 @@ impl Links {
     }
 }
 
-impl Core {
+impl Net<'_> {
     /// Whether `conn`, on which a space waits for its turn, is so old that its next cut is held against no node.
     pub fn has_lasted(&mut self, conn: ConnId) -> bool {
         let link = self.links.open.get(&conn).filter(|link| link.up);

@@ -3,8 +3,7 @@
 use instep_model::NodeIndex;
 use instep_wire::{ConnId, Remedy, Signs, StallWatch};
 
-use super::Connection;
-use crate::core::Core;
+use super::{Connection, Net};
 
 /// A node that owes a space more than a heartbeat.
 #[derive(Debug, Clone, Copy)]
@@ -25,7 +24,7 @@ pub(crate) enum Stall {
     },
 }
 
-impl Core {
+impl Net<'_> {
     /// Acts on the silence of a node. The `others` could take over from it, in this order.
     pub fn watch_for_stall(&mut self, watch: &mut StallWatch, debtor: Debtor, others: &[NodeIndex]) -> Stall {
         let Debtor { node, conn, is_hungry } = debtor;

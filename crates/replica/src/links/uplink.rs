@@ -138,7 +138,8 @@ impl Path {
         if self.marks.is_empty() && now >= self.sent_at + crossing {
             self.confirmed = self.sent;
         }
-        (self.sent, self.sent_at) = (self.sent + frame_bytes, now);
+        self.sent += frame_bytes;
+        self.sent_at = now;
         let unmarked =
             self.sent - self.marks.iter().rfind(|mark| !mark.is_call).map_or(self.confirmed, |mark| mark.place);
         let is_due = unmarked >= self.marked_bytes(uplink);
@@ -189,8 +190,8 @@ impl Path {
         } else {
             way_back.min(self.way_back)
         };
-        (self.echoed_at, self.held_up) =
-            (now, Duration::try_from_secs_f64(way_back - self.way_back).map_or(took, |time| time.min(took)));
+        self.echoed_at = now;
+        self.held_up = Duration::try_from_secs_f64(way_back - self.way_back).map_or(took, |time| time.min(took));
         if std::mem::take(&mut self.is_guess) {
             // A dial takes one round trip, not two, if something on the way answers for the node's TCP.
             self.round_trips = [took.min(2 * round_trip); 3];
@@ -206,7 +207,8 @@ impl Path {
             if self.round_trips[0] > 2 * self.round_trip() + FRAME_TIME {
                 self.probe_at = now;
             } else {
-                (self.is_draining, self.best_bytes_per_s) = (false, 0.0);
+                self.is_draining = false;
+                self.best_bytes_per_s = 0.0;
             }
             return;
         }
@@ -227,7 +229,8 @@ impl Path {
         let Some((mark, began)) = self.oldest() else { return };
         let (bytes, busy) = ((mark.place - self.confirmed) as f64, heard.saturating_sub(began).as_secs_f64());
         if busy > 1.0 && uplink.bytes_per_s.is_none_or(|rate| bytes / busy < rate) {
-            (uplink.recent, uplink.bytes_per_s) = ((bytes, busy), Some((bytes / busy).max(LEAST_BYTES_PER_S)));
+            uplink.recent = (bytes, busy);
+            uplink.bytes_per_s = Some((bytes / busy).max(LEAST_BYTES_PER_S));
         }
         if uplink.frame_bytes() < MOST_FRAME_BYTES {
             uplink.wary = WARY;

@@ -8,8 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use instep_wire::{ConnId, Now, PayloadMessage, RequestId, ToNode};
 
-use super::{Connection, Links};
-use crate::core::Core;
+use super::{Connection, Links, Net};
 
 /// A smaller payload is across before the lanes would be dialled.
 const LEAST_PAYLOAD_BYTES: u64 = 512 << 10;
@@ -47,14 +46,15 @@ impl Links {
     pub fn note_uploaded(&mut self, conn: ConnId, now: Now) {
         self.open.entry(self.main_of(conn)).and_modify(|main| main.uploaded = now);
         let Some(link) = self.open.get_mut(&conn) else { return };
-        (link.uploaded, link.upload_place) = (now, link.place());
+        link.uploaded = now;
+        link.upload_place = link.place();
         if let Some((_, end)) = link.lane.as_mut().and_then(|lane| lane.owed.back_mut()) {
             *end = link.uploads.is_empty().then_some(link.upload_place);
         }
     }
 }
 
-impl Core {
+impl Net<'_> {
     /// Dials the lanes that `main` is short of, if it is asked for a large payload on a link that is not thin.
     pub fn open_lanes(&mut self, main: ConnId) {
         let missing = self.config.upload_lanes.saturating_sub(self.links.lanes_of(main).count());
