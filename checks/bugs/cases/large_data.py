@@ -383,3 +383,30 @@ def refusal_with_over_a_gibibyte_of_followers_loops(rig: Rig) -> Seen:
     device.wake()
     took = waited(lambda: device.status()["refused"] == count, 60, 1)
     return took == NEVER, f"{device.status()['refused']} of {count} edits are listed as refused"
+
+
+@case(60, needs_room=True)
+def backlog_of_one_object_crawls_after_its_node_dies(rig: Rig) -> Seen:
+    """It is judged by the device's CPU for each edit, before and after. In the control no node dies."""
+    edits = 300_000
+    rig.start()
+    tablet = rig.device("tablet")
+    log = tablet.save("sensor_log", {})["id"]
+    tablet.sync()
+    rig.offline(tablet)
+    for first in range(0, edits, 1000):
+        tablet.batch([{"object": log, "patch": {"reading": at}} for at in range(first, first + 1000)])
+    need(tablet.status()["unsaved"] == edits, "the backlog is whole")
+    rig.online(tablet)
+    tablet.wake()
+    cpu = tablet.cpu_seconds()
+    until(lambda: tablet.status()["unsaved"] <= edits * 0.75, "the upload begins", 120, 0.02)
+    left = tablet.status()["unsaved"]
+    usual = (tablet.cpu_seconds() - cpu) / (edits - left)
+    need(left > edits / 2, "most of the backlog is left")
+    if not rig.is_control:
+        max(rig.nodes, key=lambda node: node.metric("offered_changes_total")).kill()
+    cpu = tablet.cpu_seconds()
+    took = waited(tablet.is_saved, 45)
+    ratio = (tablet.cpu_seconds() - cpu) / max(1, left - tablet.status()["unsaved"]) / usual
+    return took > 20 and ratio > 4, f"{left} edits were saved {after(took)}, each for {ratio:.1f} times the CPU"
