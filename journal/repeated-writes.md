@@ -26,8 +26,14 @@ and the write would then lose to an edit that its original had overwritten.
 The first rule was a fixed rank: keyed changes last, by their time. It is local, so checkpoints needed no change. It was dropped before it ran, for two reasons.
 One other device with a fast clock made the write lose all the same. And it changed the documented order of histories that have no repeat at all.
 
-Now twins wait for each other, and all else goes by id as before. The time only picks the twin that counts, and breaks a cycle, as when two writes are repeated in the other order.
-The price is that a new twin can reorder changes before its own parents. So a checkpoint keeps the operations before it and the twins after it, and is void if those differ.
+The second rule had twins wait for each other, which needs no clock ("Make a repeated keyed write the same object in any copy of a folder"). It passed the simulator, which let either side of a true conflict win.
+A model testing real processes found the flaw. A restored folder can receive an edit that is concurrent with the original, and then repeat the write on top of it. The original then waited for that edit,
+and so won a conflict that it had lost, in 3 of 10 objects.
+
+The two cases look the same but for the times: in each, one twin follows an edit that the other does not. So now the oldest twin has its usual turn, and the others wait for it.
+A repeat then moves nothing. That trusts one device's clock not to go back, and no other's at all.
+
+A twin with an earlier time, or one that is refused, can reorder changes before its own parents. So a checkpoint keeps the operations before it and the twins after it, and is void if those differ.
 The operations are a persistent trie, so checkpoints share them.
 
 For conflicts, whoever has seen a repeat has seen the original's writes, but not what the original follows. Making the repeat a child of the original was simpler,
@@ -47,12 +53,12 @@ and would hide a true conflict between the restored device's next edit and the h
 
 `repeats` in `crates/sim` plays three tablets, one of which keeps going back to old copies and repeats its writes in any order, offline and while it catches up.
 After each step, values, bytes and conflicts are compared with definitions that use only the simulator's own record. Over 1,250 repeats are saved in a run.
-It found no fault in the order, and one [older stall](bugs/history-comes-with-pauses-after-an-edit-of-its-start.md).
+It also found an [older stall](bugs/history-comes-with-pauses-after-an-edit-of-its-start.md).
 On real processes, keys and tags that 0.8.0 had made were still known after an upgrade.
 
 ## Left
 
-- If the restored device's clock is before the original's time, the repeat counts. No edit without a key is undone, but one that the original overwrote can show as a conflict,
-  and keyed edits that are repeated in another order end in that order.
+- If the restored device's clock is before the original's time, the repeat counts. No edit without a key is undone, but one that the original overwrote can show as a conflict, and win.
+  Keyed edits that are repeated in another order then end in that order.
 - A key that 0.8.0 has stored matches only the same bytes, since its record has no more than their hash.
 - With retention, a root's type has the period. A repeat in a later period would be another object, so the period of a keyed write has to come from a time that the caller gives.

@@ -1,7 +1,7 @@
 //! The order in which every replica replays a tree's changes: parents first, and otherwise the lowest id first.
 //!
-//! [Twins](crate::Mark::Operation) count as one change, which comes after the parents of each and before the children of
-//! each. So a repeat undoes nothing that follows the original, and the original still wins over all that it follows.
+//! Of [twins](crate::Mark::Operation), the oldest is the original, and has its turn like any change. The others wait for it,
+//! and so does all that follows them. So a repeat moves no other change, and whatever follows any twin wins over the write.
 
 use std::{
     cmp::Reverse,
@@ -24,9 +24,9 @@ pub struct Replayable<'a> {
 /// The order of distinct `changes`, as indexes into that list. Parents outside it count as already replayed, by changes
 /// that have made the `earlier` operations.
 ///
-/// A change is *ready* once its parents are replayed. Twins wait until all are ready, and then take the turn of the oldest.
-/// That may never be, since a repeat can follow its original, and writes can be repeated in another order. So if nothing
-/// else is ready, the oldest that waits goes. After the first of some twins, each of the others goes as soon as it is ready.
+/// A change is *ready* once its parents are replayed. After the first of some twins, each of the others goes as soon as it is
+/// ready. If a clock has gone back, the oldest can follow one that waits for it. So if nothing else is ready, the oldest that
+/// waits goes.
 pub fn replay_order<'a>(changes: impl IntoIterator<Item = Replayable<'a>>, earlier: &Operations) -> Vec<usize> {
     let changes = Vec::from_iter(changes);
     let mut ready = Ready::new(&changes, earlier);
@@ -84,7 +84,7 @@ struct Ready<'a> {
     changes: &'a [Replayable<'a>],
     /// Those that need not wait.
     free: BinaryHeap<Reverse<(Turn, ChangeId, usize)>>,
-    /// Those that wait for a twin.
+    /// Those that wait for an older twin.
     waiting: BTreeSet<Age>,
     twins: HashMap<OperationId, Twins>,
 }
@@ -103,21 +103,22 @@ struct Age {
 }
 
 /// The changes of one operation.
-#[derive(Default)]
 struct Twins {
     is_made: bool,
-    not_ready: usize,
-    /// Until the operation is made.
-    ready: Vec<Age>,
+    oldest: Age,
+    waiting: Vec<Age>,
 }
 
 impl<'a> Ready<'a> {
     fn new(changes: &'a [Replayable<'a>], earlier: &Operations) -> Self {
         let mut twins = HashMap::new();
-        for Operation { id, .. } in changes.iter().filter_map(|change| change.operation) {
-            twins.entry(id).or_insert_with(|| Twins { is_made: earlier.has(id), ..Twins::default() }).not_ready += 1;
+        for (at, change) in changes.iter().enumerate() {
+            let Some(Operation { id, time_ms }) = change.operation else { continue };
+            let age = Age { time_ms, id: change.id, at };
+            let first = || Twins { is_made: earlier.has(id), oldest: age, waiting: Vec::new() };
+            let Twins { oldest, .. } = twins.entry(id).or_insert_with(first);
+            *oldest = age.min(*oldest);
         }
-        twins.retain(|_, twins| twins.is_made || twins.not_ready > 1);
         Self { changes, free: BinaryHeap::new(), waiting: BTreeSet::new(), twins }
     }
 }
@@ -125,20 +126,14 @@ impl<'a> Ready<'a> {
 impl Queue for Ready<'_> {
     fn add(&mut self, at: usize) {
         let Replayable { id, operation, .. } = self.changes[at];
-        let Some((time_ms, twins)) = operation.and_then(|it| Some((it.time_ms, self.twins.get_mut(&it.id)?))) else {
-            return self.free.push(Reverse((Turn::ById, id, at)));
-        };
-        if twins.is_made {
-            return self.free.push(Reverse((Turn::AtOnce, id, at)));
-        }
-        let age = Age { time_ms, id, at };
-        twins.ready.push(age);
-        twins.not_ready -= 1;
-        self.waiting.insert(age);
-        if twins.not_ready == 0
-            && let Some(oldest) = twins.ready.iter().min()
-        {
-            self.free.push(Reverse((Turn::ById, oldest.id, oldest.at)));
+        match operation.and_then(|it| Some((it.time_ms, self.twins.get_mut(&it.id)?))) {
+            Some((_, twins)) if twins.is_made => self.free.push(Reverse((Turn::AtOnce, id, at))),
+            Some((time_ms, twins)) if twins.oldest.at != at => {
+                let age = Age { time_ms, id, at };
+                twins.waiting.push(age);
+                self.waiting.insert(age);
+            }
+            _ => self.free.push(Reverse((Turn::ById, id, at))),
         }
     }
 
@@ -149,7 +144,7 @@ impl Queue for Ready<'_> {
         };
         if let Some(twins) = self.changes[at].operation.and_then(|operation| self.twins.get_mut(&operation.id)) {
             twins.is_made = true;
-            for twin in twins.ready.drain(..) {
+            for twin in twins.waiting.drain(..) {
                 self.waiting.remove(&twin);
                 if twin.at != at {
                     self.free.push(Reverse((Turn::AtOnce, twin.id, twin.at)));

@@ -135,7 +135,7 @@ impl Prefix {
         self.length = self.length.max(length);
     }
 
-    /// Whether its changes have waited for just the twins among the `rest`, which have these `ids`. One of them would wait
+    /// Whether its changes have waited for just the twins among the `rest`, which have these `ids`. One of them may wait
     /// for a new twin, and a change outside it might not have waited for one that has gone.
     pub fn has_same_twins<'a>(&self, mut rest: impl Iterator<Item = &'a Item>, ids: &HashSet<ChangeId>) -> bool {
         let is_repeat = |item: &Item| item.operation.is_some_and(|operation| self.operations.has(operation.id));

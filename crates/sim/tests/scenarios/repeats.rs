@@ -183,7 +183,7 @@ fn nor_does_a_clock_that_has_gone_back_undo_an_edit() {
 }
 
 #[test]
-fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not_and_has_an_earlier_time() {
+fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not() {
     let (mut world, space, _) = cluster(Options::small(0));
     let [crew, office] = [(); 2].map(|()| world.join(space, &TYPES));
     let orders = crate::fill(&mut world, office, "order", 20, None);
@@ -204,8 +204,40 @@ fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not_and_has_
     assert!(!before.contains(&parse_patch(br#"{"field0":0,"field1":0,"field2":0}"#).unwrap()));
 
     restore(&mut world, crew, &backup);
-    world.set_wall_clock(crew, 0);
     assert!(matches!(world.write_keyed(crew, &write), Ok(Keyed::New(_))));
     world.settle();
     assert_eq!(values(&world), before);
+}
+
+#[test]
+fn nor_does_it_win_over_a_concurrent_edit_that_only_its_repeat_follows() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let [crew, office] = [(); 2].map(|()| world.join(space, &TYPES));
+    let orders = crate::fill(&mut world, office, "order", 20, None);
+    world.sync(crew);
+    let backup = world.disk(crew).snapshot();
+    // It must have no connection, which would deliver the originals later.
+    restore(&mut world, crew, &backup);
+    let edits = orders.iter().map(|order| (edit(*order), None));
+    let write = world.plan_keyed(edits.chain([(create("note"), None)]).collect());
+    let Ok(Keyed::New(originals)) = world.write_keyed(crew, &write) else { panic!("the key is new") };
+    world.run_for(ms(1000));
+    let with_originals = world.disk(crew).snapshot();
+    let zeros = r#"{"field0":0,"field1":0,"field2":0}"#;
+    let rivals = Vec::from_iter(orders.iter().map(|order| world.patch(office, *order, None, zeros.into())));
+    world.sync(office);
+
+    restore(&mut world, crew, &backup);
+    world.reconnect(crew);
+    world.sync(crew);
+    assert!(matches!(world.write_keyed(crew, &write), Ok(Keyed::New(_))));
+    world.sync(crew);
+    restore(&mut world, crew, &with_originals);
+    world.reconnect(crew);
+    world.sync(crew);
+    for (original, rival) in originals.iter().zip(rivals) {
+        assert_eq!(world.check_twins(crew, original.object, false), 1);
+        let value = world.replica(crew).object(space, original.object).unwrap().value;
+        assert_eq!(value == parse_patch(zeros.as_bytes()).unwrap(), rival > original.change);
+    }
 }
