@@ -3,10 +3,10 @@
 use std::{io, time::Duration};
 
 use instep_disk::Job;
-use instep_model::{ClusterMap, DeviceId, NodeInfo};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
 use instep_wire::{ConnId, Frame};
 
-use crate::peers::Dial;
+use crate::map::{Lane, LaneOf};
 
 /// How to run a node.
 #[derive(Debug, Clone)]
@@ -73,6 +73,20 @@ impl Config {
             feed: instep_feed::Config::default(),
         }
     }
+}
+
+/// A connection that the other end has opened, and the key that it has proved.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Remote {
+    pub conn: ConnId,
+    pub id: DeviceId,
+}
+
+/// A connection with a node of the map.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PeerConn {
+    pub conn: ConnId,
+    pub peer: NodeIndex,
 }
 
 /// The node's name for one attempt to connect.
@@ -144,4 +158,34 @@ pub enum Error {
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),
+}
+
+const LANES: [Lane; 3] = [Lane::Kept, Lane::Copy, Lane::Moving];
+
+/// What a dial is for. Its number says so, so a slow one still counts and nothing has to be remembered.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Dial {
+    Stream(LaneOf),
+    /// With the copy's number.
+    Copy(u64),
+    /// From a node that the map leaves out.
+    Former(NodeIndex),
+}
+
+impl Dial {
+    pub fn id(self, serial: u64) -> DialId {
+        DialId(match self {
+            Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
+            Self::Copy(number) => number << 8 | LANES.len() as u64,
+            Self::Former(node) => serial << 24 | u64::from(node) << 8 | (LANES.len() + 1) as u64,
+        })
+    }
+
+    pub fn of(DialId(id): DialId) -> Option<Self> {
+        match usize::from(id as u8) {
+            kind if kind == LANES.len() => Some(Self::Copy(id >> 8)),
+            kind if kind == LANES.len() + 1 => Some(Self::Former((id >> 8) as NodeIndex)),
+            kind => Some(Self::Stream(((id >> 8) as NodeIndex, *LANES.get(kind)?))),
+        }
+    }
 }

@@ -4,59 +4,49 @@
 //! drains [`Saver::poll`]. All that came in between two drains shares one fsync. Devices are served by a feed, which can have
 //! a thread of its own: `serving` is the seam. [`Node`] is the two on one thread.
 //!
-//! A change's path: `incoming` checks its signature, `intake` its author's membership, `log` holds it, `peers` ships it
-//! and collects the acknowledgement, and `turn` makes it visible to `sessions`. `docs/replication.md` has the protocol.
+//! A change's path: `protocol` checks its signature, `intake` its author's membership, `log` holds it, `links` ships it
+//! and collects the acknowledgement, `replication` says when that counts, and `saver` makes it visible to `sessions`.
+//! `docs/replication.md` has the protocol.
+//!
+//! Each module is one part, and uses only those before it: `map`, `ledger`, `status`, `protocol`, `driver`, `ready`,
+//! `share`, `log`, `durability`, `links`, `groups`, `losses`, `replication`, `payloads`, `intake`, `sessions`, `copying`,
+//! `salvage`, `audit`, `scrub`, `restore`, `transition`, `saver`, `node`, `verify`, `sent_facts`.
 
-mod agreement;
 mod audit;
-mod clearance;
 mod copying;
-mod crew;
-mod damage;
-mod disk_watch;
 mod driver;
-mod foresight;
-mod imprint;
-mod incoming;
+mod durability;
+mod groups;
 mod intake;
-mod layout;
 mod ledger;
+mod links;
 mod log;
-mod message;
+mod losses;
+mod map;
 mod node;
 mod payloads;
-mod peers;
-mod persister;
+mod protocol;
 mod ready;
-mod report;
+mod replication;
 mod restore;
 mod salvage;
 mod saver;
-mod second_look;
+mod scrub;
 mod sent_facts;
-mod serving;
 mod sessions;
 mod share;
-mod shared;
-mod standing;
-mod start;
 mod status;
-mod sweep;
 mod transition;
-mod turn;
-mod unsaved;
-mod upkeep;
 mod verify;
 
 pub use driver::{Config, DialId, Error, Output};
-pub use incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
+pub use ledger::{Closure, LossId};
+pub use links::TICK;
 pub use node::Node;
-pub use peers::TICK;
-pub use report::Report;
-pub use restore::{Closure, LossId};
-pub use saver::Saver;
-pub use sent_facts::fact_sent_too_soon;
+pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
+pub use saver::{Report, Saver};
+pub use sent_facts::SentFacts;
 pub use status::{
     AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };

@@ -8,7 +8,12 @@ use instep_model::{DeviceId, SpaceId};
 use instep_store::Store;
 use instep_wire::{ConnId, Now};
 
-use crate::{Config, DialId, Error, Incoming, Output, Report, Saver, SpaceStatus, Status, incoming::Sides};
+use crate::{
+    driver::{Config, DialId, Error, Output},
+    protocol::incoming::{Incoming, Sides},
+    saver::{Report, Saver},
+    status::{SpaceStatus, Status},
+};
 
 /// One sync node: a [`Saver`], and the [`Feed`] that serves its devices. It is `Send`.
 pub struct Node {
@@ -145,7 +150,7 @@ impl Node {
 
     /// The store, for checks. Its index holds the visible changes.
     pub fn store(&self) -> &Store {
-        &self.saver.shared.log.store
+        self.saver.store()
     }
 
     /// The figures of the devices' sessions.

@@ -12,7 +12,11 @@ use instep_disk::Job;
 use instep_model::NodeInfo;
 use instep_wire::ConnId;
 
-use crate::{DialId, Output, message::Message};
+use crate::{
+    driver::{DialId, Error, Output},
+    protocol::Message,
+    status::Counters,
+};
 
 /// What becomes of the node if the ledger cannot be written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +34,11 @@ pub(crate) struct Ready {
     /// Whether a write is out that the outputs wait for.
     is_writing: bool,
     outputs: VecDeque<Output>,
+    /// Some part stopped short so as not to hold up the others, and wants another turn at once.
+    pub busy: bool,
+    /// Why the node has to stop. Nothing is sent once this is set.
+    pub fatal: Option<Error>,
+    pub counters: Counters,
 }
 
 /// Shows that all which the node has said so far rests on durable facts.

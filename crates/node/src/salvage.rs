@@ -18,11 +18,15 @@ use instep_store::{Entry, Logged, Offset, Result, SetApart, Ties};
 use instep_wire::{Now, Record};
 
 use crate::{
-    layout::Lane,
-    log::{Plan, record_of},
-    peers::{LINKS_UP, Peers},
+    groups::Salvaged,
+    ledger::Ledger,
+    links::LINKS_UP,
+    log::{Log, Plan, record_of},
+    losses::returning,
+    map::Lane,
+    ready::Ready,
+    replication::Replication,
     share::{STARTING_TURN_CHANGES, TURN_CHANGES},
-    shared::Shared,
 };
 
 /// About how much one job reads.
@@ -36,18 +40,8 @@ const PATIENCE: Duration = Duration::from_secs(7);
 /// Each space that a pass over the old logs has tried, with the trees in which a change still lacks a parent.
 pub(crate) type Stranded = BTreeMap<SpaceId, BTreeSet<TreeId>>;
 
-/// How far a node has got with the logs that it has set apart.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Salvaged {
-    /// Its first pass is not over, or could not read what a peer may need.
-    NotYet,
-    /// It has all that fitted its log when that was this long.
-    AsOf(Offset),
-    /// Nothing is left, or nothing was set apart.
-    All,
-}
-
 pub(crate) struct Salvage {
+    salvaged: Salvaged,
     logs: Vec<Arc<SetApart>>,
     /// What the next pass has to read.
     left: Leftovers,
@@ -110,16 +104,25 @@ struct Changes {
 }
 
 impl Salvage {
-    pub fn new(shared: &mut Shared) -> Result<Self> {
-        let logs: Vec<_> = shared.log.store.logs_set_apart()?.into_iter().map(Arc::new).collect();
+    pub fn new(log: &Log, ready: &mut Ready, now: Now) -> Result<Self> {
+        let logs: Vec<_> = log.store.logs_set_apart()?.into_iter().map(Arc::new).collect();
         let spans = logs.iter().map(|log| Span { log: log.clone(), range: 0..log.end }).collect();
         for log in &logs {
             tracing::error!(log.dir, "a log was damaged beyond its parity and is set apart; recovering from the peers");
-            shared.counters.damaged_log_bytes += log.end;
+            ready.counters.damaged_log_bytes += log.end;
         }
-        shared.salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
+        let salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
         let left = Leftovers { spans, ..Leftovers::default() };
-        Ok(Self { logs, left, pass: None, opened_at: shared.now, retries: None, logged_to: 0 })
+        Ok(Self { logs, salvaged, left, pass: None, opened_at: now, retries: None, logged_to: 0 })
+    }
+
+    pub fn salvaged(&self) -> Salvaged {
+        self.salvaged
+    }
+
+    /// Whether the node has any records, in its log or in one that it has set apart.
+    pub fn has_any_log(&self, log: &Log) -> bool {
+        log.end() > 0 || self.salvaged != Salvaged::All
     }
 
     /// The logs that are set apart.
@@ -133,57 +136,66 @@ impl Salvage {
     }
 
     /// Takes a turn's share of the work. Call it between the peers' changes and the fsync.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
+    pub fn advance(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        now: Now,
+    ) {
         if self.logs.is_empty() {
-            return shared.ledger.stranded.clear();
+            return ledger.stranded.clear();
         }
         // A copy is the quicker way, and needs the node to have nothing of its space.
-        if peers.is_withholding() {
+        if replication.links().is_withholding() {
             return;
         }
         if self.pass.is_none() {
-            self.discard_spent_logs(shared, peers);
-            self.pass = self.is_due(shared, peers).then(|| Pass {
-                began_at: shared.log.end(),
-                salvaged: shared.counters.salvaged,
+            self.discard_spent_logs(log, ready, replication);
+            self.pass = self.is_due(replication, now).then(|| Pass {
+                began_at: log.end(),
+                salvaged: ready.counters.salvaged,
                 reading: Reading::Idle(std::mem::take(&mut self.left).spans),
                 ready: VecDeque::new(),
             });
         }
-        let Some(pass) = self.pass.take_if(|pass| pass.advance(shared, peers, &mut self.left)) else { return };
-        if shared.counters.salvaged > pass.salvaged {
-            shared.note_addition();
+        let Some(pass) = self.pass.take_if(|pass| pass.advance(log, ledger, ready, replication, &mut self.left, now))
+        else {
+            return;
+        };
+        if ready.counters.salvaged > pass.salvaged {
+            ledger.note_addition(now);
         }
         let Leftovers { bytes: left_bytes, unreadable_bytes, .. } = self.left;
-        let since = self.retries.map_or(shared.now, |(since, _)| since);
-        self.retries =
-            Some((since, shared.now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
-        self.logged_to = shared.log.end();
-        shared.note_stranded(&self.left.stranded);
-        if shared.salvaged == Salvaged::NotYet {
-            if unreadable_bytes > 0 && peers.may_have_lost_data() {
-                if shared.now < since + PATIENCE {
+        let since = self.retries.map_or(now, |(since, _)| since);
+        self.retries = Some((since, now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
+        self.logged_to = log.end();
+        note_stranded(ledger, ready, &self.left.stranded);
+        if self.salvaged == Salvaged::NotYet {
+            if unreadable_bytes > 0 && replication.groups().may_have_lost_data(replication.links()) {
+                if now < since + PATIENCE {
                     return;
                 }
                 tracing::error!(unreadable_bytes, "a peer may have lost data too; what only these two had may be gone");
             }
-            tracing::info!(changes = shared.counters.salvaged, left_bytes, "salvaged from the log that was set apart");
+            tracing::info!(changes = ready.counters.salvaged, left_bytes, "salvaged from the log that was set apart");
         }
-        shared.salvaged = if self.left.spans.is_empty() { Salvaged::All } else { Salvaged::AsOf(pass.began_at) };
+        self.salvaged = if self.left.spans.is_empty() { Salvaged::All } else { Salvaged::AsOf(pass.began_at) };
     }
 
     /// The first pass waits for the peers to say what can be copied: for all of them a moment, and for one without end.
-    fn is_due(&self, shared: &Shared, peers: &Peers) -> bool {
-        let mut links = peers.followers.values().map(|follower| follower.conn().is_some());
+    fn is_due(&self, replication: &Replication, now: Now) -> bool {
+        let mut links = replication.links().followers.values().map(|follower| follower.conn().is_some());
         match self.retries {
-            None if shared.now < self.opened_at + LINKS_UP => links.all(|is_up| is_up),
+            None if now < self.opened_at + LINKS_UP => links.all(|is_up| is_up),
             None => links.any(|is_up| is_up),
-            Some((_, due)) => shared.now >= due && !self.left.spans.is_empty(),
+            Some((_, due)) => now >= due && !self.left.spans.is_empty(),
         }
     }
 
-    fn discard_spent_logs(&mut self, shared: &mut Shared, peers: &Peers) {
-        if !peers.is_all_whole() || shared.log.synced() < self.logged_to {
+    fn discard_spent_logs(&mut self, log: &Log, ready: &mut Ready, replication: &Replication) {
+        if !replication.groups().is_all_whole() || log.synced() < self.logged_to {
             return;
         }
         let is_spent = |log: &mut Arc<SetApart>| !self.left.spans.iter().any(|span| Arc::ptr_eq(&span.log, log));
@@ -192,33 +204,39 @@ impl Salvage {
                 Ok(()) => tracing::info!(log.dir, "the log that was set apart is no longer needed, and is deleted"),
                 Err(error) => tracing::warn!(log.dir, %error, "cannot delete the log that was set apart"),
             };
-            shared.ready.start(Job::new("delete an old log", discard).0);
+            ready.start(Job::new("delete an old log", discard).0);
         }
     }
 }
 
-impl Shared {
-    /// Takes the outcome of a whole pass over the old logs. It decides whether they are kept, so it has to outlast a restart.
-    pub fn note_stranded(&mut self, found: &Stranded) {
-        let mut stranded = self.ledger.stranded.clone();
-        stranded.extend(found.iter().map(|(space, trees)| (*space, trees.len() as u64)));
-        stranded.retain(|_, trees| *trees > 0);
-        if stranded != self.ledger.stranded {
-            self.ledger.stranded = stranded;
-            self.ready.persist_ledger();
-        }
+/// Takes the outcome of a whole pass over the old logs. It decides whether they are kept, so it has to outlast a restart.
+pub(crate) fn note_stranded(ledger: &mut Ledger, ready: &mut Ready, found: &Stranded) {
+    let mut stranded = ledger.stranded.clone();
+    stranded.extend(found.iter().map(|(space, trees)| (*space, trees.len() as u64)));
+    stranded.retain(|_, trees| *trees > 0);
+    if stranded != ledger.stranded {
+        ledger.stranded = stranded;
+        ready.persist_ledger();
     }
+}
 
-    /// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
-    /// has been given up since must stay so. All else is left to the handover.
-    pub fn salvages(&self, space: SpaceId) -> bool {
-        self.peek_place(space).is_owner(self.me()) && !self.ledger.is_dropped(space, 1)
-    }
+/// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
+/// has been given up since must stay so. All else is left to the handover.
+pub(crate) fn salvages(ledger: &Ledger, space: SpaceId) -> bool {
+    ledger.place(space).is_owner(ledger.me()) && !ledger.is_dropped(space, 1)
 }
 
 impl Pass {
     /// Returns whether the pass is over.
-    fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, left: &mut Leftovers) -> bool {
+    fn advance(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        left: &mut Leftovers,
+        now: Now,
+    ) -> bool {
         if self.ready.is_empty()
             && let Reading::Job(ticket) = &self.reading
             && let Some((units, unread)) = ticket.take()
@@ -231,24 +249,20 @@ impl Pass {
             let mut unread = std::mem::take(unread);
             let (job, ticket) = Job::new("read an old log", move || (read(&mut unread), unread));
             self.reading = Reading::Job(ticket);
-            shared.ready.start(job);
+            ready.start(job);
         }
-        let mut budget = if peers.is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
+        let mut budget = if replication.groups().is_all_whole() { TURN_CHANGES } else { STARTING_TURN_CHANGES };
         while budget > 0
             && let Some(unit) = self.ready.front()
         {
             // Only while the node reads does any acknowledgement count. Later the peers may be waiting for this pass.
-            let is_reading = |changes: &Changes| peers.is_reading(shared.me(), &shared.peek_place(changes.space));
-            if shared.has_too_much_unsaved() && unit.changes.as_ref().is_some_and(is_reading)
-                || shared.log.store.is_backlogged()
+            let is_reading =
+                |changes: &Changes| replication.groups().is_reading(ledger.me(), &ledger.place(changes.space));
+            if log.has_too_much_unsaved() && unit.changes.as_ref().is_some_and(is_reading) || log.store.is_backlogged()
             {
                 break;
             }
-            let is_of_use = match &unit.changes {
-                Some(changes) => changes.take(shared, peers, &unit.span, &mut left.stranded),
-                None => Ok(!peers.is_all_whole()),
-            };
-            match is_of_use {
+            match unit.take(log, ledger, ready, replication, &mut left.stranded, now) {
                 Ok(true) => left.keep(unit),
                 Ok(false) => {}
                 Err(error) => {
@@ -258,53 +272,63 @@ impl Pass {
             }
             budget = budget.saturating_sub(unit.changes.as_ref().map_or(1, |changes| changes.records.len()));
             self.ready.pop_front();
-            shared.busy = true;
+            ready.busy = true;
         }
         self.ready.is_empty() && matches!(self.reading, Reading::Idle(_))
     }
 }
 
-impl Changes {
-    /// Logs those that the node lacks, if they fit. Returns whether any has to be tried again.
-    fn take(&self, shared: &mut Shared, peers: &mut Peers, span: &Span, stranded: &mut Stranded) -> Result<bool> {
-        let (place, me) = (shared.place(self.space), shared.me());
-        if !shared.salvages(self.space) {
+impl Unit {
+    /// Logs those of its changes that the node lacks, if they fit. Returns whether any has to be tried again.
+    fn take(
+        &self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+
+        stranded: &mut Stranded,
+        now: Now,
+    ) -> Result<bool> {
+        let Some(changes) = &self.changes else { return Ok(!replication.groups().is_all_whole()) };
+        let (place, me) = (ledger.place(changes.space), ledger.me());
+        if !salvages(ledger, changes.space) {
             // The node may yet come to own the space, or the handover need them.
-            let may_own = place.is_holder(me) && !shared.ledger.is_dropped(self.space, 1);
-            let is_stranded = shared.ledger.stranded.contains_key(&self.space);
-            return Ok(may_own || is_stranded || shared.ledger.losses.may_hold_last_copies());
+            let may_own = place.is_holder(me) && !ledger.is_dropped(changes.space, 1);
+            let is_stranded = ledger.stranded.contains_key(&changes.space);
+            return Ok(may_own || is_stranded || ledger.losses.may_hold_last_copies());
         }
-        for Record { change, .. } in self.records.iter().filter(|record| record.ty.is_members()) {
+        for Record { change, .. } in changes.records.iter().filter(|record| record.ty.is_members()) {
             // Only once the co-owners have been read does it show whether the cluster has lost the space.
-            if shared.is_new_creation(self.space, change)? {
-                if !peers.is_whole(me, &place) {
+            if returning::is_new_creation(log, ledger, changes.space, change)? {
+                if !replication.groups().is_whole(me, &place) {
                     return Ok(true);
-                } else if shared.ledger.losses.has_ever_closed() {
-                    shared.close_returning_space(self.space)?;
+                } else if ledger.losses.has_ever_closed() {
+                    returning::close_returning_space(log, ledger, ready, changes.space, now)?;
                 }
             }
         }
-        if log_all(shared, peers, self.space, &self.records, self.cut != Ties::default())? {
-            stranded.entry(self.space).or_default();
+        if log_all(log, ready, changes.space, &changes.records, changes.cut != Ties::default())? {
+            stranded.entry(changes.space).or_default();
             return Ok(false);
         }
         // A node that is whole has all that was saved. The rest is still in its devices' outboxes.
-        if !span.was_saved() {
-            return Ok(!peers.is_whole(me, &place));
+        if !self.span.was_saved() {
+            return Ok(!replication.groups().is_whole(me, &place));
         }
-        let has_read_all = shared.ledger.layout.extra_lane().is_none()
-            && place.co_owners(me).all(|peer| peers.read.contains(&(peer, Lane::Kept)));
+        let has_read_all = ledger.layout.extra_lane().is_none()
+            && place.co_owners(me).all(|peer| replication.groups().has_read_lane((peer, Lane::Kept)));
         if !has_read_all {
             // What an earlier pass has found holds until then, since the space may be about to move away.
-            if shared.ledger.stranded.contains_key(&self.space) {
-                stranded.entry(self.space).or_default().extend(self.records.iter().map(|it| it.change.tree()));
+            if ledger.stranded.contains_key(&changes.space) {
+                stranded.entry(changes.space).or_default().extend(changes.records.iter().map(|it| it.change.tree()));
             }
             return Ok(true);
         }
         // No owner has all of this saved batch. Its pieces are better than nothing, and the peers may have the others.
-        let (trees, mut is_stranded) = (stranded.entry(self.space).or_default(), false);
-        for record in &self.records {
-            if !log_all(shared, peers, self.space, std::slice::from_ref(record), false)? {
+        let (trees, mut is_stranded) = (stranded.entry(changes.space).or_default(), false);
+        for record in &changes.records {
+            if !log_all(log, ready, changes.space, std::slice::from_ref(record), false)? {
                 trees.insert(record.change.tree());
                 is_stranded = true;
             }
@@ -315,15 +339,13 @@ impl Changes {
 
 /// Logs those of `records` that are new as one batch, unless a parent is missing or they `are_cut` from a longer one.
 /// Returns whether the node now has them all.
-fn log_all(shared: &mut Shared, peers: &mut Peers, space: SpaceId, records: &[Record], are_cut: bool) -> Result<bool> {
-    let Plan::Fits(new) = shared.log.plan(space, records, &[])? else { return Ok(false) };
+fn log_all(log: &mut Log, ready: &mut Ready, space: SpaceId, records: &[Record], are_cut: bool) -> Result<bool> {
+    let Plan::Fits(new) = log.plan(space, records, &[])? else { return Ok(false) };
     if are_cut {
         return Ok(new.is_empty());
     }
-    shared.log.append_batch(space, &new, None, |record, start| {
-        peers.absorbed.payloads.extend(record.large_payload(space).map(|key| (key, start)));
-    })?;
-    shared.counters.salvaged += new.len() as u64;
+    log.take_in_batch(space, &new, None)?;
+    ready.counters.salvaged += new.len() as u64;
     Ok(true)
 }
 

@@ -16,10 +16,10 @@ use instep_store::{Offset, Store};
 use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
-    clearance::Clearance,
-    log::Membership,
-    peers::{Peers, Round},
-    shared::Shared,
+    ledger::Ledger,
+    log::{Log, Membership},
+    protocol::Round,
+    replication::{Clearance, Replication},
 };
 
 /// A node that has passed no barrier for a space in this long sheds its devices.
@@ -55,26 +55,26 @@ pub(crate) struct Barriers {
 
 impl Barriers {
     /// Moves on the barriers that sessions wait for, or `all` of them. Returns whether one of the former is decided.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, all: bool) -> bool {
+    pub fn advance(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, all: bool, now: Now) -> bool {
         let spaces: Vec<_> =
             if all { self.spaces.keys().copied().collect() } else { self.awaited.iter().copied().collect() };
         let mut news = false;
         for space in spaces {
-            let (Some(barrier), place) = (self.spaces.get_mut(&space), shared.place(space)) else { continue };
-            let round = peers.passed_round(shared, &place);
+            let (Some(barrier), place) = (self.spaces.get_mut(&space), ledger.place(space)) else { continue };
+            let round = replication.passed_round(ledger, &place);
             if round > barrier.saving.back().map_or(barrier.passed, |(round, _)| *round) {
                 barrier.saving.truncate(SAVING - 1);
-                barrier.saving.push_back((round, shared.log.end()));
+                barrier.saving.push_back((round, log.end()));
             }
-            let visible = shared.log.visible_to(space);
+            let visible = log.visible_to(space);
             while let Some((round, _)) = barrier.saving.pop_front_if(|(_, end)| *end <= visible) {
                 news |= barrier.passed < barrier.wanted;
-                (barrier.passed, barrier.passed_at, barrier.waiting_since) = (round, shared.now, shared.now);
+                (barrier.passed, barrier.passed_at, barrier.waiting_since) = (round, now, now);
             }
-            let patience = || if peers.has_quorum(shared, &place) { STALE } else { QUORUM_WAIT };
-            let waited = shared.now.saturating_sub(barrier.waiting_since);
+            let patience = || if replication.has_quorum(ledger, &place, now) { STALE } else { QUORUM_WAIT };
+            let waited = now.saturating_sub(barrier.waiting_since);
             barrier.hopeless = barrier.passed < barrier.wanted
-                && (peers.awaits_co_owner(shared, &place) || waited >= QUORUM_WAIT && waited >= patience());
+                && (replication.awaits_co_owner(ledger, &place, now) || waited >= QUORUM_WAIT && waited >= patience());
             news |= barrier.hopeless;
             if barrier.passed >= barrier.wanted {
                 self.awaited.remove(&space);
@@ -97,8 +97,10 @@ impl Barriers {
 
 /// What the feed may see and ask of the node.
 pub(crate) struct Served<'a> {
-    pub shared: &'a mut Shared,
-    pub peers: &'a mut Peers,
+    pub log: &'a mut Log,
+    pub ledger: &'a Ledger,
+    pub now: Now,
+    pub replication: &'a mut Replication,
     pub barriers: &'a mut Barriers,
     pub files: &'a Files,
     pub recorder: &'a mut Recorder,
@@ -117,25 +119,25 @@ impl Served<'_> {
     }
 
     fn membership(&mut self, space: SpaceId) -> Result<&Membership, End> {
-        clearance(self.peers, self.shared, space)?.members(&mut self.shared.log).map_err(|_| End::Unavailable)
+        clearance(self.replication, self.ledger, space)?.members(self.log).map_err(|_| End::Unavailable)
     }
 }
 
-fn clearance<'a>(peers: &'a Peers, shared: &Shared, space: SpaceId) -> Result<Clearance<'a>, End> {
-    Clearance::of(peers, shared, space).ok_or(End::Unavailable)
+fn clearance<'a>(replication: &'a Replication, ledger: &Ledger, space: SpaceId) -> Result<Clearance<'a>, End> {
+    Clearance::of(replication, ledger, space).ok_or(End::Unavailable)
 }
 
 impl Source for Served<'_> {
     fn store(&self, space: SpaceId) -> Result<&Store, End> {
-        Ok(clearance(self.peers, self.shared, space)?.store(&self.shared.log))
+        Ok(clearance(self.replication, self.ledger, space)?.store(self.log))
     }
 
     fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
-        instep_feed::last_changes(&self.shared.log.store, space)
+        instep_feed::last_changes(&self.log.store, space)
     }
 
     fn me(&self) -> instep_model::NodeIndex {
-        self.shared.me()
+        self.ledger.me()
     }
 
     fn recorder(&mut self) -> &mut Recorder {
@@ -143,26 +145,26 @@ impl Source for Served<'_> {
     }
 
     fn is_closed_to(&mut self, space: SpaceId, device: &DeviceId) -> bool {
-        self.shared.is_closed_to(*device, space)
+        self.ledger.is_closed_to(*device, space)
     }
 
     fn barrier(&mut self, space: SpaceId) -> u64 {
-        let (place, me) = (self.shared.place(space), self.shared.me());
-        let round = self.peers.begin_round(me, &place);
+        let (place, me) = (self.ledger.place(space), self.ledger.me());
+        let round = self.replication.begin_round(me, &place);
         *self.stirred = true;
         if place.is_owner(me) {
             let barrier = self.barriers.spaces.entry(space).or_default();
             barrier.wanted = round;
             if self.barriers.awaited.insert(space) {
-                (barrier.waiting_since, barrier.hopeless) = (self.shared.now, false);
+                (barrier.waiting_since, barrier.hopeless) = (self.now, false);
             }
         }
         round
     }
 
     fn standing(&mut self, space: SpaceId, round: Option<u64>) -> Standing {
-        let (place, now) = (self.shared.place(space), self.shared.now);
-        if !place.is_owner(self.shared.me()) {
+        let (place, now) = (self.ledger.place(space), self.now);
+        if !place.is_owner(self.ledger.me()) {
             return Standing::Ended(End::Redirect(place.owners().to_vec()));
         }
         let unavailable = Standing::Ended(End::Unavailable);
@@ -178,7 +180,7 @@ impl Source for Served<'_> {
     }
 
     fn current_at(&self, space: SpaceId) -> Option<Now> {
-        Some(self.peers.round_starts.of(self.barriers.spaces.get(&space).map_or(0, |barrier| barrier.passed)))
+        Some(self.replication.round_start(self.barriers.spaces.get(&space).map_or(0, |barrier| barrier.passed)))
     }
 
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
@@ -195,23 +197,23 @@ impl Source for Served<'_> {
     }
 
     fn frontier(&self, space: SpaceId) -> Offset {
-        self.shared.log.visible_to(space)
+        self.log.visible_to(space)
     }
 
     fn cut(&self, space: SpaceId, offset: Offset) -> Cut {
-        self.peers.cut(self.shared, space, offset)
+        self.replication.links().cut(self.ledger, space, offset)
     }
 
     fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        self.shared.resolve(&cursor.position(self.shared.me())?)
+        self.ledger.resolve(&cursor.position(self.ledger.me())?, self.log.end())
     }
 
     fn boots(&self) -> Vec<(BootId, Offset)> {
-        self.shared.ledger.boots.extents().collect()
+        self.ledger.boots.extents().collect()
     }
 
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {
-        clearance(self.peers, self.shared, key.space).ok()?;
+        clearance(self.replication, self.ledger, key.space).ok()?;
         match self.files.serve(0, key, part) {
             PayloadMessage::Part { bytes, .. } => Some(bytes),
             _ => None,

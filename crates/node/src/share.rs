@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use instep_wire::Now;
+
 /// About how many changes a turn logs from devices, and from each peer, while turns are frequent.
 pub(crate) const TURN_CHANGES: usize = 128;
 /// The same from all peers together, on a node that has yet to read some. Few saves wait for its turns, and each turn
@@ -16,6 +18,13 @@ pub(crate) const STARTING_TURN_CHANGES: usize = 512;
 const CHANGES_PER_MS: u128 = 20;
 const CHANGES_PER_SPACE: usize = 4;
 const MOST_TURN_CHANGES: u128 = 8192;
+
+/// When a turn is, and how many changes it may take from devices, and from the peers together.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub now: Now,
+    pub allowance: usize,
+}
 
 /// How many changes a turn may take from one kind of source, `elapsed` after the last turn began.
 pub(crate) fn allowance(elapsed: Duration) -> usize {

@@ -3,7 +3,7 @@
 use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Closure, LossId};
+use crate::ledger::{Closure, LossId};
 
 /// A node at one instant.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

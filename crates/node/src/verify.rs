@@ -8,11 +8,10 @@ use instep_payload::Files;
 use instep_store::{Entry, Offset, Record, Report, Store};
 
 use crate::{
-    Error, damage,
-    imprint::Imprint,
-    layout::Placements,
+    driver::Error,
+    durability::Imprint,
     ledger::{self, LedgerFile},
-    log::replay::is_index_of_this_log,
+    log::{damage, replay::is_index_of_this_log},
     payloads::large_payload,
 };
 
@@ -72,7 +71,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     }
     let is_of_0_7_0 = Imprint::load(&store).is_none();
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
-    let (mut places, mut first_unsound, mut is_damaged) = (Placements::default(), None, false);
+    let (mut first_unsound, mut is_damaged) = (None, false);
     let ((counted_to, known_absent), mut absent) = (ledger.payloads_lacked, 0);
     let mut unread_after_moving = BTreeMap::new();
     for record in store.read_log(0) {
@@ -82,7 +81,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
             is_damaged = true;
         }
         if let Some((key, _)) = large_payload(&entry)
-            && is_kept_after_moving(&ledger, &mut places, key.space, end)
+            && is_kept_after_moving(&ledger, key.space, end)
             && let Err(error) = files.inspect(&key)
         {
             // A removed node's folder serves as a backup. Nothing says which payloads it had yet to fetch when it left.
@@ -95,7 +94,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
                 *unread_after_moving.entry(key.space).or_insert(0) += 1;
             }
         }
-        let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(&mut places, key.space, end));
+        let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(key.space, end));
         let Some((key, Err(error))) = live.map(|(key, _)| (key.clone(), files.verify(&key))) else { continue };
         // The third copy of a payload follows its change, so a recent one may not be here yet.
         if error.kind() != ErrorKind::NotFound || offset < ledger.payloads_held {
@@ -134,7 +133,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
 }
 
 /// Whether a record is of a space that the node no longer owns, and whose payloads it has not given up.
-fn is_kept_after_moving(ledger: &ledger::Ledger, places: &mut Placements, space: SpaceId, end: Offset) -> bool {
+fn is_kept_after_moving(ledger: &ledger::Ledger, space: SpaceId, end: Offset) -> bool {
     let is_leftover = ledger.leftovers.get(&space).is_some_and(|records| records.start < end && end <= records.end);
-    !ledger.is_live(places, space, end) && (is_leftover || !ledger.is_dropped(space, end))
+    !ledger.is_live(space, end) && (is_leftover || !ledger.is_dropped(space, end))
 }

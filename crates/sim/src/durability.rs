@@ -24,9 +24,9 @@ impl Machine {
 
 impl World {
     /// Looks at a frame that one node sends to another.
-    pub(crate) fn check_facts_are_durable(&self, sender: Host, frame: &Bytes) {
+    pub(crate) fn check_facts_are_durable(&mut self, sender: Host, frame: &Bytes) {
         let machine = &self.machines[sender.0];
-        if machine.corrupted || machine.has_harmed_copy || instep_node::is_piece(frame) {
+        if instep_node::is_piece(frame) {
             return;
         }
         let read_durable = |name: &str| {
@@ -40,7 +40,8 @@ impl World {
             found
         };
         let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
-        if let Some(fact) = instep_node::fact_sent_too_soon(&sent, read_durable) {
+        let too_soon = self.wiretap.facts.check(&sent, read_durable);
+        if let Some(fact) = too_soon.filter(|_| !machine.corrupted && !machine.has_harmed_copy) {
             panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
         }
     }

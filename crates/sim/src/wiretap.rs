@@ -29,6 +29,7 @@ type Lie = Box<dyn FnMut(&mut ToDevice)>;
 #[derive(Default)]
 pub(crate) struct Wiretap {
     pub(crate) fingerprint: u64,
+    pub(crate) facts: instep_node::SentFacts,
     traffic: BTreeMap<Host, Traffic>,
     /// What has been sent of the records that go in pieces, by their batches and their places there.
     pieces: BTreeMap<(ChangeId, u32), Vec<u8>>,

@@ -8,10 +8,13 @@ use instep_wire::{ConnId, Now, Record, TreeRef};
 
 use super::{Note, REQUEST};
 use crate::{
-    layout::Lane,
-    message::{Message, TreeName},
-    peers::{Backfill, Peers, Round},
-    shared::Shared,
+    ledger::Ledger,
+    links::Backfill,
+    log::Log,
+    map::Lane,
+    protocol::{Message, Round, TreeName},
+    ready::Ready,
+    replication::Replication,
 };
 
 /// The first pass that lists ranges, with whole ids.
@@ -48,8 +51,8 @@ enum Awaited {
 }
 
 impl Inquiry {
-    pub fn begin(shared: &mut Shared, conn: ConnId, peer: NodeIndex, space: SpaceId) -> Self {
-        shared.ready.send(conn, &Message::Audit(Note::WantTypes(space)));
+    pub fn begin(ready: &mut Ready, conn: ConnId, peer: NodeIndex, space: SpaceId, now: Now) -> Self {
+        ready.send(conn, &Message::Audit(Note::WantTypes(space)));
         let (types, trees, round, fetch) = Default::default();
         Self {
             conn,
@@ -59,7 +62,7 @@ impl Inquiry {
             types,
             trees,
             round,
-            until: shared.now,
+            until: now,
             fetch,
             awaited: Some(Awaited::Types),
         }
@@ -70,12 +73,12 @@ impl Inquiry {
         self.has_passed_over || !self.types.is_empty()
     }
 
-    pub fn answered(&mut self, shared: &Shared, note: Note) -> Option<()> {
-        let (store, space) = (&shared.log.store, self.space);
+    pub fn answered(&mut self, log: &Log, ledger: &Ledger, note: Note, now: Now) -> Option<()> {
+        let (store, space) = (&log.store, self.space);
         match (self.awaited.take()?, note) {
             (Awaited::Types, Note::Types(types)) => {
                 let differing = types.into_iter().filter(|(ty, _, digest)| *digest != store.digest(space, ty));
-                let salt = shared.boot().0 ^ shared.now.as_millis() as u64;
+                let salt = ledger.boot().0 ^ now.as_millis() as u64;
                 self.types = differing.map(|(ty, trees, _)| (ty, Comparison::new(trees, PASS, salt))).collect();
             }
             (Awaited::Answer(id), Note::Answer(Some(answer))) => {
@@ -84,7 +87,7 @@ impl Inquiry {
                     let TreeRef::Id(tree) = item.tree else { return None };
                     self.trees.push((tree, item.open(tree).ok()?.1?));
                 }
-                (self.round, self.until) = (None, shared.now + ROUND_WAIT);
+                (self.round, self.until) = (None, now + ROUND_WAIT);
             }
             _ => return None,
         }
@@ -92,12 +95,12 @@ impl Inquiry {
     }
 
     /// Logs a part of the last tree's history. Returns whether that was the last part, of a tree that did lack some.
-    pub fn fetched(&mut self, shared: &mut Shared, peers: &mut Peers, records: Option<Vec<Record>>) -> Option<bool> {
+    pub fn fetched(&mut self, log: &mut Log, records: Option<Vec<Record>>) -> Option<bool> {
         let (Awaited::History, Some(fetch)) = (self.awaited.take()?, &mut self.fetch) else { return None };
-        let (is_some, log_end) = (records.as_ref().is_some_and(|records| !records.is_empty()), shared.log.end());
-        let can_go_on = is_some && fetch.backfill.take(shared, records, &mut peers.absorbed);
-        fetch.has_logged |= shared.log.end() > log_end;
-        let may_lack = self.may_lack_last_tree(shared);
+        let (is_some, log_end) = (records.as_ref().is_some_and(|records| !records.is_empty()), log.end());
+        let can_go_on = is_some && fetch.backfill.take(log, records);
+        fetch.has_logged |= log.end() > log_end;
+        let may_lack = self.may_lack_last_tree(log);
         if can_go_on && may_lack {
             return Some(false);
         }
@@ -110,27 +113,34 @@ impl Inquiry {
     }
 
     /// `None` once there is nothing left to ask.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) -> Option<()> {
+    pub fn advance(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        now: Now,
+    ) -> Option<()> {
         while self.awaited.is_none() {
             if self.trees.is_empty() {
-                self.compare(shared)?;
-            } else if !self.may_lack_last_tree(shared) {
+                self.compare(log, ready)?;
+            } else if !self.may_lack_last_tree(log) {
                 (_, self.fetch) = (self.trees.pop(), None);
-            } else if self.has_passed_round(shared, peers) {
-                self.ask_for_history(shared)?;
+            } else if self.has_passed_round(ledger, replication) {
+                self.ask_for_history(log, ready)?;
             } else {
-                return (shared.now < self.until).then_some(());
+                return (now < self.until).then_some(());
             }
         }
         Some(())
     }
 
-    fn compare(&mut self, shared: &mut Shared) -> Option<()> {
+    fn compare(&mut self, log: &Log, ready: &mut Ready) -> Option<()> {
         let (ty, comparison) = self.types.last_mut()?;
-        match comparison.next_ask(&StoredType { store: &shared.log.store, space: self.space, ty }).ok()? {
+        match comparison.next_ask(&StoredType { store: &log.store, space: self.space, ty }).ok()? {
             Some((id, ask)) => {
                 self.awaited = Some(Awaited::Answer(id));
-                shared.ready.send(self.conn, &Message::Audit(Note::Ask(self.space, ty.clone(), ask)));
+                ready.send(self.conn, &Message::Audit(Note::Ask(self.space, ty.clone(), ask)));
             }
             None => drop(self.types.pop()),
         }
@@ -138,22 +148,23 @@ impl Inquiry {
     }
 
     /// A damaged history cannot tell.
-    fn may_lack_last_tree(&self, shared: &Shared) -> bool {
+    fn may_lack_last_tree(&self, log: &Log) -> bool {
         let Some(((ty, _), (tree, heads))) = self.types.last().zip(self.trees.last()) else { return false };
-        !shared.log.has_all(self.space, ty, *tree, heads).unwrap_or(false)
+        !log.has_all(self.space, ty, *tree, heads).unwrap_or(false)
     }
 
-    fn has_passed_round(&mut self, shared: &Shared, peers: &mut Peers) -> bool {
-        let place = shared.peek_place(self.space);
-        let round = *self.round.get_or_insert_with(|| peers.begin_round(shared.me(), &place));
-        let pong = peers.followers.get(&(self.peer, Lane::Kept)).and_then(|follower| follower.pong.as_ref());
+    fn has_passed_round(&mut self, ledger: &Ledger, replication: &mut Replication) -> bool {
+        let place = ledger.place(self.space);
+        let round = *self.round.get_or_insert_with(|| replication.begin_round(ledger.me(), &place));
+        let pong =
+            replication.links().followers.get(&(self.peer, Lane::Kept)).and_then(|follower| follower.pong.as_ref());
         pong.is_some_and(|pong| pong.number >= round && pong.counts(self.peer, &place))
     }
 
-    fn ask_for_history(&mut self, shared: &mut Shared) -> Option<()> {
+    fn ask_for_history(&mut self, log: &Log, ready: &mut Ready) -> Option<()> {
         let tree = TreeName { space: self.space, ty: self.types.last()?.0.clone(), id: self.trees.last()?.0 };
-        let first = Fetch { backfill: Backfill::new(shared, tree).ok()?, has_logged: false };
-        self.fetch.get_or_insert(first).backfill.ask(shared, self.conn, REQUEST);
+        let first = Fetch { backfill: Backfill::new(log, tree).ok()?, has_logged: false };
+        self.fetch.get_or_insert(first).backfill.ask(ready, self.conn, REQUEST);
         self.awaited = Some(Awaited::History);
         Some(())
     }

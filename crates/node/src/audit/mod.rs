@@ -10,14 +10,19 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use inquiry::Inquiry;
 use instep_compare::{Question, StoredType};
-use instep_model::{Digest, NodeIndex, SpaceId, TypeName};
+use instep_model::{Digest, NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now, Record};
-use serde::{Deserialize, Serialize};
 
-use crate::{layout::Lane, message::Message, peers::Peers, shared::Shared};
+use crate::{
+    ledger::Ledger,
+    log::Log,
+    map::Lane,
+    protocol::{Message, audit::Note},
+    ready::Ready,
+    replication::Replication,
+};
 
 /// How often digests go out. A space is quiet once a whole such time has passed without a change.
 pub(crate) const PERIOD: Duration = Duration::from_secs(2);
@@ -26,20 +31,6 @@ pub(crate) const REQUEST: u64 = u64::MAX;
 /// The pause before an unfinished inquiry is made again.
 const RETRY: Duration = Duration::from_secs(20);
 const DIGESTS_IN_NOTE: usize = 1024;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
-    /// Shipper: the digests of quiet spaces.
-    Digests(Vec<(SpaceId, Digest)>),
-    /// Follower: asks for `Types`.
-    WantTypes(SpaceId),
-    /// Shipper: each type's number of trees and digest. None, if the space is no longer quiet.
-    Types(Vec<(TypeName, u64, Digest)>),
-    /// Follower: one step of a range comparison.
-    Ask(SpaceId, TypeName, Bytes),
-    /// Shipper: its answer, unless the index could not be read.
-    Answer(Option<Bytes>),
-}
 
 #[derive(Default)]
 pub(crate) struct Audit {
@@ -73,30 +64,30 @@ impl Audit {
     }
 
     /// Ends a period: tells the digests that are due.
-    pub fn end_period(&mut self, shared: &mut Shared, peers: &Peers) {
+    pub fn end_period(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, replication: &Replication) {
         let earlier = std::mem::take(&mut self.changed[1]);
         self.changed.swap(0, 1);
         self.may_inquire = true;
-        if shared.ledger.layout.extra_lane().is_some() || !peers.standing.awaited.is_empty() {
+        if ledger.layout.extra_lane().is_some() || !replication.groups().standing().awaited.is_empty() {
             return self.greeted.clear();
         }
-        for shipper in peers.shippers.values() {
-            let all = self.greeted.insert(shipper.conn).then(|| shared.log.spaces());
-            let (me, follower) = (shared.me(), shipper.need.follower);
+        for shipper in replication.links().shippers.values() {
+            let all = self.greeted.insert(shipper.conn).then(|| log.spaces());
+            let (me, follower) = (ledger.me(), shipper.need.follower);
             let is_due = |space: &&SpaceId| {
-                is_quiet(&self.changed, space) && shared.peek_place(**space).lane(follower, me) == Some(Lane::Kept)
+                is_quiet(&self.changed, space) && ledger.place(**space).lane(follower, me) == Some(Lane::Kept)
             };
             let due = all.as_ref().unwrap_or(&earlier).iter().filter(is_due);
-            let digests: Vec<_> = due.map(|space| (*space, shared.log.store.space_digest(*space))).collect();
+            let digests: Vec<_> = due.map(|space| (*space, log.store.space_digest(*space))).collect();
             for part in digests.chunks(DIGESTS_IN_NOTE) {
-                shared.ready.send(shipper.conn, &Message::Audit(Note::Digests(part.to_vec())));
+                ready.send(shipper.conn, &Message::Audit(Note::Digests(part.to_vec())));
             }
         }
     }
 
     /// Answers a follower. Returns false if it has broken the protocol.
-    pub fn answer(&self, shared: &mut Shared, conn: ConnId, note: Note) -> bool {
-        let store = &shared.log.store;
+    pub fn answer(&self, log: &Log, ready: &mut Ready, conn: ConnId, note: Note) -> bool {
+        let store = &log.store;
         let answer = match note {
             Note::WantTypes(space) => {
                 let types = store.types(space).filter(|_| is_quiet(&self.changed, &space));
@@ -108,43 +99,43 @@ impl Audit {
             }
             Note::Digests(_) | Note::Types(_) | Note::Answer(_) => return false,
         };
-        shared.ready.send(conn, &Message::Audit(answer));
+        ready.send(conn, &Message::Audit(answer));
         true
     }
 
     /// Takes a shipper's note.
-    pub fn hear(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, note: Note) {
+    pub fn hear(&mut self, log: &Log, ledger: &Ledger, conn: ConnId, peer: NodeIndex, note: Note, now: Now) {
         let Note::Digests(digests) = note else {
-            return self.step(shared.now, Some(conn), |inquiry| inquiry.answered(shared, note));
+            return self.step(now, Some(conn), |inquiry| inquiry.answered(log, ledger, note, now));
         };
-        self.told.extend(digests.into_iter().map(|(space, digest)| ((conn, peer, space), (digest, shared.now))));
+        self.told.extend(digests.into_iter().map(|(space, digest)| ((conn, peer, space), (digest, now))));
     }
 
     /// Takes the history that an inquiry asked for.
-    pub fn history(&mut self, shared: &mut Shared, peers: &mut Peers, conn: ConnId, records: Option<Vec<Record>>) {
+    pub fn history(&mut self, log: &mut Log, ready: &mut Ready, conn: ConnId, records: Option<Vec<Record>>, now: Now) {
         let mut mended = false;
-        self.step(shared.now, Some(conn), |inquiry| inquiry.fetched(shared, peers, records).map(|it| mended = it));
+        self.step(now, Some(conn), |inquiry| inquiry.fetched(log, records).map(|it| mended = it));
         self.short_trees += u64::from(mended);
-        shared.counters.repaired_trees += u64::from(mended);
+        ready.counters.repaired_trees += u64::from(mended);
     }
 
     /// Asks the next question, unless an answer is awaited.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers) {
-        self.step(shared.now, None, |inquiry| inquiry.advance(shared, peers));
+    pub fn advance(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, replication: &mut Replication, now: Now) {
+        self.step(now, None, |inquiry| inquiry.advance(log, ledger, ready, replication, now));
         if self.inquiry.is_some() || !std::mem::take(&mut self.may_inquire) {
             return;
         }
-        self.told.retain(|(.., space), (theirs, _)| *theirs != shared.log.store.space_digest(*space));
+        self.told.retain(|(.., space), (theirs, _)| *theirs != log.store.space_digest(*space));
         let is_settled = |space: &SpaceId| {
             is_quiet(&self.changed, space)
-                && !shared.log.has_unsaved(*space)
-                && peers.is_clear(shared, &shared.peek_place(*space))
+                && !log.has_unsaved(*space)
+                && replication.groups().is_clear(ledger, &ledger.place(*space))
         };
         // The one that has waited longest, so that those which are made again and again keep out no other.
-        let due = self.told.iter().filter(|((.., space), (_, due))| *due <= shared.now && is_settled(space));
+        let due = self.told.iter().filter(|((.., space), (_, due))| *due <= now && is_settled(space));
         if let Some((&(conn, peer, space), _)) = due.min_by_key(|(_, (_, due))| *due) {
             self.told.remove(&(conn, peer, space));
-            self.inquiry = Some(Inquiry::begin(shared, conn, peer, space));
+            self.inquiry = Some(Inquiry::begin(ready, conn, peer, space, now));
         }
     }
 

@@ -8,12 +8,20 @@ use instep_payload::Files;
 use instep_store::{Export, Logged, Pace, Result};
 use instep_wire::{ConnId, Now};
 
-use super::{Name, Note, OF_STORE, Want, WantHeads, heads_first::Offering, parcels::Parcels, window::Window};
+use super::{
+    Name, Note, OF_STORE, Want, WantHeads,
+    heads_first::{Offering, Offers},
+    parcels::Parcels,
+    window::Window,
+};
 use crate::{
-    clearance::Clearance,
-    message::Message,
-    peers::{HEARTBEAT, Peers, SILENCE},
-    shared::Shared,
+    driver::PeerConn,
+    ledger::Ledger,
+    links::{HEARTBEAT, SILENCE},
+    log::Log,
+    protocol::Message,
+    ready::Ready,
+    replication::{Clearance, Replication},
 };
 
 /// One job reads this part of the window, and at least so much.
@@ -24,6 +32,8 @@ const PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 pub(crate) struct Giving {
     files: Files,
+    /// How fast each copy goes to a new owner.
+    bytes_per_s: u64,
     gifts: BTreeMap<(NodeIndex, Name), Gift>,
 }
 
@@ -39,59 +49,78 @@ struct Gift {
     may_proceed: bool,
     /// For a new owner, whose copy protects no data yet: when the next records may go.
     paced_until: Option<Now>,
+    bytes_per_s: u64,
     /// Set if the taker gets heads alone.
     offering: Option<Offering>,
 }
 
 impl Giving {
-    pub fn new(files: Files) -> Self {
-        Self { files, gifts: BTreeMap::new() }
+    pub fn new(files: Files, bytes_per_s: u64) -> Self {
+        Self { files, bytes_per_s, gifts: BTreeMap::new() }
     }
 
     /// Takes a peer's [`Note::Want`].
-    pub fn begin(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &Want) {
+    pub fn begin(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        PeerConn { conn, peer }: PeerConn,
+        want: &Want,
+        now: Now,
+    ) {
         if want.received_bytes > 0 {
-            return self.resume(shared, conn, peer, want);
+            return self.resume(ready, PeerConn { conn, peer }, want, now);
         }
-        let (me, ledger) = (shared.me(), &shared.ledger);
+        let me = ledger.me();
         let spaces = || want.spaces.iter().map(|(space, _)| *space);
-        let can_give =
-            |space: SpaceId| shared.peek_place(space).lane(peer, me).is_some() && shared.log.has_saved(space);
+        let can_give = |space: SpaceId| ledger.place(space).lane(peer, me).is_some() && log.has_saved(space);
         let is_current = ledger.confirmed && ledger.layout.stage() == want.stage;
         let Some(first) = spaces().next().filter(|_| is_current && spaces().all(can_give)) else {
-            return fail(shared, conn);
+            return fail(ready, conn);
         };
         let floors = spaces().map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0))).collect();
-        let visible = spaces().map(|space| shared.log.visible_to(space)).fold(shared.log.synced(), u64::min);
+        let visible = spaces().map(|space| log.visible_to(space)).fold(log.synced(), u64::min);
         let with_payloads = want.spaces.iter().filter_map(|(space, is_wanted)| is_wanted.then_some(*space));
-        let export = shared.log.store.export(floors, visible, OF_STORE, shared.boot().0);
+        let export = log.store.export(floors, visible, OF_STORE, ledger.boot().0);
         let parcels = Parcels::new(self.files.clone(), with_payloads.collect());
-        let paced_until = (!shared.peek_place(first).is_owner(peer)).then_some(shared.now);
-        self.gifts.insert((peer, want.name), Gift { paced_until, ..Gift::new(conn, export, parcels, shared.now) });
+        let paced_until = (!ledger.place(first).is_owner(peer)).then_some(now);
+        self.gifts.insert(
+            (peer, want.name),
+            Gift { paced_until, bytes_per_s: self.bytes_per_s, ..Gift::new(conn, export, parcels, now) },
+        );
     }
 
     /// Takes a peer's [`Note::WantHeads`].
-    pub fn begin_heads(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &WantHeads) {
-        if !shared.ledger.confirmed || shared.ledger.layout.stage() != want.stage {
-            return fail(shared, conn);
+    pub fn begin_heads(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        PeerConn { conn, peer }: PeerConn,
+        want: &WantHeads,
+        now: Now,
+    ) {
+        if !ledger.confirmed || ledger.layout.stage() != want.stage {
+            return fail(ready, conn);
         }
-        let since = want.since.and_then(|since| shared.resolve(&since)).unwrap_or(0);
-        let export = shared.log.store.export_heads(since, OF_STORE);
-        let gift = Gift::new(conn, export, Parcels::new(self.files.clone(), Default::default()), shared.now);
+        let since = want.since.and_then(|since| ledger.resolve(&since, log.end())).unwrap_or(0);
+        let export = log.store.export_heads(since, OF_STORE);
+        let gift = Gift::new(conn, export, Parcels::new(self.files.clone(), Default::default()), now);
         self.gifts.insert((peer, want.name), Gift { offering: Some(Offering::new(peer)), ..gift });
     }
 
-    fn resume(&mut self, shared: &mut Shared, conn: ConnId, peer: NodeIndex, want: &Want) {
+    fn resume(&mut self, ready: &mut Ready, PeerConn { conn, peer }: PeerConn, want: &Want, now: Now) {
         if let Some(gift) = self.gifts.get_mut(&(peer, want.name))
             && let Some(pieces) = gift.window.after(want.received_bytes)
         {
             if let Some(earlier) = gift.conn.replace(conn) {
-                shared.ready.close(earlier);
+                ready.close(earlier);
             }
-            gift.heard = shared.now;
-            pieces.chain(gift.done.clone()).for_each(|frame| shared.ready.send_frame(conn, frame));
+            gift.heard = now;
+            pieces.chain(gift.done.clone()).for_each(|frame| ready.send_frame(conn, frame));
         } else {
-            shared.ready.close(conn);
+            ready.close(conn);
         }
     }
 
@@ -125,29 +154,41 @@ impl Giving {
     }
 
     /// Ends all copies, since the index or the map is no longer what they have been read from.
-    pub fn close_all(&mut self, shared: &mut Shared) {
+    pub fn close_all(&mut self, ready: &mut Ready) {
         for conn in std::mem::take(&mut self.gifts).into_values().filter_map(|gift| gift.conn) {
-            shared.ready.close(conn);
+            ready.close(conn);
         }
     }
 
     /// Sends what has been read. On the `beat` the takers' indexes are brought up to date.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, beat: bool) {
+    pub fn advance(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        beat: bool,
+        now: Now,
+    ) {
         self.gifts.retain(|_, gift| {
-            let is_silent = shared.now >= gift.heard + SILENCE;
+            let is_silent = now >= gift.heard + SILENCE;
             if let Some(conn) = gift.conn.take_if(|_| is_silent) {
-                shared.ready.close(conn);
+                ready.close(conn);
             }
-            let Some(conn) = gift.conn else { return shared.now < gift.heard + PATIENCE };
-            if let (Some(offering), Some(export)) = (&mut gift.offering, &mut gift.export)
-                && !offering.advance(shared, peers, conn, export, beat)
-            {
-                fail(shared, conn);
-                return false;
+            let Some(conn) = gift.conn else { return now < gift.heard + PATIENCE };
+            if let (Some(offering), Some(export)) = (&mut gift.offering, &mut gift.export) {
+                match offering.advance(log, ledger, replication, export, beat, now) {
+                    Offers::Unchanged => {}
+                    Offers::Changed(spaces) => ready.send(conn, &Message::Copy(Note::Offers(spaces))),
+                    Offers::Broken => {
+                        fail(ready, conn);
+                        return false;
+                    }
+                }
             }
-            let outcome = gift.advance(shared, peers, conn, beat).inspect_err(|error| {
+            let outcome = gift.advance(log, ledger, ready, replication, beat, now).inspect_err(|error| {
                 tracing::warn!(%error, "cannot read a space for a peer's copy");
-                fail(shared, conn);
+                fail(ready, conn);
             });
             outcome.is_ok()
         });
@@ -158,9 +199,9 @@ impl Giving {
     }
 }
 
-fn fail(shared: &mut Shared, conn: ConnId) {
-    shared.ready.send(conn, &Message::Copy(Note::Failed));
-    shared.ready.close(conn);
+fn fail(ready: &mut Ready, conn: ConnId) {
+    ready.send(conn, &Message::Copy(Note::Failed));
+    ready.close(conn);
 }
 
 impl Gift {
@@ -174,43 +215,54 @@ impl Gift {
             window: Window::default(),
             may_proceed: false,
             paced_until: None,
+            bytes_per_s: u64::MAX,
             offering: None,
         }
     }
 
-    fn advance(&mut self, shared: &mut Shared, peers: &Peers, conn: ConnId, beat: bool) -> Result<()> {
-        let Some(export) = &mut self.export else { return Ok(()) };
+    fn advance(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+
+        beat: bool,
+        now: Now,
+    ) -> Result<()> {
+        let (Some(export), Some(conn)) = (&mut self.export, self.conn) else { return Ok(()) };
         if beat {
             export.begin_round();
             self.window.beat();
-            shared.ready.send_frame(conn, Default::default());
+            ready.send_frame(conn, Default::default());
         }
         let job_bytes = LEAST_JOB_BYTES.max(self.window.bytes() / JOBS_IN_WINDOW);
         let (pace, mut jobs) = (Pace { job_bytes, reads_records: self.may_proceed }, Vec::new());
         // Sending makes room for further jobs.
         for _ in 0..2 {
-            shared.busy |= export.advance(&shared.log.store, |space| shared.log.visible_to(space), pace, &mut jobs)?;
+            ready.busy |= export.advance(&log.store, |space| log.visible_to(space), pace, &mut jobs)?;
             self.parcels.advance(export, job_bytes, &mut jobs);
             while self.window.has_room()
-                && let is_due = self.paced_until.is_none_or(|at| at <= shared.now)
+                && let is_due = self.paced_until.is_none_or(|at| at <= now)
                 && let Some(piece) = export.next_piece(is_due).or_else(|| self.parcels.pieces.pop_front_if(|_| is_due))
             {
-                let takes = Duration::from_secs_f64(piece.len() as f64 / shared.config.copy_bytes_per_s.max(1) as f64);
-                self.paced_until = self.paced_until.map(|at| at.max(shared.now.saturating_sub(HEARTBEAT)) + takes);
+                let takes = Duration::from_secs_f64(piece.len() as f64 / self.bytes_per_s.max(1) as f64);
+                self.paced_until = self.paced_until.map(|at| at.max(now.saturating_sub(HEARTBEAT)) + takes);
                 self.window.sent(piece.clone());
-                shared.counters.shipped_bytes += piece.len() as u64;
-                shared.ready.send_frame(conn, piece);
+                ready.counters.shipped_bytes += piece.len() as u64;
+                ready.send_frame(conn, piece);
             }
         }
-        shared.ready.start_all(jobs);
+        ready.start_all(jobs);
         // A new owner takes all of a copy as saved.
-        let is_saved = |space| self.paced_until.is_none() || Clearance::of(peers, shared, space).is_some();
+        let is_saved = |space| self.paced_until.is_none() || Clearance::of(replication, ledger, space).is_some();
         if let Some(cuts) = export.cuts().filter(|_| self.parcels.is_idle())
             && cuts.iter().all(|(space, _)| is_saved(*space))
         {
-            let covers = cuts.iter().map(|(space, cut)| (*space, peers.covered_by_copy(shared, *space, *cut)));
+            let covers =
+                cuts.iter().map(|(space, cut)| (*space, replication.links().covered_by_copy(ledger, *space, *cut)));
             let done = Message::Copy(Note::Done(covers.collect())).frame();
-            shared.ready.send_frame(conn, done.clone());
+            ready.send_frame(conn, done.clone());
             (self.export, self.done) = (None, Some(done));
         }
         Ok(())

@@ -14,14 +14,14 @@ use std::{
 
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::{Export, Offset, Shown};
-use instep_wire::{ConnId, Now, Position};
+use instep_wire::{Now, Position};
 
-use super::Note;
 use crate::{
-    layout::{Lane, Placement},
-    message::Message,
-    peers::{Follower, Peers},
-    shared::Shared,
+    ledger::Ledger,
+    links::Follower,
+    log::Log,
+    map::{Lane, Placement},
+    replication::Replication,
 };
 
 /// The pause before a giver is tried again. It doubles each time, up to the second.
@@ -36,26 +36,30 @@ const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 /// Whether a stream has much left to bring, or the link or the own disk keeps that from getting here in good time.
 /// The peer's `Ping`s tell what is left even if no `Ship` has come yet.
-fn is_far(shared: &Shared, peers: &Peers, follower: &Follower) -> bool {
+fn is_far(ledger: &Ledger, replication: &Replication, follower: &Follower, now: Now) -> bool {
     let Some(link) = follower.link.as_ref().filter(|_| follower.lane == Lane::Kept) else { return false };
     let Some(read) = follower.marks.latest().filter(|read| Some(read.boot) == link.boot) else { return false };
-    let durable = shared.ledger.witnessed.get(&follower.peer).filter(|durable| durable.boot == read.boot);
+    let durable = ledger.witnessed.get(&follower.peer).filter(|durable| durable.boot == read.boot);
     let left = durable.map_or(0, |durable| durable.offset.saturating_sub(read.offset)).max(follower.behind_bytes());
     let current_at =
-        follower.pong.as_ref().map_or(link.began, |pong| peers.round_starts.of(pong.number).max(link.began));
-    let is_long_ago = |time: Now| shared.now >= time + LONGEST_LAG;
-    left > shared.config.far_behind_bytes
+        follower.pong.as_ref().map_or(link.began, |pong| replication.round_start(pong.number).max(link.began));
+    let is_long_ago = |time: Now| now >= time + LONGEST_LAG;
+    left > replication.links().far_behind_bytes
         || left > 0 && is_long_ago(current_at)
-        || peers.disk_failing_since().is_some_and(is_long_ago)
+        || replication.disk_failing_since().is_some_and(is_long_ago)
 }
 
 /// Whether a stream keeps the own log current in a space.
-fn has_near_source(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.me(), place).any(|it| it.can_answer(shared.now, place) && !is_far(shared, peers, it))
+fn has_near_source(ledger: &Ledger, replication: &Replication, place: &Placement, now: Now) -> bool {
+    replication
+        .links()
+        .sources(ledger.me(), place)
+        .any(|it| it.can_answer(now, place) && !is_far(ledger, replication, it, now))
 }
 
-fn is_behind(shared: &Shared, peers: &Peers, place: &Placement) -> bool {
-    peers.sources(shared.me(), place).any(|it| is_far(shared, peers, it)) && !has_near_source(shared, peers, place)
+fn is_behind(ledger: &Ledger, replication: &Replication, place: &Placement, now: Now) -> bool {
+    replication.links().sources(ledger.me(), place).any(|it| is_far(ledger, replication, it, now))
+        && !has_near_source(ledger, replication, place, now)
 }
 
 /// The giver's side: which spaces it has offered, and been asked for.
@@ -63,6 +67,14 @@ pub(super) struct Offering {
     taker: NodeIndex,
     offered: Option<BTreeSet<SpaceId>>,
     asked: Vec<SpaceId>,
+}
+
+/// What the taker has to be told.
+pub(super) enum Offers {
+    Unchanged,
+    Changed(Vec<SpaceId>),
+    /// The node is not current in a space that it was asked for. The other owner may be.
+    Broken,
 }
 
 impl Offering {
@@ -74,35 +86,36 @@ impl Offering {
         self.asked.extend(spaces);
     }
 
-    /// Returns false once the node is not current in a space that it was asked for. The other owner may be.
     pub fn advance(
         &mut self,
-        shared: &mut Shared,
-        peers: &Peers,
-        conn: ConnId,
+        log: &Log,
+        ledger: &Ledger,
+
+        replication: &Replication,
+
         export: &mut Export,
         beat: bool,
-    ) -> bool {
+        now: Now,
+    ) -> Offers {
         if !beat && self.offered.is_some() && self.asked.is_empty() {
-            return true;
+            return Offers::Unchanged;
         }
         let is_current = |space: &SpaceId| {
-            let place = shared.peek_place(*space);
-            place.lane(self.taker, shared.me()) == Some(Lane::Kept)
-                && shared.log.has_saved(*space)
-                && peers.is_clear(shared, &place)
-                && !is_behind(shared, peers, &place)
+            let place = ledger.place(*space);
+            place.lane(self.taker, ledger.me()) == Some(Lane::Kept)
+                && log.has_saved(*space)
+                && replication.groups().is_clear(ledger, &place)
+                && !is_behind(ledger, replication, &place, now)
         };
-        let current: BTreeSet<_> = shared.log.store.spaces().filter(is_current).collect();
+        let current: BTreeSet<_> = log.store.spaces().filter(is_current).collect();
         if !self.asked.iter().chain(export.spaces()).all(|space| current.contains(space)) {
-            return false;
+            return Offers::Broken;
         }
-        self.asked.drain(..).for_each(|space| export.add_heads_of(&shared.log.store, space));
-        if self.offered.as_ref() != Some(&current) {
-            shared.ready.send(conn, &Message::Copy(Note::Offers(current.iter().copied().collect())));
-            self.offered = Some(current);
+        self.asked.drain(..).for_each(|space| export.add_heads_of(&log.store, space));
+        if self.offered.as_ref() == Some(&current) {
+            return Offers::Unchanged;
         }
-        true
+        Offers::Changed(self.offered.insert(current).iter().copied().collect())
     }
 }
 
@@ -162,11 +175,11 @@ impl HeadsFirst {
         self.asked.get(&space).filter(|asked| !asked.is_handed_over).and_then(|asked| asked.shown)
     }
 
-    pub fn began(&mut self, shared: &Shared, peers: &Peers, peer: NodeIndex, number: u64) {
+    pub fn began(&mut self, log: &Log, replication: &Replication, peer: NodeIndex, number: u64) {
         // What the disk has yet to take may never reach the index.
-        let follower = peers.followers.get(&(peer, Lane::Kept)).filter(|_| !self.in_full.contains(&peer));
-        let since = follower.and_then(|follower| follower.marks.at(shared.log.synced()));
-        self.givers.insert(number, Giver { peer, since, own_end: shared.log.end(), offered: Vec::new() });
+        let follower = replication.links().followers.get(&(peer, Lane::Kept)).filter(|_| !self.in_full.contains(&peer));
+        let since = follower.and_then(|follower| follower.marks.at(log.synced()));
+        self.givers.insert(number, Giver { peer, since, own_end: log.end(), offered: Vec::new() });
     }
 
     pub fn offered(&mut self, number: u64, spaces: Vec<SpaceId>) {
@@ -193,47 +206,53 @@ impl HeadsFirst {
         self.has_news = true;
     }
 
-    pub fn plan(&mut self, shared: &Shared, peers: &Peers, beat: bool) -> Vec<Step> {
+    pub fn plan(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, beat: bool, now: Now) -> Vec<Step> {
         if !std::mem::take(&mut self.has_news) && !beat {
             return Vec::new();
         }
-        let far: BTreeSet<_> =
-            peers.followers.values().filter(|it| is_far(shared, peers, it)).map(|it| it.peer).collect();
+        let far: BTreeSet<_> = replication
+            .links()
+            .followers
+            .values()
+            .filter(|it| is_far(ledger, replication, it, now))
+            .map(|it| it.peer)
+            .collect();
         self.pauses.retain(|peer, _| far.contains(peer));
         self.in_full.retain(|peer| far.contains(peer));
-        self.hand_over(shared, peers);
-        let mut steps = self.ask(shared, peers, &far);
+        self.hand_over(log, ledger, replication, now);
+        let mut steps = self.ask(ledger, replication, &far, now);
         let is_due = |peer: &NodeIndex| {
             self.givers.values().all(|giver| giver.peer != *peer)
-                && self.pauses.get(peer).is_none_or(|(until, _)| shared.now >= *until)
+                && self.pauses.get(peer).is_none_or(|(until, _)| now >= *until)
         };
         steps.extend(far.into_iter().filter(is_due).map(Step::Begin));
         steps
     }
 
     /// Leaves to the index the spaces in which it has caught up.
-    fn hand_over(&mut self, shared: &Shared, peers: &Peers) {
+    fn hand_over(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, now: Now) {
         for (&space, asked) in &mut self.asked {
-            let place = shared.peek_place(space);
-            let is_near = has_near_source(shared, peers, &place);
-            let is_over = asked.is_handed_over && !is_behind(shared, peers, &place);
-            asked.caught_up_at = is_near.then(|| asked.caught_up_at.unwrap_or(shared.log.end()));
-            asked.is_handed_over = is_over || asked.caught_up_at.is_some_and(|end| shared.log.visible_to(space) >= end);
+            let place = ledger.place(space);
+            let is_near = has_near_source(ledger, replication, &place, now);
+            let is_over = asked.is_handed_over && !is_behind(ledger, replication, &place, now);
+            asked.caught_up_at = is_near.then(|| asked.caught_up_at.unwrap_or(log.end()));
+            asked.is_handed_over = is_over || asked.caught_up_at.is_some_and(|end| log.visible_to(space) >= end);
         }
     }
 
     /// Asks for the spaces in which the node is behind, and ends the transfers that are of no more use.
-    fn ask(&mut self, shared: &Shared, peers: &Peers, far: &BTreeSet<NodeIndex>) -> Vec<Step> {
+    fn ask(&mut self, ledger: &Ledger, replication: &Replication, far: &BTreeSet<NodeIndex>, now: Now) -> Vec<Step> {
         let mut steps = Vec::new();
         for (&number, giver) in &self.givers {
-            let has_own = peers.shippers.get(&(giver.peer, Lane::Kept)).is_some_and(|it| it.acked >= giver.own_end);
+            let has_own =
+                replication.links().shippers.get(&(giver.peer, Lane::Kept)).is_some_and(|it| it.acked >= giver.own_end);
             let is_wanted = |space: &SpaceId| {
                 let is_withheld = |it: &Follower| it.withheld.contains(space);
-                let place = shared.peek_place(*space);
+                let place = ledger.place(*space);
                 !self.asked.contains_key(space)
-                    && place.lane(shared.me(), giver.peer) == Some(Lane::Kept)
-                    && is_behind(shared, peers, &place)
-                    && !peers.sources(shared.me(), &place).any(is_withheld)
+                    && place.lane(ledger.me(), giver.peer) == Some(Lane::Kept)
+                    && is_behind(ledger, replication, &place, now)
+                    && !replication.links().sources(ledger.me(), &place).any(is_withheld)
             };
             let spaces: Vec<_> =
                 giver.offered.iter().copied().filter(|_| has_own).filter(is_wanted).take(ASKED_AT_ONCE).collect();

@@ -10,10 +10,7 @@ use instep_model::SpaceId;
 use instep_store::{Offset, Shown};
 
 use super::shown_files::ShownFiles;
-use crate::{
-    peers::{Follower, Peers, Round},
-    shared::Shared,
-};
+use crate::{ledger::Ledger, links::Follower, log::Log, protocol::Round, ready::Ready, replication::Replication};
 
 /// With more spaces than this, they are gone over only on the beat.
 const FEW: usize = 64;
@@ -71,10 +68,18 @@ impl LastShown {
     }
 
     /// Lets go of those that the index has passed, and writes the others. `coming` gives the heads that a giver is still bringing.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool, coming: impl Fn(SpaceId) -> bool) {
+    pub fn advance(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        beat: bool,
+        coming: impl Fn(SpaceId) -> bool,
+    ) {
         if beat || self.spaces.len() <= FEW {
             let count = self.spaces.len();
-            self.let_go(shared, peers, coming);
+            self.let_go(log, ledger, replication, coming);
             self.has_changed |= self.spaces.len() < count;
         }
         // A digest that cannot be written is still reported, since being late would be no better than going back.
@@ -86,14 +91,14 @@ impl LastShown {
         if self.write.is_none() && std::mem::take(&mut self.has_changed) {
             self.spaces.values_mut().for_each(|ahead| ahead.writing = Some(ahead.latest));
             let (job, ticket) = self.files.write(self.spaces.values().map(|ahead| ahead.latest));
-            shared.ready.start(job);
+            ready.start(job);
             self.write = Some(ticket);
         }
     }
 
-    fn let_go(&mut self, shared: &Shared, peers: &mut Peers, coming: impl Fn(SpaceId) -> bool) {
+    fn let_go(&mut self, log: &Log, ledger: &Ledger, replication: &mut Replication, coming: impl Fn(SpaceId) -> bool) {
         self.spaces.retain(|&space, Ahead { proof, .. }| {
-            let (me, place) = (shared.me(), shared.peek_place(space));
+            let (me, place) = (ledger.me(), ledger.place(space));
             let has_brought = |source: &Follower, round| {
                 let is_vote = source.pong.as_ref().is_some_and(|pong| pong.counts(source.peer, &place));
                 is_vote && source.has_answered(round) && !source.withheld.contains(&space)
@@ -102,13 +107,13 @@ impl LastShown {
                 _ if coming(space) => Proof::NotBegun,
                 // Only an owner has rounds.
                 _ if !place.is_owner(me) => return false,
-                Proof::NotBegun => Proof::Asked(peers.begin_round(me, &place)),
-                Proof::Asked(round) if peers.sources(me, &place).any(|it| has_brought(it, round)) => {
-                    Proof::Logged(shared.log.end())
+                Proof::NotBegun => Proof::Asked(replication.begin_round(me, &place)),
+                Proof::Asked(round) if replication.links().sources(me, &place).any(|it| has_brought(it, round)) => {
+                    Proof::Logged(log.end())
                 }
                 other => other,
             };
-            !matches!(*proof, Proof::Logged(end) if shared.log.visible_to(space) >= end)
+            !matches!(*proof, Proof::Logged(end) if log.visible_to(space) >= end)
         });
     }
 }

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::Now;
 
-use crate::{
-    peers::{LINKS_UP, Peers},
-    shared::Shared,
-};
+use crate::{ledger::Ledger, links::LINKS_UP, replication::Replication};
 
 /// A copy starts again if its giver is lost, and a stream does not. So after this many attempts a space is streamed.
 const ATTEMPTS: u32 = 4;
@@ -61,20 +58,20 @@ impl Sources {
         self.0.remove(space);
     }
 
-    pub fn plan(&mut self, shared: &Shared, peers: &Peers) -> Plan {
-        let (mut classes, mut streams, now) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), shared.now);
+    pub fn plan(&mut self, ledger: &Ledger, replication: &Replication, now: Now) -> Plan {
+        let (mut classes, mut streams, now) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), now);
         for (space, wanted) in &mut self.0 {
             let Some(since) = wanted.idle_since.filter(|since| wanted.attempts == 0 || now >= *since + RETRY) else {
                 continue;
             };
-            let shippers = || peers.shippers_of(shared.me(), shared.peek_place(*space));
+            let shippers = || replication.links().shippers_of(ledger.me(), ledger.place(*space));
             let has_refused = |peer| wanted.listers.get(&peer) == Some(&true);
             let is_source = |peer: &NodeIndex| wanted.listers.get(peer) == Some(&false);
             let linked = || shippers().filter(|it| it.is_heard(now)).map(|follower| follower.peer);
             // Otherwise the old owner whose list comes first would give a new owner all its spaces.
             let is_unlisted = linked().next().is_some_and(|first| !wanted.listers.contains_key(&first))
                 || shippers().any(|it| !it.is_heard(now));
-            if is_unlisted && now < since + RETRY && !shared.peek_place(*space).is_owner(shared.me()) {
+            if is_unlisted && now < since + RETRY && !ledger.place(*space).is_owner(ledger.me()) {
                 continue;
             }
             let is_stuck = linked().next().is_some() && now >= since + LINKS_UP;

@@ -10,7 +10,7 @@ use instep_disk::{Disk, Job};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_store::{Error, Shown, Tally};
-use instep_wire::ConnId;
+use instep_wire::{ConnId, Now, Position};
 
 use super::{
     Note, Want, WantHeads,
@@ -20,11 +20,15 @@ use super::{
     transfer::{Sink, Transfer, Work},
 };
 use crate::{
-    incoming::Frame,
-    message::{Inventory, Message},
+    driver::Dial,
+    ledger::Ledger,
+    links::SILENCE,
+    log::{Log, Spliced},
+    map::LaneOf,
     payloads::Payloads,
-    peers::{Dial, LaneOf, Peers, SILENCE, Spliced},
-    shared::Shared,
+    protocol::{Inventory, Message, incoming::Frame},
+    ready::Ready,
+    replication::Replication,
 };
 
 /// How many copies of one class bring records at a time. Dozens would leave the others' indexes too little of the link.
@@ -94,34 +98,42 @@ impl Taking {
     }
 
     /// Wants the spaces of an inventory that the node has nothing of.
-    pub fn listed(&mut self, shared: &Shared, peers: &mut Peers, lane: LaneOf, inventory: &Inventory) {
+    pub fn listed(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        replication: &mut Replication,
+        lane: LaneOf,
+        inventory: &Inventory,
+        now: Now,
+    ) {
         for &(space, trees) in inventory.spaces.iter().filter(|(_, trees)| *trees > 0) {
-            let is_on_lane = shared.peek_place(space).lane(shared.me(), lane.0) == Some(lane.1);
-            if is_on_lane && shared.log.has_nothing_of(space) && !self.streamed.contains(&space) {
-                self.sources.listed(space, trees, lane.0, shared.now);
-                peers.withhold(shared, space);
+            let is_on_lane = ledger.place(space).lane(ledger.me(), lane.0) == Some(lane.1);
+            if is_on_lane && log.has_nothing_of(space) && !self.streamed.contains(&space) {
+                self.sources.listed(space, trees, lane.0, now);
+                replication.withhold(ledger, space);
                 self.has_news = true;
             }
         }
     }
 
-    pub fn dialled(&mut self, shared: &mut Shared, number: u64, conn: ConnId, id: DeviceId) {
-        let is_awaited = |it: &&mut Transfer| shared.ledger.layout.index_of(&id) == Some(it.source);
+    pub fn dialled(&mut self, ledger: &Ledger, ready: &mut Ready, number: u64, conn: ConnId, id: DeviceId, now: Now) {
+        let is_awaited = |it: &&mut Transfer| ledger.layout.index_of(&id) == Some(it.source);
         let Some(transfer) = self.transfers.get_mut(&number).filter(is_awaited) else {
-            return shared.ready.close(conn);
+            return ready.close(conn);
         };
-        (transfer.conn, transfer.heard) = (Some(conn), shared.now);
-        let (name, stage) = ((shared.boot(), number), shared.ledger.layout.stage());
+        (transfer.conn, transfer.heard) = (Some(conn), now);
+        let (name, stage) = ((ledger.boot(), number), ledger.layout.stage());
         if let Some(since) = self.heads_first.since(number) {
-            return shared.ready.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
+            return ready.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
         }
         let spaces = transfer.spaces.iter().map(|space| (*space, !self.with_payloads.contains(space))).collect();
         let want = Want { name, received_bytes: transfer.received_bytes, stage, spaces };
-        shared.ready.send(conn, &Message::Copy(Note::Want(want)));
+        ready.send(conn, &Message::Copy(Note::Want(want)));
         if transfer.proceeds_since.is_some() {
-            shared.ready.send(conn, &Message::Copy(Note::Proceed));
+            ready.send(conn, &Message::Copy(Note::Proceed));
         }
-        self.let_proceed(shared);
+        self.let_proceed(ready, now);
     }
 
     /// The copy that uses a connection.
@@ -129,68 +141,86 @@ impl Taking {
         self.transfers.iter().find(|(_, transfer)| transfer.conn == Some(conn)).map(|(number, _)| *number)
     }
 
-    pub fn received(&mut self, shared: &mut Shared, number: u64, frame: Frame) {
+    pub fn received(&mut self, log: &Log, ready: &mut Ready, number: u64, frame: Frame, now: Now) {
         let Some(transfer) = self.transfers.get_mut(&number) else { return };
-        transfer.heard = shared.now;
+        transfer.heard = now;
         match frame {
             Frame::Heartbeat => {}
-            Frame::Piece(piece) => _ = (!transfer.arrived(&piece)).then(|| self.fail(shared, number, Failure::Refused)),
+            Frame::Piece(piece) => {
+                _ = (!transfer.arrived(&piece)).then(|| self.fail(log, ready, number, Failure::Refused, now))
+            }
             Frame::Peer(Message::Copy(Note::Offers(spaces)), _) => self.heads_first.offered(number, spaces),
             Frame::Peer(Message::Copy(Note::Done(covers)), _) if !self.heads_first.has(number) => {
                 transfer.covers = Some(covers);
-                transfer.hang_up(shared);
+                transfer.hang_up(ready);
             }
-            _ => self.fail(shared, number, Failure::Refused),
+            _ => self.fail(log, ready, number, Failure::Refused, now),
         }
     }
 
     /// A copy's dial has failed, or its connection has ended. If that brought anything, it asks for the rest.
-    pub fn lost(&mut self, shared: &mut Shared, peers: &mut Peers, number: u64) {
+    pub fn lost(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        number: u64,
+        now: Now,
+    ) {
         let Some(transfer) = self.transfers.get_mut(&number) else { return };
         transfer.conn = None;
         if transfer.received_bytes == transfer.dialled_at_bytes || self.heads_first.has(number) {
-            return self.fail(shared, number, Failure::Broken);
+            return self.fail(log, ready, number, Failure::Broken, now);
         }
         tracing::info!(
             source = transfer.source,
             bytes = transfer.received_bytes,
             "a copy was cut off; going on with it"
         );
-        (transfer.dialled_at_bytes, transfer.heard) = (transfer.received_bytes, shared.now);
-        peers.dial_for(shared, transfer.source, Dial::Copy(number));
+        (transfer.dialled_at_bytes, transfer.heard) = (transfer.received_bytes, now);
+        replication.dial_for(ledger, ready, transfer.source, Dial::Copy(number));
     }
 
-    fn fail(&mut self, shared: &mut Shared, number: u64, failure: Failure) {
+    fn fail(&mut self, log: &Log, ready: &mut Ready, number: u64, failure: Failure, now: Now) {
         let Some(transfer) = self.transfers.get(&number) else { return };
         tracing::warn!(source = transfer.source, spaces = transfer.spaces.len(), ?failure, "a copy has ended early");
         for space in &transfer.spaces {
-            self.sources.failed(*space, transfer.source, failure == Failure::Refused, shared.now);
+            self.sources.failed(*space, transfer.source, failure == Failure::Refused, now);
         }
         if failure == Failure::Refused {
             self.heads_first.want_every_head(number);
         }
-        self.end(shared, number);
+        self.end(log, ready, number, now);
     }
 
-    fn end(&mut self, shared: &mut Shared, number: u64) {
+    fn end(&mut self, log: &Log, ready: &mut Ready, number: u64, now: Now) {
         let Some(mut transfer) = self.transfers.remove(&number) else { return };
         transfer.spaces.iter().for_each(|space| _ = self.shown.remove(space));
-        self.heads_first.ended(number, shared.now);
-        shared.log.store.forget_import(number);
-        transfer.hang_up(shared);
-        shared.ready.start(Job::new("clean up", move || drop(transfer)).0);
+        self.heads_first.ended(number, now);
+        log.store.forget_import(number);
+        transfer.hang_up(ready);
+        ready.start(Job::new("clean up", move || drop(transfer)).0);
     }
 
     /// Gives up every copy, since the index or the map is no longer what they were begun for.
-    pub fn close_all(&mut self, shared: &mut Shared) {
+    pub fn close_all(&mut self, log: &Log, ready: &mut Ready, now: Now) {
         while let Some(&number) = self.transfers.keys().next() {
-            self.end(shared, number);
+            self.end(log, ready, number, now);
         }
         (self.sources, self.streamed, self.heads_first) = Default::default();
     }
 
     /// Moves every copy on, and begins those that are due.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
+    pub fn advance(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        beat: bool,
+        now: Now,
+    ) {
         let (mut failed, mut silent) = (Vec::new(), Vec::new());
         for (&number, transfer) in &mut self.transfers {
             let mut show = |shown: Shown| {
@@ -203,131 +233,175 @@ impl Taking {
                 };
                 reported.into_iter().for_each(|shown| self.last_shown.keep(shown));
             };
-            let outcome = transfer.advance(shared, &self.files, beat, &mut show);
-            let is_silent = transfer.covers.is_none() && shared.now >= transfer.heard + SILENCE;
+            let outcome = transfer.advance(log, ready, &self.files, beat, &mut show);
+            let is_silent = transfer.covers.is_none() && now >= transfer.heard + SILENCE;
             match outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a copy")) {
                 Err(Error::Damaged(_) | Error::Invalid(_)) => failed.push((number, Failure::Refused)),
                 Err(_) => failed.push((number, Failure::Broken)),
                 Ok(()) => silent.extend(is_silent.then_some((number, transfer.conn))),
             }
         }
-        failed.into_iter().for_each(|(number, failure)| self.fail(shared, number, failure));
+        failed.into_iter().for_each(|(number, failure)| self.fail(log, ready, number, failure, now));
         for (number, conn) in silent {
             if let Some(conn) = conn {
-                shared.ready.close(conn);
+                ready.close(conn);
             }
-            self.lost(shared, peers, number);
+            self.lost(log, ledger, ready, replication, number, now);
         }
-        self.let_proceed(shared);
-        self.take_heads_first(shared, peers, beat);
+        self.let_proceed(ready, now);
+        self.take_heads_first(log, ledger, ready, replication, beat, now);
         if beat {
             // Those of a node that has fallen behind again were not reported when they came.
             let reported = self.heads_first.spaces().filter_map(|space| self.heads_first.shown(space));
             reported.for_each(|shown| self.last_shown.keep(shown));
         }
         let is_coming = |space| self.shown.contains(&space) || self.heads_first.shown(space).is_some();
-        self.last_shown.advance(shared, peers, beat, is_coming);
+        self.last_shown.advance(log, ledger, ready, replication, beat, is_coming);
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
         }
-        let plan = self.sources.plan(shared, peers);
-        plan.copies.into_iter().for_each(|((class, source), spaces)| self.begin(shared, peers, source, class, spaces));
+        let plan = self.sources.plan(ledger, replication, now);
+        for ((class, source), spaces) in plan.copies {
+            if let Some(number) = self.begin(log, source, class, spaces, now) {
+                replication.dial_for(ledger, ready, source, Dial::Copy(number));
+            }
+        }
         if !plan.streams.is_empty() {
             tracing::warn!(spaces = plan.streams.len(), "no owner can give a copy; reading their logs instead");
             plan.streams.iter().for_each(|space| self.sources.remove(space));
-            peers.stop_withholding(shared, &plan.streams);
+            replication.stop_withholding(log, ledger, ready, &plan.streams, now);
             self.streamed.extend(plan.streams);
         }
     }
 
-    fn take_heads_first(&mut self, shared: &mut Shared, peers: &mut Peers, beat: bool) {
-        for step in self.heads_first.plan(shared, peers, beat) {
+    fn take_heads_first(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        beat: bool,
+        now: Now,
+    ) {
+        for step in self.heads_first.plan(log, ledger, replication, beat, now) {
             match step {
-                Step::Begin(giver) => self.begin_heads(shared, peers, giver),
-                Step::Ask(number, spaces) => self.ask_for_heads(shared, number, spaces),
-                Step::End(number) => self.end(shared, number),
+                Step::Begin(giver) => self.begin_heads(log, ledger, ready, replication, giver, now),
+                Step::Ask(number, spaces) => self.ask_for_heads(log, ready, number, spaces, now),
+                Step::End(number) => self.end(log, ready, number, now),
             }
         }
     }
 
-    fn ask_for_heads(&mut self, shared: &mut Shared, number: u64, spaces: Vec<SpaceId>) {
+    fn ask_for_heads(&mut self, log: &Log, ready: &mut Ready, number: u64, spaces: Vec<SpaceId>, now: Now) {
         let Some(transfer) = self.transfers.get_mut(&number) else { return };
         let Some(conn) = transfer.conn else { return };
         // Without a cursor the giver lists every tree, and nothing of the own index counts.
         if self.heads_first.since(number).flatten().is_some() {
             for &space in &spaces {
-                match shared.log.store.baseline(space) {
+                match log.store.baseline(space) {
                     Ok(baseline) => transfer.baselines.push(baseline),
-                    Err(_) => return self.fail(shared, number, Failure::Refused),
+                    Err(_) => return self.fail(log, ready, number, Failure::Refused, now),
                 }
             }
         }
-        shared.ready.send(conn, &Message::Copy(Note::Asks(spaces)));
+        ready.send(conn, &Message::Copy(Note::Asks(spaces)));
     }
 
-    fn begin_heads(&mut self, shared: &mut Shared, peers: &mut Peers, giver: NodeIndex) {
+    fn begin_heads(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        giver: NodeIndex,
+        now: Now,
+    ) {
         self.last_number += 1;
-        let (number, now) = (self.last_number, shared.now);
-        self.heads_first.began(shared, peers, giver, number);
+        let number = self.last_number;
+        self.heads_first.began(log, replication, giver, number);
         tracing::info!(giver, "far behind; taking heads ahead of the records");
         self.transfers.insert(number, Transfer::new(giver, 0, Vec::new(), Sink::Heads(Tally::default()), now));
-        peers.dial_for(shared, giver, Dial::Copy(number));
+        replication.dial_for(ledger, ready, giver, Dial::Copy(number));
     }
 
     /// Lets the earliest copies of each class bring their records.
-    fn let_proceed(&mut self, shared: &mut Shared) {
+    fn let_proceed(&mut self, ready: &mut Ready, now: Now) {
         let mut counts = BTreeMap::<Class, usize>::new();
-        let holds_place = |it: &&Transfer| it.proceeds_since.is_some_and(|since| shared.now < since + PLACE_HELD);
+        let holds_place = |it: &&Transfer| it.proceeds_since.is_some_and(|since| now < since + PLACE_HELD);
         for transfer in self.transfers.values().filter(holds_place).filter(|it| it.covers.is_none()) {
             *counts.entry(transfer.class).or_default() += 1;
         }
         for transfer in self.transfers.values_mut().filter(|it| it.proceeds_since.is_none() && !it.spaces.is_empty()) {
             let count = counts.entry(transfer.class).or_default();
             if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
-                (transfer.proceeds_since, *count) = (Some(shared.now), *count + 1);
-                shared.ready.send(conn, &Message::Copy(Note::Proceed));
+                (transfer.proceeds_since, *count) = (Some(now), *count + 1);
+                ready.send(conn, &Message::Copy(Note::Proceed));
             }
         }
     }
 
-    fn begin(&mut self, shared: &mut Shared, peers: &mut Peers, source: NodeIndex, class: Class, spaces: Vec<SpaceId>) {
+    /// Makes the files for a copy, and gives its number.
+    fn begin(&mut self, log: &Log, source: NodeIndex, class: Class, spaces: Vec<SpaceId>, now: Now) -> Option<u64> {
         self.last_number += 1;
-        let (number, now) = (self.last_number, shared.now);
-        match shared.log.store.import(number, spaces.iter().copied().collect()) {
+        let number = self.last_number;
+        match log.store.import(number, spaces.iter().copied().collect()) {
             Ok(import) => {
                 tracing::info!(source, spaces = spaces.len(), "copying spaces");
                 self.transfers.insert(number, Transfer::new(source, class, spaces, Sink::Copy(import.into()), now));
-                peers.dial_for(shared, source, Dial::Copy(number));
+                Some(number)
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot begin a copy");
-                shared.log.store.forget_import(number);
-                spaces.into_iter().for_each(|space| self.sources.failed(space, source, false, now));
+                log.store.forget_import(number);
+                for space in spaces {
+                    self.sources.failed(space, source, false, now);
+                }
+                None
             }
         }
     }
 
     /// Makes one finished copy part of the store, and returns its spaces.
-    pub fn install(&mut self, shared: &mut Shared, peers: &mut Peers, payloads: &mut Payloads) -> Option<Vec<SpaceId>> {
+    pub fn install(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        payloads: &mut Payloads,
+        now: Now,
+    ) -> Option<Vec<SpaceId>> {
         let is_ready = |(_, it): &(&u64, &mut Transfer)| matches!(it.work, Work::Built(_));
-        let (&number, transfer) =
-            self.transfers.iter_mut().find(is_ready).filter(|_| shared.log.store.can_install())?;
+        let (&number, transfer) = self.transfers.iter_mut().find(is_ready).filter(|_| log.store.can_install())?;
         let (Work::Built(built), Some(covers)) = (std::mem::take(&mut transfer.work), transfer.covers.take()) else {
             return None;
         };
         let spaces = transfer.spaces.clone();
-        assert!(spaces.iter().all(|space| shared.log.has_nothing_of(*space)), "every stream withholds a wanted space");
-        let installed = shared.log.install(built, &spaces).map_err(|error| shared.fatal = Some(error.into())).ok()?;
+        assert!(spaces.iter().all(|space| log.has_nothing_of(*space)), "every stream withholds a wanted space");
+        let installed = log.install(built, &spaces).map_err(|error| ready.fatal = Some(error.into())).ok()?;
         let bytes = installed.extent.end - installed.extent.start;
         tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
         payloads.need_all(installed.payloads);
-        shared.ready.start(installed.cleanup);
-        peers.copied(shared, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
-        peers.stop_withholding(shared, &spaces);
+        ready.start(installed.cleanup);
+        note_copy(log, ledger, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
+        replication.stop_withholding(log, ledger, ready, &spaces, now);
         spaces.iter().for_each(|space| self.sources.remove(space));
         spaces.iter().for_each(|space| self.last_shown.forget(space));
-        self.end(shared, number);
-        shared.busy = true;
+        self.end(log, ready, number, now);
+        ready.busy = true;
         Some(spaces)
     }
+}
+
+/// Notes a copy that has been installed, and how far it `covers` each owner's log.
+fn note_copy(log: &mut Log, ledger: &mut Ledger, copy: Spliced, covers: &[(SpaceId, Vec<Position>)]) {
+    for (space, position) in covers.iter().flat_map(|(space, all)| all.iter().map(move |it| (*space, *it))) {
+        if let Some(lane) =
+            ledger.place(space).lane(ledger.me(), position.node).filter(|_| position.node != ledger.me())
+        {
+            ledger.floors.entry((position.node, lane)).or_default().spaces.insert(space, Some(position));
+        }
+    }
+    copy.save(&mut log.store);
+    log.spliced.push(copy);
 }

@@ -10,7 +10,7 @@ use instep_store::{Baseline, Build, Built, Import, Records, Result, Shown, Taken
 use instep_wire::{ConnId, Now, Position};
 
 use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
-use crate::{message::Message, shared::Shared};
+use crate::{log::Log, protocol::Message, ready::Ready};
 
 /// The most bytes of pieces that one job takes in, and that one writes.
 const TAKEN_BYTES: u64 = 64 << 20;
@@ -94,7 +94,7 @@ impl<T: Send + 'static> Writes<T> {
     /// Starts further jobs, and returns how many bytes of pieces those that have ended wrote.
     fn advance(
         &mut self,
-        shared: &mut Shared,
+        ready: &mut Ready,
         write: impl Fn(Vec<T>) -> io::Result<()> + Clone + Send + 'static,
     ) -> io::Result<u64> {
         let mut written_bytes = 0;
@@ -109,7 +109,7 @@ impl<T: Send + 'static> Writes<T> {
             let write = write.clone();
             let (job, ticket) = Job::new("write a copy", move || write(items));
             self.jobs.push((ticket, lens.iter().sum()));
-            shared.ready.start(job);
+            ready.start(job);
         }
         Ok(written_bytes)
     }
@@ -137,10 +137,10 @@ impl Transfer {
     }
 
     /// Lets the giver forget the copy.
-    pub fn hang_up(&mut self, shared: &mut Shared) {
+    pub fn hang_up(&mut self, ready: &mut Ready) {
         if let Some(conn) = self.conn.take() {
-            shared.ready.send(conn, &Message::Copy(Note::Ended));
-            shared.ready.close(conn);
+            ready.send(conn, &Message::Copy(Note::Ended));
+            ready.close(conn);
         }
     }
 
@@ -160,7 +160,8 @@ impl Transfer {
     /// Collects what jobs have done, and starts the next. On the `beat` it speaks even if it has nothing new to say.
     pub fn advance(
         &mut self,
-        shared: &mut Shared,
+        log: &mut Log,
+        ready: &mut Ready,
         files: &Files,
         beat: bool,
         shown: &mut impl FnMut(Shown),
@@ -179,16 +180,16 @@ impl Transfer {
             self.work = Work::Waiting(sink);
         }
         let files = files.clone();
-        self.written_bytes += self.records.advance(shared, |all| all.into_iter().try_for_each(Records::write))?;
-        self.written_bytes += self.payloads.advance(shared, move |all| parcels::store(&files, &all))?;
+        self.written_bytes += self.records.advance(ready, |all| all.into_iter().try_for_each(Records::write))?;
+        self.written_bytes += self.payloads.advance(ready, move |all| parcels::store(&files, &all))?;
         if let Some(conn) = self.conn.filter(|_| beat || self.written_bytes > written_before) {
-            shared.ready.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
+            ready.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
         }
         self.work = match std::mem::take(&mut self.work) {
-            Work::Waiting(sink) if !self.pieces.0.is_empty() => self.take_pieces(shared, sink),
+            Work::Waiting(sink) if !self.pieces.0.is_empty() => self.take_pieces(ready, sink),
             Work::Waiting(Sink::Copy(import)) if self.covers.is_some() && self.written_bytes == self.received_bytes => {
-                let (build, jobs) = shared.log.store.build(*import)?;
-                shared.ready.start_all(jobs);
+                let (build, jobs) = log.store.build(*import)?;
+                ready.start_all(jobs);
                 Work::Building(build)
             }
             Work::Building(build) => build.finish()?.map_or_else(Work::Building, Work::Built),
@@ -197,7 +198,7 @@ impl Transfer {
         Ok(())
     }
 
-    fn take_pieces(&mut self, shared: &mut Shared, mut sink: Sink) -> Work {
+    fn take_pieces(&mut self, ready: &mut Ready, mut sink: Sink) -> Work {
         if let Sink::Heads(tally) = &mut sink {
             for baseline in self.baselines.drain(..) {
                 tally.start_from(baseline);
@@ -208,7 +209,7 @@ impl Transfer {
             let taken = pieces.into_iter().map(|(piece, bytes)| Ok((sink.take(&piece)?, bytes))).collect();
             (sink, taken)
         });
-        shared.ready.start(job);
+        ready.start(job);
         Work::Taking(ticket)
     }
 }

@@ -2,19 +2,20 @@
 
 use instep_model::{Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
-use instep_wire::{ConnId, Offered, Record, Refusal, Standing, Verdict};
+use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
     Intake, Load,
     run::Run,
-    verdicts::{Decided, Ruling, answer},
+    verdicts::{Decided, Ruling},
 };
 use crate::{
-    clearance::{Clearance, Rebuff},
-    foresight::Foresight,
-    log::{BATCH_BYTES, News, Plan},
+    ledger::Ledger,
+    log::{BATCH_BYTES, Log, News, Plan, foresight::Foresight},
+    losses::returning,
     payloads::Payloads,
-    shared::Shared,
+    ready::Ready,
+    replication::{Clearance, Rebuff},
 };
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
@@ -32,38 +33,61 @@ fn is_unsupported(record: &Record) -> bool {
     record.change.kind == Kind::Extension || record.ty.period_end_ms() > 0
 }
 
+/// Batches that have had their round, or one whose large payloads have their second copies.
+pub(super) struct Admitted<'a> {
+    pub conn: ConnId,
+    pub standing: Option<Standing>,
+    pub cleared: Clearance<'a>,
+    pub offered: &'a Offered,
+    pub foresight: Foresight,
+    /// The links on which co-owners have said that they hold those.
+    pub second_copies: Vec<ConnId>,
+}
+
+/// What holds for all batches of an offer.
+#[derive(Clone, Copy)]
+struct Terms<'a> {
+    conn: ConnId,
+    cleared: Clearance<'a>,
+    /// See [`Intake::outdating`].
+    outdated: Option<Verdict>,
+    most_types: usize,
+}
+
 impl Intake {
-    /// Decides on batches that have had their round, or on one whose large payloads have their `second_copies`.
+    /// Decides on each batch of an offer, and logs those that pass.
     pub(super) fn log(
         &mut self,
-        shared: &mut Shared,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
         payloads: &mut Payloads,
-        (conn, standing): (ConnId, Option<Standing>),
-        cleared: Clearance<'_>,
-        (offered, foresight): (&Offered, Foresight),
-        second_copies: Vec<ConnId>,
+        admitted: Admitted<'_>,
+        now: Now,
     ) {
+        let Admitted { conn, standing, cleared, offered, foresight, second_copies } = admitted;
         let space = cleared.space();
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
-        let mut run = Run { space, start: shared.log.end(), records: std::mem::take(&mut self.run_buffer) };
-        let outdated = standing.and_then(|seen| self.outdating(shared, conn, space, seen));
+        let mut run = Run { space, start: log.end(), records: std::mem::take(&mut self.run_buffer) };
+        let outdated = standing.and_then(|seen| self.outdating(log, conn, space, seen));
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let most_types = TYPES_PER_SPACE * if standing.is_some_and(Standing::brings_back) { OWNERS } else { 1 };
+        let terms = Terms { conn, cleared, outdated, most_types };
         for batch in offered.batches() {
-            shared.log.warm(space, done, offered.records[done..].iter());
-            let plan = shared.log.plan(space, batch, foresight.from(done));
+            log.warm(space, done, offered.records[done..].iter());
+            let plan = log.plan(space, batch, foresight.from(done));
             done += batch.len();
-            let outcome = plan.and_then(|plan| self.decide(shared, (conn, outdated, most_types), cleared, plan));
+            let outcome = plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now));
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
                     let large: Vec<_> = batch.iter().filter_map(|record| record.large_payload(space)).collect();
                     let taken = if large.is_empty() || !second_copies.is_empty() {
-                        let logged = run.log(shared, payloads, &new).map_err(|_| Rebuff::Unavailable);
+                        let logged = run.log(log, payloads, &new).map_err(|_| Rebuff::Unavailable);
                         logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
                     } else if self.loads.contains_key(&conn) {
-                        self.uploads.park(payloads, (conn, space, standing), batch, large, shared.now)
+                        self.uploads.park(payloads, (conn, space, standing), batch, large, now)
                     } else {
                         Err(Rebuff::Unavailable)
                     };
@@ -71,21 +95,21 @@ impl Intake {
                 }
             }
         }
-        run.end(shared, false);
+        run.end(log, false);
         run.records.shrink_to(2 * BATCH_BYTES);
         self.run_buffer = run.records;
-        answer(shared, cleared, conn, at_once);
+        self.answers.answer(cleared, conn, at_once);
         if !later.is_empty() {
-            let decided = Decided { conn, after: shared.log.end(), second_copies, rulings: later };
+            let decided = Decided { conn, after: log.end(), second_copies, rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
         }
     }
 
     /// The verdict for what could be logged of an offer, if that was not made under its sender's present standing.
-    fn outdating(&self, shared: &mut Shared, conn: ConnId, space: SpaceId, seen: Standing) -> Option<Verdict> {
+    fn outdating(&self, log: &mut Log, conn: ConnId, space: SpaceId, seen: Standing) -> Option<Verdict> {
         // With its connection, the sender is forgotten. It offers again what it still wants.
         let Some(&Load { sender, .. }) = self.loads.get(&conn) else { return Some(Verdict::Unavailable) };
-        let Ok(members) = shared.log.members(space) else { return Some(Verdict::Unavailable) };
+        let Ok(members) = log.members(space) else { return Some(Verdict::Unavailable) };
         Some(Standing::of(&members.logged, &sender))
             .filter(|now| *now != seen.bringing_back(false))
             .map(Verdict::Outdated)
@@ -93,11 +117,14 @@ impl Intake {
 
     fn decide<'a>(
         &self,
-        shared: &mut Shared,
-        (conn, outdated, most_types): (ConnId, Option<Verdict>, usize),
-        cleared: Clearance<'_>,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        terms: Terms<'_>,
         plan: Plan<'a>,
+        now: Now,
     ) -> Result<Outcome<'a>> {
+        let Terms { conn, cleared, outdated, most_types } = terms;
         let space = cleared.space();
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
@@ -107,14 +134,14 @@ impl Intake {
             Plan::Orphan(record) => (News::new(), Some(record)),
         };
         let records = || new.iter().map(|(record, _)| *record).chain(orphan);
-        let admin = shared.ledger.layout.map.admin;
+        let admin = ledger.layout.map.admin;
         let sender = self.loads.get(&conn).map(|load| load.sender);
-        let (is_from_admin, is_closed) = (sender == Some(admin), shared.is_closed(space));
+        let (is_from_admin, is_closed) = (sender == Some(admin), ledger.is_closed(space));
         // The space has been closed since this offer came. The admin's own edits help to check its members.
         if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
             return Ok(Outcome::Now(Verdict::Unavailable));
         }
-        let members = &shared.log.members(space)?.logged;
+        let members = &log.members(space)?.logged;
         // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
         // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
         let is_permitted = |record @ Record { ty, change, .. }: &Record| {
@@ -150,16 +177,16 @@ impl Intake {
             if sender.is_none() {
                 return Ok(Outcome::Now(Verdict::Unavailable));
             } else if !is_from_admin && !is_closed {
-                shared.close_returning_space(space)?;
+                returning::close_returning_space(log, ledger, ready, space, now)?;
             }
         }
         let types = records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
-        if !shared.log.has_room_for(space, types, most_types) {
+        if !log.has_room_for(space, types, most_types) {
             return refuse(Refusal::TooManyTypes);
         }
         if self.paused {
             return Ok(Outcome::Now(Verdict::Unavailable));
-        } else if cleared.is_crowded(shared) {
+        } else if cleared.is_crowded(log, ledger, now) {
             return Ok(Outcome::Now(Verdict::Crowded));
         }
         Ok(Outcome::Log(new))

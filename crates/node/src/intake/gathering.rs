@@ -12,7 +12,7 @@ use instep_model::{
 use instep_wire::{BatchName, Now, Offered, Record, Verdict, limits};
 
 use super::weight;
-use crate::incoming::{Part, RecordPiece};
+use crate::protocol::incoming::{Part, RecordPiece};
 
 /// The memory for all batches. Each has its room set aside from its first part on, so none can crowd out one that has begun.
 const ROOM_BYTES: usize = 512 << 20;

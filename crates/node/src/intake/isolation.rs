@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{ChangeId, Payload, SpaceId};
 use instep_wire::{Now, Offered, Record};
 
-use crate::{peers::Peers, shared::Shared};
+use crate::{ledger::Ledger, replication::Replication};
 
 /// The wait at first, the longest that short blinks alone make it, and the longest of all.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
@@ -40,34 +40,50 @@ pub(super) struct Isolation(BTreeMap<SpaceId, Spell>);
 impl Isolation {
     /// Whether the node has been alone for too long to keep what is arriving for the space. An `upload` is named by the last
     /// change of its batch.
-    pub fn is_lasting(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, upload: Option<ChangeId>) -> bool {
-        let Some(spell) = self.feel(shared, peers, space) else { return false };
-        let is_lasting = spell.since.is_some_and(|since| shared.now >= since + spell.patience.max(LEAST_PATIENCE));
-        upload.filter(|_| is_lasting).inspect(|upload| spell.note_turned_away(*upload, shared.now));
+    pub fn is_lasting(
+        &mut self,
+        ledger: &Ledger,
+        replication: &Replication,
+        space: SpaceId,
+        upload: Option<ChangeId>,
+        now: Now,
+    ) -> bool {
+        let Some(spell) = self.feel(ledger, replication, space, now) else { return false };
+        let is_lasting = spell.since.is_some_and(|since| now >= since + spell.patience.max(LEAST_PATIENCE));
+        upload.filter(|_| is_lasting).inspect(|upload| spell.note_turned_away(*upload, now));
         is_lasting
     }
 
     /// Takes in an offer that is turned away for want of a co-owner's answer.
-    pub fn note_rebuffed(&mut self, shared: &Shared, peers: &Peers, space: SpaceId, offered: &Offered) {
+    pub fn note_rebuffed(
+        &mut self,
+        ledger: &Ledger,
+        replication: &Replication,
+        space: SpaceId,
+        offered: &Offered,
+        now: Now,
+    ) {
         let is_large = |record: &Record| matches!(record.change.payload, Payload::Large { .. });
         for upload in offered.batches().filter(|batch| batch.iter().any(is_large)).map(super::last_id) {
-            self.feel(shared, peers, space).into_iter().for_each(|spell| spell.note_turned_away(upload, shared.now));
+            self.feel(ledger, replication, space, now)
+                .into_iter()
+                .for_each(|spell| spell.note_turned_away(upload, now));
         }
     }
 
     /// The spell that the node is in, if it is alone.
-    fn feel(&mut self, shared: &Shared, peers: &Peers, space: SpaceId) -> Option<&mut Spell> {
-        let spell = is_alone(shared, peers, space).then(|| self.0.entry(space).or_default())?;
-        (spell.since, spell.felt_at) = (spell.since.or(Some(shared.now)), shared.now);
+    fn feel(&mut self, ledger: &Ledger, replication: &Replication, space: SpaceId, now: Now) -> Option<&mut Spell> {
+        let spell = is_alone(ledger, replication, space, now).then(|| self.0.entry(space).or_default())?;
+        (spell.since, spell.felt_at) = (spell.since.or(Some(now)), now);
         Some(spell)
     }
 
-    pub fn keep_time(&mut self, shared: &Shared, peers: &Peers) {
+    pub fn keep_time(&mut self, ledger: &Ledger, replication: &Replication, now: Now) {
         self.0.retain(|space, spell| {
-            if spell.since.is_some() && !is_alone(shared, peers, *space) {
-                spell.end(shared.now);
+            if spell.since.is_some() && !is_alone(ledger, replication, *space, now) {
+                spell.end(now);
             }
-            shared.now < spell.felt_at + MEMORY
+            now < spell.felt_at + MEMORY
         });
     }
 }
@@ -93,7 +109,7 @@ impl Spell {
 }
 
 /// Whether no co-owner is heard, or none hears this node.
-pub(super) fn is_alone(shared: &Shared, peers: &Peers, space: SpaceId) -> bool {
-    let place = shared.peek_place(space);
-    peers.is_cut_off(shared, &place) || !peers.has_sink(shared, &place)
+pub(super) fn is_alone(ledger: &Ledger, replication: &Replication, space: SpaceId, now: Now) -> bool {
+    let place = ledger.place(space);
+    replication.links().is_cut_off(ledger, &place, now) || !replication.has_sink(ledger, &place, now)
 }

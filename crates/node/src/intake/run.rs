@@ -6,10 +6,9 @@ use instep_store::{Offset, Result};
 use instep_wire::Record;
 
 use crate::{
-    log::{BATCH_BYTES, Basis},
-    message::Batch,
+    log::{BATCH_BYTES, Basis, Log},
     payloads::Payloads,
-    shared::Shared,
+    protocol::Batch,
 };
 
 /// What has been logged of an offer, and not yet kept for shipping.
@@ -21,26 +20,26 @@ pub(super) struct Run {
 
 impl Run {
     /// Logs the new changes of a batch. Several are shipped as a run of their own.
-    pub fn log(&mut self, shared: &mut Shared, payloads: &mut Payloads, new: &[(&Record, Basis)]) -> Result<()> {
+    pub fn log(&mut self, log: &mut Log, payloads: &mut Payloads, new: &[(&Record, Basis)]) -> Result<()> {
         let is_whole = new.len() > 1;
         if new.is_empty() {
             return Ok(());
         } else if is_whole {
-            self.end(shared, false);
+            self.end(log, false);
         }
-        shared.log.append_batch(self.space, new, None, |record, start| {
+        log.append_batch(self.space, new, None, |record, start| {
             record.encode(&mut self.records);
             record.large_payload(self.space).inspect(|key| payloads.note_logged(key, start));
         })?;
         if is_whole || self.records.len() >= BATCH_BYTES {
-            self.end(shared, is_whole);
+            self.end(log, is_whole);
         }
         Ok(())
     }
 
-    pub fn end(&mut self, shared: &mut Shared, is_whole: bool) {
+    pub fn end(&mut self, log: &mut Log, is_whole: bool) {
         let run = Batch { is_whole, ..Batch::loose(self.space, Bytes::copy_from_slice(&self.records)) };
         self.records.clear();
-        shared.log.keep_for_shipping(std::mem::replace(&mut self.start, shared.log.end()), run, None);
+        log.keep_for_shipping(std::mem::replace(&mut self.start, log.end()), run, None);
     }
 }

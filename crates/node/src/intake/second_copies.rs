@@ -4,20 +4,27 @@ use std::{io::ErrorKind, time::Duration};
 
 use instep_model::SpaceId;
 use instep_payload::Setback;
-use instep_wire::{ConnId, Offered, PayloadKey};
+use instep_wire::{ConnId, Now, Offered, PayloadKey};
 
-use super::{Intake, isolation::is_alone, verdicts::turn_away};
+use super::{Intake, deciding::Admitted, isolation::is_alone, uploads::Parked};
 use crate::{
-    clearance::{Clearance, Rebuff},
-    foresight::Foresight,
-    message::Message,
+    ledger::Ledger,
+    log::{Log, foresight::Foresight},
     payloads::Payloads,
-    peers::Peers,
-    shared::Shared,
+    protocol::Message,
+    ready::Ready,
+    replication::{Clearance, Rebuff, Replication},
 };
 
 /// How often the co-owners are asked again to hold a payload.
 const HOLD_AGAIN: Duration = Duration::from_secs(1);
+
+/// Batches that have all their second copies, for [`Intake::log_held`]. No link can end while this is kept.
+#[must_use]
+pub(crate) struct Held<'a> {
+    cleared: Clearance<'a>,
+    batches: Vec<Parked>,
+}
 
 impl Intake {
     pub fn is_uploading(&self, key: &PayloadKey) -> bool {
@@ -25,94 +32,128 @@ impl Intake {
     }
 
     /// A payload is durable here. If changes wait for it, the co-owners that have room are asked for the second copy.
-    pub fn fetched(&mut self, shared: &mut Shared, peers: &Peers, key: &PayloadKey) {
-        self.uploads.note_asked(key, shared.now).into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
-        for shipper in peers.sinks(shared.me(), &shared.place(key.space)) {
+    pub fn fetched(
+        &mut self,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        key: &PayloadKey,
+        now: Now,
+    ) {
+        self.uploads
+            .note_asked(key, now)
+            .into_iter()
+            .for_each(|name| self.ask_for_room(ledger, ready, replication, name, now));
+        for shipper in replication.sinks(ledger.me(), &ledger.place(key.space)) {
             if self.uploads.fits(key, shipper.conn) == Some(true) {
-                shared.ready.send(shipper.conn, &Message::Hold(key.clone()));
+                ready.send(shipper.conn, &Message::Hold(key.clone()));
             }
         }
     }
 
     /// A co-owner has the second copy. A batch is logged only while each such word has come on a current `link`, so a
     /// co-owner that has lost its disk since will find the batch in this log when it recovers.
-    pub fn held(
+    pub fn held<'a>(
         &mut self,
-        shared: &mut Shared,
-        peers: &Peers,
+        ledger: &Ledger,
+        replication: &'a Replication,
         payloads: &mut Payloads,
         link: ConnId,
         key: &PayloadKey,
-    ) {
-        let place = shared.place(key.space);
-        let may_log = peers.is_clear(shared, &place) && payloads.files.has(key);
-        let Some(cleared) = Clearance::of(peers, shared, key.space).filter(|_| may_log) else {
-            return self.abandon(shared, key, |_| true);
+    ) -> Option<Held<'a>> {
+        let may_log = replication.groups().is_clear(ledger, &ledger.place(key.space)) && payloads.files.has(key);
+        let Some(cleared) = Clearance::of(replication, ledger, key.space).filter(|_| may_log) else {
+            self.abandon(key, |_| true);
+            return None;
         };
-        for parked in self.uploads.held(payloads, key, link, |link| stands(shared, peers, key.space, link)) {
+        let batches = self.uploads.held(payloads, key, link, |link| stands(ledger, replication, key.space, link));
+        Some(Held { cleared, batches })
+    }
+
+    pub fn log_held(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        payloads: &mut Payloads,
+        held: Held<'_>,
+        now: Now,
+    ) {
+        for parked in held.batches {
             let (mut batch, second_copies) = (Offered::default(), parked.second_copies());
             batch.push(parked.records);
-            self.log(
-                shared,
-                payloads,
-                (parked.conn, parked.standing),
-                cleared,
-                (&batch, Foresight::default()),
+            let admitted = Admitted {
+                conn: parked.conn,
+                standing: parked.standing,
+                cleared: held.cleared,
+                offered: &batch,
+                foresight: Foresight::default(),
                 second_copies,
-            );
+            };
+            self.log(log, ledger, ready, payloads, admitted, now);
         }
     }
 
     /// A co-owner has no room for the second copy. If none has, the device is told, and can go on with its other uploads.
-    pub fn not_held(&mut self, shared: &mut Shared, peers: &Peers, link: ConnId, key: &PayloadKey) {
-        let place = shared.place(key.space);
-        self.doubts.note(shared, peers, key.space, link);
-        if self.uploads.note_no_room(key, link, peers.sinks(shared.me(), &place).map(|shipper| shipper.conn)) {
-            turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
+    pub fn not_held(&mut self, ledger: &Ledger, replication: &Replication, link: ConnId, key: &PayloadKey, now: Now) {
+        let place = ledger.place(key.space);
+        self.doubts.note(ledger, replication, key.space, link, now);
+        if self.uploads.note_no_room(key, link, replication.sinks(ledger.me(), &place).map(|shipper| shipper.conn)) {
+            self.answers.turn_away(self.uploads.abandon(key, |_| true), Rebuff::NoRoom);
         }
     }
 
     /// Turns away the batches that wait for a payload and came on the chosen connections.
-    pub fn abandon(&mut self, shared: &mut Shared, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
-        turn_away(shared, self.uploads.abandon(key, chosen), Rebuff::Unavailable);
+    pub fn abandon(&mut self, key: &PayloadKey, chosen: impl Fn(ConnId) -> bool) {
+        self.answers.turn_away(self.uploads.abandon(key, chosen), Rebuff::Unavailable);
     }
 
     /// Turns away the batches whose payload cannot be had after this `setback`.
-    pub fn set_back(&mut self, shared: &mut Shared, key: &PayloadKey, setback: &Setback) {
+    pub fn set_back(&mut self, key: &PayloadKey, setback: &Setback) {
         match setback {
-            Setback::Missing(source) | Setback::Wrong(source) => self.abandon(shared, key, |conn| conn == *source),
-            Setback::Disk(error) if error.kind() != ErrorKind::StorageFull => self.abandon(shared, key, |_| true),
+            Setback::Missing(source) | Setback::Wrong(source) => self.abandon(key, |conn| conn == *source),
+            Setback::Disk(error) if error.kind() != ErrorKind::StorageFull => self.abandon(key, |_| true),
             Setback::Disk(_) | Setback::NoRoom => {
-                turn_away(shared, self.uploads.abandon(key, |_| true), Rebuff::NoRoom)
+                self.answers.turn_away(self.uploads.abandon(key, |_| true), Rebuff::NoRoom)
             }
         }
     }
 
     /// Asks again for second copies that have not come, or gives up if there is nobody to ask.
-    pub fn keep_time(&mut self, shared: &mut Shared, peers: &Peers, payloads: &Payloads) {
-        self.gathering.keep_time(shared.now);
-        self.doubts.keep_time(shared.now);
-        self.isolation.keep_time(shared, peers);
+    pub fn keep_time(
+        &mut self,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        payloads: &Payloads,
+        now: Now,
+    ) {
+        self.gathering.keep_time(now);
+        self.doubts.keep_time(now);
+        self.isolation.keep_time(ledger, replication, now);
         // The rest of an upload had better go to an owner that can save it, and which has most of what has come so far.
-        let stranded = self
-            .uploads
-            .abandon_in(|space, last| self.paused || self.isolation.is_lasting(shared, peers, space, Some(last)));
-        turn_away(shared, stranded, Rebuff::Unavailable);
-        self.uploads.unbegun().into_iter().for_each(|name| self.ask_for_room(shared, peers, name));
+        let stranded = self.uploads.abandon_in(|space, last| {
+            self.paused || self.isolation.is_lasting(ledger, replication, space, Some(last), now)
+        });
+        self.answers.turn_away(stranded, Rebuff::Unavailable);
+        self.uploads.unbegun().into_iter().for_each(|name| self.ask_for_room(ledger, ready, replication, name, now));
         let is_overdue =
-            |key: &PayloadKey, asked| shared.now >= asked + HOLD_AGAIN || is_alone(shared, peers, key.space);
+            |key: &PayloadKey, asked| now >= asked + HOLD_AGAIN || is_alone(ledger, replication, key.space, now);
         let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            let place = shared.place(key.space);
-            match peers.has_quorum(shared, &place) && !is_alone(shared, peers, key.space) && payloads.files.has(&key) {
-                true => self.fetched(shared, peers, &key),
-                false => self.abandon(shared, &key, |_| true),
+            let place = ledger.place(key.space);
+            match replication.has_quorum(ledger, &place, now)
+                && !is_alone(ledger, replication, key.space, now)
+                && payloads.files.has(&key)
+            {
+                true => self.fetched(ledger, ready, replication, &key, now),
+                false => self.abandon(&key, |_| true),
             }
         }
     }
 }
 
 /// Whether what a peer has said on a `link` still counts: it owns the space now, and cannot have started again since.
-pub(super) fn stands(shared: &Shared, peers: &Peers, space: SpaceId, link: ConnId) -> bool {
-    peers.sinks(shared.me(), &shared.peek_place(space)).any(|shipper| shipper.conn == link)
+pub(super) fn stands(ledger: &Ledger, replication: &Replication, space: SpaceId, link: ConnId) -> bool {
+    replication.sinks(ledger.me(), &ledger.place(space)).any(|shipper| shipper.conn == link)
 }

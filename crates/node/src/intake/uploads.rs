@@ -9,7 +9,7 @@ use instep_wire::{
 };
 
 use super::room::Room;
-use crate::{clearance::Rebuff, payloads::Payloads};
+use crate::{payloads::Payloads, replication::Rebuff};
 
 /// How many payloads may be on their way from all devices.
 const PAYLOADS: usize = 8192;

@@ -11,13 +11,8 @@ use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::Deserialize;
 
-use super::{Boots, Ledger};
-use crate::{
-    agreement::Agreement,
-    layout::{Lane, Layout},
-    peers::{Floors, Pledges},
-    restore::{LossId, Losses},
-};
+use super::{Boots, Floors, Ledger, LossId, Losses, Pledges};
+use crate::map::{Agreement, Lane, Layout};
 
 /// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
 #[derive(Deserialize)]

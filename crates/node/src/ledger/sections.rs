@@ -10,7 +10,7 @@ use instep_model::{DeviceId, NodeIndex};
 use instep_wire::{encode, read};
 
 use super::Ledger;
-use crate::layout::Layout;
+use crate::map::Layout;
 
 type Tag = u16;
 /// The sections, by tag.
@@ -81,6 +81,7 @@ sections! {
     }
     unstored {
         old_keepers,
+        places,
     }
 }
 

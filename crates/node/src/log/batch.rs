@@ -6,11 +6,9 @@ use foldhash::HashSet;
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
 use instep_store::{Error, Foreseen, Offset, Result, Ties, Tip};
 use instep_wire::{BootId, Record};
-
 use smallvec::SmallVec;
 
-use super::{Basis, Log, Placed};
-use crate::foresight::name;
+use super::{Basis, Log, Placed, foresight::name};
 
 /// How a batch relates to the log.
 #[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]

@@ -4,28 +4,34 @@
 //! each space, and are read back from the log after a restart.
 
 mod batch;
+mod crew;
+pub(crate) mod damage;
+pub(crate) mod foresight;
 mod lately;
 pub(crate) mod replay;
 mod reveal;
+pub(crate) mod second_look;
+mod spliced;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
+use foresight::{Foresight, Scouts};
+use instep_disk::Job;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{
     self as store, Built, Fit, Foreseen, Installed, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
 };
-use instep_wire::{BootId, Position, Record};
+use instep_wire::{BootId, Now, PayloadKey, Position, Record};
 use lately::Lately;
 pub(crate) use reveal::Revealed;
+use second_look::SecondLook;
+pub(crate) use spliced::Spliced;
+use unsaved::Unsaved;
 
-use crate::{
-    foresight,
-    message::{Batch, TreeName},
-    peers::Spliced,
-    unsaved::Unsaved,
-};
+use crate::protocol::{Batch, TreeName};
 
 /// The metadata key of the offset before which the index has every record.
 const INDEXED: &[u8] = b"indexed";
@@ -45,6 +51,12 @@ pub(crate) enum Placed {
     New(Basis),
     /// A parent is missing.
     Orphan,
+}
+
+impl Placed {
+    pub fn is_orphan(&self) -> bool {
+        matches!(self, Self::Orphan)
+    }
 }
 
 /// What a new change can follow.
@@ -82,6 +94,15 @@ pub(crate) struct Membership {
     pub logged: Members,
 }
 
+/// What has been logged from other logs, for the rest of the turn to act on.
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    /// The large payloads of new changes, each with the start of its record.
+    pub payloads: Vec<(PayloadKey, Offset)>,
+    /// The spaces in which what may be a part of a batch has been logged without the rest.
+    pub remnants: Vec<SpaceId>,
+}
+
 pub(crate) struct Log {
     pub store: Store,
     admin: DeviceId,
@@ -105,6 +126,13 @@ pub(crate) struct Log {
     tear: Option<store::Error>,
     /// The copies that have been installed, in order.
     pub spliced: Vec<Spliced>,
+    /// With more than this unsaved, nothing is taken in that no peer is acknowledging.
+    pub most_unsaved_bytes: u64,
+    pub arrivals: Arrivals,
+    scouts: Scouts,
+    second_look: SecondLook,
+    /// Set once the log is known to be damaged: when to set it apart at the latest.
+    pub set_apart_by: Option<Now>,
     /// How often a copy has been installed or the index begun anew. Only those make fsyncs outside jobs.
     pub blocking_steps: u64,
 }
@@ -125,7 +153,7 @@ pub(crate) fn record_of(logged: &Logged, body: Body) -> Result<Record> {
 }
 
 impl Log {
-    pub fn new(store: Store, admin: DeviceId, most_tail_bytes: Option<usize>) -> Self {
+    pub fn new(store: Store, admin: DeviceId, most_tail_bytes: Option<usize>, most_unsaved_bytes: u64) -> Self {
         Self {
             spliced: Spliced::load_all(&store),
             store,
@@ -141,6 +169,11 @@ impl Log {
             tail_bytes: 0,
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
             tear: None,
+            most_unsaved_bytes,
+            arrivals: Arrivals::default(),
+            scouts: Scouts::default(),
+            second_look: SecondLook::default(),
+            set_apart_by: None,
             blocking_steps: 0,
         }
     }
@@ -217,6 +250,43 @@ impl Log {
         if done.is_multiple_of(WARMED_TREES) {
             self.store.warm_lookups(space, coming.take(WARMED_TREES).map(foresight::name));
         }
+    }
+
+    /// Has a job look up the trees of records that are waiting for their turn.
+    pub fn look_ahead(&mut self, space: SpaceId, records: &[Record]) -> Foresight {
+        self.scouts.send(&self.store, space, records)
+    }
+
+    /// The next job of the index, or of looking ahead.
+    pub fn next_job(&mut self) -> Option<Job> {
+        self.store.next_job().or_else(|| self.scouts.next_job())
+    }
+
+    /// Logs another log's change unless it is here already, or a parent is missing.
+    pub fn take_in(
+        &mut self,
+        space: SpaceId,
+        record: &Record,
+        foreseen: Option<&Foreseen>,
+        via: Option<BootId>,
+    ) -> Result<Placed> {
+        let placed = self.place(space, record, foreseen)?;
+        if let Placed::New(basis) = &placed {
+            let start = self.end();
+            self.append(space, record, basis, via)?;
+            self.arrivals.payloads.extend(record.large_payload(space).map(|key| (key, start)));
+        }
+        Ok(placed)
+    }
+
+    /// The same for the changes of a [`Plan::Fits`].
+    pub fn take_in_batch(&mut self, space: SpaceId, new: &[(&Record, Basis)], via: Option<BootId>) -> Result<()> {
+        let mut payloads = std::mem::take(&mut self.arrivals.payloads);
+        let outcome = self.append_batch(space, new, via, |record, start| {
+            payloads.extend(record.large_payload(space).map(|key| (key, start)));
+        });
+        self.arrivals.payloads = payloads;
+        outcome
     }
 
     /// Whether a change is one of the last that came from peers. If not, it may be held all the same.
@@ -342,6 +412,10 @@ impl Log {
         self.unsaved.values().map(|unsaved| unsaved.changes().len() as u64).sum()
     }
 
+    pub fn has_too_much_unsaved(&self) -> bool {
+        self.unsaved_bytes > self.most_unsaved_bytes
+    }
+
     /// The size of the unsaved changes, in the log and in memory.
     pub fn unsaved_bytes(&self) -> u64 {
         self.unsaved_bytes
@@ -455,7 +529,7 @@ fn a_dead_change_is_held_although_the_log_lacks_it_and_its_parent() {
     use instep_model::{Kind, Payload, Root, SecretKey};
     let (key, space) = (SecretKey::from_seed([1; 32]), SpaceId([2; 32]));
     let store = Store::open(instep_disk::SimDisk::new(0).shared(), store::Config::node(0)).unwrap();
-    let mut log = Log::new(store, key.id(), None);
+    let mut log = Log::new(store, key.id(), None, u64::MAX);
     let root = Root { space, ty: "photo".parse().unwrap(), author: key.id(), nonce: [3; 16] };
     let record = |change: Result<Change, _>| Record { ty: root.ty.clone(), nonce: None, change: change.unwrap() };
     let (parents, payload) = (Heads::one(ChangeId([4; 32])), Payload::Inline("late".into()));

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use instep_model::{Change, SpaceId};
 use instep_store::{Entry, Logged, Offset, Record, Result, Tip};
 
-use super::{INDEXED, Log, record_of, start_of};
-use crate::{Error, second_look::LOOKS_AT_START};
+use super::{INDEXED, Log, record_of, second_look::LOOKS_AT_START, start_of};
+use crate::driver::Error;
 
 /// How many records are read at a time.
 const REPLAY_CHANGES: usize = 4096;

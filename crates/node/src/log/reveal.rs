@@ -6,8 +6,8 @@ use instep_feed::Recorder;
 use instep_model::{Change, SpaceId};
 use instep_store::{Logged, Offset, Prior, Result, SHARDS, Shard, Store, WARMED_TREES};
 
-use super::{INDEXED, Log, replay::indexed_value, start_of, weight};
-use crate::{crew, share::fair_share, unsaved::Unsaved};
+use super::{INDEXED, Log, crew, replay::indexed_value, start_of, unsaved::Unsaved, weight};
+use crate::share::fair_share;
 
 /// The fewest of a space's saved changes that one commit takes, however many spaces there are.
 const LEAST_SHARE: usize = 64;

@@ -13,7 +13,11 @@ use instep_store::Offset;
 use instep_wire::{ConnId, Now};
 
 use super::{lacks::Lacks, payload_at};
-use crate::{clearance::Clearance, peers::Peers, shared::Shared};
+use crate::{
+    ledger::Ledger,
+    log::Log,
+    replication::{Clearance, Replication, Replies},
+};
 
 /// How many payloads one page names, and how many pages go out on one beat.
 const PAGE: usize = 16;
@@ -45,8 +49,8 @@ pub(super) struct Appeals {
 }
 
 /// Names the list of lost payloads as of so many `losses`.
-fn list_name(shared: &Shared, losses: u64) -> u64 {
-    shared.boot().0.wrapping_add(losses)
+fn list_name(ledger: &Ledger, losses: u64) -> u64 {
+    ledger.boot().0.wrapping_add(losses)
 }
 
 fn spaces_with_losses(lacks: &Lacks) -> impl Iterator<Item = SpaceId> {
@@ -54,50 +58,66 @@ fn spaces_with_losses(lacks: &Lacks) -> impl Iterator<Item = SpaceId> {
 }
 
 impl Appeals {
-    /// Sends the pages that are due.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
-        if shared.now >= self.muster_at {
-            self.muster_at = shared.now + MUSTER_EVERY;
-            self.muster(shared, peers, lacks, devices);
-        }
-        let now = shared.now;
+    /// Gives the pages that are due.
+    pub fn advance(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &Replication,
+        lacks: &Lacks,
+        devices: &BTreeMap<ConnId, DeviceId>,
+
+        now: Now,
+    ) -> Replies {
+        let mut replies = Replies::default();
         let is_due =
             |it: &Appeal| it.asked.is_none() && now >= it.at && (it.next.is_some() || it.losses != Some(lacks.losses));
         let mut due: Vec<_> = self.appeals.iter_mut().filter(|(_, appeal)| is_due(appeal)).collect();
         due.sort_by_key(|(_, appeal)| appeal.at);
         for (&(space, conn), appeal) in due.into_iter().take(PAGES) {
             appeal.at = now;
-            let is_member = |cleared: &Clearance<'_>, shared: &mut Shared| {
-                let role = |id| cleared.members(&mut shared.log).ok()?.saved.role(id);
-                devices.get(&conn).and_then(role).is_some()
-            };
-            let Some(cleared) = Clearance::of(peers, shared, space).filter(|it| is_member(it, shared)) else {
+            let Some(cleared) = Clearance::of(replication, ledger, space) else { continue };
+            let role = |id| cleared.members(log).ok()?.saved.role(id);
+            if devices.get(&conn).and_then(role).is_none() {
                 continue;
-            };
+            }
             if appeal.next.is_none() {
                 appeal.losses = Some(lacks.losses);
             }
             let starts = Vec::from_iter(lacks.with(space, Finding::Lost, appeal.next.unwrap_or(0)).take(PAGE));
             appeal.next = starts.get(PAGE - 1).map(|last| last + 1);
-            let page = starts.into_iter().filter_map(|start| Some((start, payload_at(shared, start).ok()??)));
+            let page = starts.into_iter().filter_map(|start| Some((start, payload_at(log, ledger, start).ok()??)));
             let (asked, keys): (Vec<_>, Vec<_>) = page.unzip();
-            let ends = appeal.losses.filter(|_| appeal.next.is_none()).map(|losses| list_name(shared, losses));
-            shared.replies.seek_payloads(cleared, conn, keys, ends);
+            let ends = appeal.losses.filter(|_| appeal.next.is_none()).map(|losses| list_name(ledger, losses));
+            replies.seek_payloads(cleared, conn, keys, ends);
             appeal.asked = Some(asked);
         }
+        replies
     }
 
     /// The spaces whose relays are to be told now, each with the name of the list.
-    pub fn calls(&mut self, shared: &Shared, lacks: &Lacks) -> Vec<(SpaceId, u64)> {
-        if shared.now < self.call_at {
+    pub fn calls(&mut self, ledger: &Ledger, lacks: &Lacks, now: Now) -> Vec<(SpaceId, u64)> {
+        if now < self.call_at {
             return Vec::new();
         }
-        self.call_at = shared.now + CALL_EVERY;
-        spaces_with_losses(lacks).map(|space| (space, list_name(shared, lacks.losses))).collect()
+        self.call_at = now + CALL_EVERY;
+        spaces_with_losses(lacks).map(|space| (space, list_name(ledger, lacks.losses))).collect()
     }
 
     /// Keeps an appeal for each space that has lost a payload, and each of its members that is connected.
-    fn muster(&mut self, shared: &mut Shared, peers: &Peers, lacks: &Lacks, devices: &BTreeMap<ConnId, DeviceId>) {
+    pub fn muster(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &Replication,
+        lacks: &Lacks,
+        devices: &BTreeMap<ConnId, DeviceId>,
+        now: Now,
+    ) {
+        if now < self.muster_at {
+            return;
+        }
+        self.muster_at = now + MUSTER_EVERY;
         let mut before = std::mem::take(&mut self.appeals);
         let spaces = Vec::from_iter(spaces_with_losses(lacks));
         if spaces.is_empty() {
@@ -106,10 +126,10 @@ impl Appeals {
         // A device's later connections only carry its uploads.
         let conns: foldhash::HashMap<_, _> = devices.iter().rev().map(|(conn, id)| (*id, *conn)).collect();
         for space in spaces {
-            let members = Clearance::of(peers, shared, space).and_then(|it| it.members(&mut shared.log).ok());
+            let members = Clearance::of(replication, ledger, space).and_then(|it| it.members(log).ok());
             let members = members.into_iter().flat_map(|members| members.saved.iter());
             for (id, conn) in Vec::from_iter(members.filter_map(|(id, _)| Some((id, *conns.get(&id)?)))) {
-                if !shared.is_closed_to(id, space) {
+                if !ledger.is_closed_to(id, space) {
                     self.appeals.insert((space, conn), before.remove(&(space, conn)).unwrap_or_default());
                 }
             }

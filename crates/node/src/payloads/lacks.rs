@@ -12,9 +12,10 @@ use instep_rules::{Finding, Holders};
 use instep_store::Offset;
 
 use crate::{
-    layout::{Owners, Placement},
-    shared::Shared,
-    standing::Pair,
+    groups::PayloadsHeld,
+    ledger::Ledger,
+    log::Log,
+    map::{Owners, Pair, Placement},
 };
 
 /// The `chosen` ones among the nodes that keep a space.
@@ -139,11 +140,6 @@ impl<'a> Lacking<'a> {
         Self { lacks, unknown_from, firsts: OnceCell::new(), unsaved: OnceCell::new() }
     }
 
-    /// Whether every record has its own, whatever the pair.
-    pub fn is_empty(&self) -> bool {
-        self.lacks.spaces.is_empty() && self.unknown_from.is_none()
-    }
-
     /// What is known of the payloads which a space's records before `end` lack, if they lack any. An operator can accept
     /// that some are lost, so that never hides the others.
     pub fn worst(&self, space: SpaceId, end: Offset) -> Option<Finding> {
@@ -153,16 +149,27 @@ impl<'a> Lacking<'a> {
         known.map(|(finding, _)| *finding).chain(unknown).max_by_key(|finding| (*finding != Finding::Lost, *finding))
     }
 
-    fn places(&self, shared: &Shared) -> impl Iterator<Item = Placement> {
-        self.lacks.spaces().map(|space| shared.peek_place(space))
+    fn places(&self, ledger: &Ledger) -> impl Iterator<Item = Placement> {
+        self.lacks.spaces().map(|space| ledger.place(space))
     }
 
-    /// Whether the records before `end` have theirs, in the spaces shared with `pair`.
-    pub fn has_all(&self, shared: &Shared, pair: Pair, end: Offset) -> bool {
+    /// Whether all records have theirs in the spaces that this node owns under the map that is being entered.
+    pub fn has_all_under_next_map(&self, ledger: &Ledger) -> bool {
+        self.unknown_from.is_none()
+            && self.places(ledger).all(|place| self.lacks.owed(ledger.me(), &place, place.new).is_none())
+    }
+}
+
+impl PayloadsHeld for Lacking<'_> {
+    fn is_complete(&self) -> bool {
+        self.lacks.spaces.is_empty() && self.unknown_from.is_none()
+    }
+
+    fn has_all(&self, ledger: &Ledger, pair: Pair, end: Offset) -> bool {
         let firsts = || {
             let mut firsts = BTreeMap::new();
-            for place in self.places(shared) {
-                let owed = [place.old, place.new].map(|owners| self.lacks.owed(shared.me(), &place, owners));
+            for place in self.places(ledger) {
+                let owed = [place.old, place.new].map(|owners| self.lacks.owed(ledger.me(), &place, owners));
                 for (pair, start, _) in owed.into_iter().flatten() {
                     let first = firsts.entry(pair).or_insert(start);
                     *first = start.min(*first);
@@ -174,18 +181,11 @@ impl<'a> Lacking<'a> {
             && self.firsts.get_or_init(firsts).get(&pair).is_none_or(|first| *first >= end)
     }
 
-    /// Whether the unsaved records have theirs, in the spaces shared with `pair`.
-    pub fn has_all_unsaved(&self, shared: &Shared, pair: Pair) -> bool {
+    fn has_all_unsaved(&self, log: &Log, ledger: &Ledger, pair: Pair) -> bool {
         let unsaved = |place: Placement| {
-            let (pair, _, last) = self.lacks.owed(shared.me(), &place, place.owners())?;
-            (last >= shared.log.visible_to(place.space)).then_some(pair)
+            let (pair, _, last) = self.lacks.owed(ledger.me(), &place, place.owners())?;
+            (last >= log.visible_to(place.space)).then_some(pair)
         };
-        !self.unsaved.get_or_init(|| self.places(shared).filter_map(unsaved).collect()).contains(&pair)
-    }
-
-    /// Whether all records have theirs in the spaces that this node owns under the map that is being entered.
-    pub fn has_all_under_next_map(&self, shared: &Shared) -> bool {
-        self.unknown_from.is_none()
-            && self.places(shared).all(|place| self.lacks.owed(shared.me(), &place, place.new).is_none())
+        !self.unsaved.get_or_init(|| self.places(ledger).filter_map(unsaved).collect()).contains(&pair)
     }
 }

@@ -13,8 +13,15 @@ use instep_disk::{Job, Ticket};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_wire::{Backoff, ConnId, Now, PayloadKey};
 
-use super::{Naming, naming};
-use crate::{Saver, layout::Lane, message::Message, peers::Round};
+use super::{Naming, Payloads, naming};
+use crate::{
+    ledger::Ledger,
+    log::Log,
+    map::Lane,
+    protocol::{Message, Round},
+    ready::Ready,
+    replication::Replication,
+};
 
 /// How many changes are read on one beat, and of one tree. The payloads of a longer history are kept.
 const READS: usize = 1024;
@@ -64,107 +71,152 @@ impl Orphans {
     }
 }
 
-impl Saver {
+/// What else may have a use for a payload that no record names.
+#[derive(Clone, Copy)]
+pub(crate) struct Claims<'a> {
+    /// Takes out of a set the payloads of the batches that wait here.
+    pub take_used: &'a dyn Fn(&mut BTreeSet<PayloadKey>),
+    /// Whether a log has been set apart.
+    pub has_old_logs: bool,
+}
+
+impl Payloads {
     /// Whether the node owns the space, and no record of it can be anywhere but in the three owners' logs.
-    fn has_settled(&mut self, space: SpaceId) -> bool {
-        let (place, ledger) = (self.shared.peek_place(space), &self.shared.ledger);
+    fn has_settled(ledger: &Ledger, replication: &Replication, claims: Claims<'_>, space: SpaceId) -> bool {
+        let place = ledger.place(space);
         ledger.layout.extra_lane().is_none()
             && !ledger.lossy
-            && self.salvage.log_bytes() == 0
-            && self.peers.is_clear(&self.shared, &place)
-            && !self.shared.is_closed_to(DeviceId::default(), space)
+            && !claims.has_old_logs
+            && replication.groups().is_clear(ledger, &place)
+            && !ledger.is_closed_to(DeviceId::default(), space)
     }
 
     /// Takes the next step, on a beat.
-    pub(crate) fn free_orphans(&mut self) {
-        let (now, orphans) = (self.shared.now, &mut self.payloads.orphans);
-        self.payloads.orphans.step = match std::mem::take(&mut orphans.step) {
+    pub fn free_orphans(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        claims: Claims<'_>,
+        now: Now,
+    ) {
+        let orphans = &mut self.orphans;
+        self.orphans.step = match std::mem::take(&mut orphans.step) {
             Step::Idle if now >= orphans.look_at && std::mem::take(&mut orphans.is_room_wanted) => {
                 orphans.suspects.clear();
-                let files = self.payloads.files.clone();
+                let files = self.files.clone();
                 let (job, ticket) = Job::new("list payloads", move || files.whole_keys());
-                self.shared.ready.start(job);
+                ready.start(job);
                 Step::Listing(ticket)
             }
             Step::Idle => return,
             Step::Listing(ticket) => ticket.take().map_or_else(|| Step::Listing(ticket), Step::Sifting),
-            Step::Sifting(keys) => self.sift(keys),
+            Step::Sifting(mut keys) => match self.sift(log, ledger, replication, claims, &mut keys) {
+                true => self.ask_about_suspects(ledger, ready, replication, claims, now),
+                false => Step::Sifting(keys),
+            },
             Step::Asking { until, .. } if now >= until => Step::Idle,
             Step::Asking { links, unanswered, round, until } => match round {
-                Some(round) if self.has_read_co_owners(&links, round) && !self.shared.ready.is_held() => {
-                    self.give_up_orphans()
+                Some(round) if self.has_read_co_owners(ledger, replication, &links, round) && !ready.is_held() => {
+                    self.give_up_orphans(log, ledger, replication, claims)
                 }
                 None if unanswered.is_empty() => {
-                    let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.peek_place(key.space));
-                    let round = places.map(|place| self.peers.begin_round(self.shared.me(), &place)).max();
+                    let places = self.orphans.suspects.iter().map(|key| ledger.place(key.space));
+                    let round = places.map(|place| replication.begin_round(ledger.me(), &place)).max();
                     round.map_or(Step::Idle, |round| Step::Asking { links, unanswered, round: Some(round), until })
                 }
                 _ => Step::Asking { links, unanswered, round, until },
             },
         };
-        let orphans = &mut self.payloads.orphans;
+        let orphans = &mut self.orphans;
         if matches!(orphans.step, Step::Idle) {
             orphans.pause = PAUSES.following(orphans.pause);
             orphans.look_at = now + orphans.pause;
         }
     }
 
-    fn sift(&mut self, mut keys: Vec<PayloadKey>) -> Step {
+    /// Looks up some of the `keys`. Returns whether it is time to ask about those that no record names.
+    fn sift(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+
+        replication: &Replication,
+        claims: Claims<'_>,
+        keys: &mut Vec<PayloadKey>,
+    ) -> bool {
         let mut read = 0;
-        while self.payloads.orphans.suspects.len() < ORPHANS
+        while self.orphans.suspects.len() < ORPHANS
             && let Some(key) = keys.pop()
         {
-            let (naming, reads) = naming(&self.shared, &key, READS);
-            if naming == Naming::Nowhere && self.has_settled(key.space) {
-                self.payloads.orphans.suspects.insert(key);
+            let (naming, reads) = naming(log, &key, READS);
+            if naming == Naming::Nowhere && Self::has_settled(ledger, replication, claims, key.space) {
+                self.orphans.suspects.insert(key);
             }
             read += reads;
             if read >= READS {
-                return Step::Sifting(keys);
+                return false;
             }
         }
-        self.ask_about_suspects()
+        true
     }
 
-    fn ask_about_suspects(&mut self) -> Step {
-        let Self { shared, peers, payloads, intake, .. } = self;
-        let (suspects, until) = (&mut payloads.orphans.suspects, shared.now + PATIENCE);
-        intake.take_used(suspects);
-        let co_owners = |key: &PayloadKey| shared.peek_place(key.space).co_owners(shared.me());
+    fn ask_about_suspects(
+        &mut self,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        claims: Claims<'_>,
+        now: Now,
+    ) -> Step {
+        let (suspects, until) = (&mut self.orphans.suspects, now + PATIENCE);
+        (claims.take_used)(suspects);
+        let co_owners = |key: &PayloadKey| ledger.place(key.space).co_owners(ledger.me());
         // A word that it is held must not follow the question.
-        suspects
-            .retain(|key| !payloads.holds.contains_key(key) && co_owners(key).all(|it| peers.link_to(it).is_some()));
-        let links = suspects.iter().flat_map(co_owners).filter_map(|peer| Some((peer, peers.link_to(peer)?)));
+        suspects.retain(|key| {
+            !self.holds.contains_key(key) && co_owners(key).all(|it| replication.links().link_to(it).is_some())
+        });
+        let links =
+            suspects.iter().flat_map(co_owners).filter_map(|peer| Some((peer, replication.links().link_to(peer)?)));
         let links = BTreeMap::from_iter(links);
         for (peer, link) in &links {
-            let keys = suspects.iter().filter(|key| shared.peek_place(key.space).is_owner(*peer)).cloned().collect();
-            shared.ready.send(*link, &Message::WhetherUsed { question: until, keys });
+            let keys = suspects.iter().filter(|key| ledger.place(key.space).is_owner(*peer)).cloned().collect();
+            ready.send(*link, &Message::WhetherUsed { question: until, keys });
         }
         Step::Asking { unanswered: links.values().copied().collect(), links, round: None, until }
     }
 
     /// Whether the log has all that each co-owner had logged when it answered.
-    fn has_read_co_owners(&self, links: &BTreeMap<NodeIndex, ConnId>, round: Round) -> bool {
+    fn has_read_co_owners(
+        &self,
+        ledger: &Ledger,
+        replication: &Replication,
+        links: &BTreeMap<NodeIndex, ConnId>,
+        round: Round,
+    ) -> bool {
         let is_read = |peer: NodeIndex| {
-            self.peers.followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
+            replication.links().followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
                 follower.conn() == links.get(&peer).copied()
                     && follower.withheld.is_empty()
                     && follower.pong.as_ref().is_some_and(|pong| pong.number >= round)
             })
         };
-        let places = self.payloads.orphans.suspects.iter().map(|key| self.shared.peek_place(key.space));
-        places.flat_map(|place| place.co_owners(self.shared.me())).all(is_read)
+        let places = self.orphans.suspects.iter().map(|key| ledger.place(key.space));
+        places.flat_map(|place| place.co_owners(ledger.me())).all(is_read)
     }
 
-    fn give_up_orphans(&mut self) -> Step {
-        let mut suspects = std::mem::take(&mut self.payloads.orphans.suspects);
-        self.intake.take_used(&mut suspects);
-        suspects.retain(|key| naming(&self.shared, key, READS).0 == Naming::Nowhere && self.has_settled(key.space));
+    fn give_up_orphans(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, claims: Claims<'_>) -> Step {
+        let mut suspects = std::mem::take(&mut self.orphans.suspects);
+        (claims.take_used)(&mut suspects);
+        suspects.retain(|key| {
+            naming(log, key, READS).0 == Naming::Nowhere && Self::has_settled(ledger, replication, claims, key.space)
+        });
         if !suspects.is_empty() {
             tracing::info!(count = suspects.len(), "uploads whose batch never came will give way to others");
-            self.payloads.orphans.pause = Duration::ZERO;
+            self.orphans.pause = Duration::ZERO;
         }
-        suspects.iter().for_each(|key| self.payloads.fetcher.disown(key));
+        suspects.iter().for_each(|key| self.fetcher.disown(key));
         Step::Idle
     }
 }

@@ -14,43 +14,52 @@ use super::{
     Naming, naming,
     roll::{Look, Named, Roll},
 };
-use crate::shared::Shared;
+use crate::{ledger::Ledger, log::Log, ready::Ready};
 
 const STEP: Duration = Duration::from_secs(1);
 /// How many changes one step reads for such payloads. Any member can ask for ones that do not exist.
 const READS: usize = 256;
 
-#[derive(Default)]
 pub(super) struct Patrol {
+    files: Files,
+    /// How many files one step looks for.
+    step_files: usize,
     from: Offset,
     look: Option<Look>,
     step_at: Now,
 }
 
 impl Patrol {
+    pub fn new(files: Files, files_per_s: usize) -> Self {
+        Self { files, step_files: files_per_s, from: 0, look: None, step_at: Now::ZERO }
+    }
+
     /// Takes the next step, if it is time, and gives the payloads that may have gone. Those that the node `is_fetching` have not.
     pub fn advance(
         &mut self,
-        shared: &mut Shared,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
         roll: &Roll,
-        files: &Files,
+
         is_fetching: impl Fn(&PayloadKey) -> bool,
+        now: Now,
     ) -> Vec<Named> {
         if let Some(look) = &self.look {
             let Some(absent) = look.absent.take() else { return Vec::new() };
             (self.from, self.look) = (look.next.unwrap_or(0), None);
             return absent;
         }
-        if shared.now < self.step_at {
+        if now < self.step_at {
             return Vec::new();
         }
-        self.step_at = shared.now + STEP;
-        let page = roll.page(shared, std::mem::take(&mut self.from), shared.config.scrub_trees_per_s);
-        self.look = page.filter(|page| !page.is_empty()).map(|page| page.look_for(shared, files));
+        self.step_at = now + STEP;
+        let page = roll.page(log, ledger, std::mem::take(&mut self.from), self.step_files);
+        self.look = page.filter(|page| !page.is_empty()).map(|page| page.look_for(ready, &self.files));
         let (mut absent, mut left) = (Vec::new(), READS);
-        let mut asked = files.take_absent().into_iter().filter(|key| !is_fetching(key));
+        let mut asked = self.files.take_absent().into_iter().filter(|key| !is_fetching(key));
         while let Some(key) = asked.next().filter(|_| left > 0) {
-            let (naming, read) = naming(shared, &key, left);
+            let (naming, read) = naming(log, &key, left);
             left = left.saturating_sub(read);
             if let Naming::At(start) = naming {
                 absent.push((key, start));

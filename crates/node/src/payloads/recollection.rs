@@ -9,61 +9,59 @@ use instep_rules::Finding;
 use instep_wire::PayloadKey;
 
 use super::{Naming, Payloads, naming};
-use crate::shared::Shared;
+use crate::{ledger::Ledger, log::Log, ready::Ready};
 
 /// How many of a tree's changes are read to find the one that names a payload.
 const READS: usize = 256;
 
-impl Shared {
-    /// Whether its ledger has the note of `peer` in that space, and the map is at a stage at which notes count.
-    pub(super) fn has_note_of(&self, peer: NodeIndex, space: SpaceId) -> bool {
-        let place = self.peek_place(space);
-        let is_noted = |third| self.ledger.pledges.notes.contains(&(peer, third));
-        place.is_owner(peer) && place.co_owners(self.me()).any(is_noted) && !self.ledger.layout.is_sealed()
-    }
+/// Whether its ledger has the note of `peer` in that space, and the map is at a stage at which notes count.
+pub(super) fn has_note_of(ledger: &Ledger, peer: NodeIndex, space: SpaceId) -> bool {
+    let place = ledger.place(space);
+    let is_noted = |third| ledger.pledges.notes.contains(&(peer, third));
+    place.is_owner(peer) && place.co_owners(ledger.me()).any(is_noted) && !ledger.layout.is_sealed()
+}
 
-    /// Call it once some holder is known to have one of them. The node may go on without that for lack of room, and a note
-    /// given then does not show it lost.
-    pub(super) fn forget_lost_payloads(&mut self, space: SpaceId) {
-        if self.ledger.lost_payloads.remove(&space).is_some() {
-            self.ready.persist_ledger();
-        }
+/// Call it once some holder is known to have one of them. The node may go on without that for lack of room, and a note
+/// given then does not show it lost.
+pub(super) fn forget_lost_payloads(ledger: &mut Ledger, ready: &mut Ready, space: SpaceId) {
+    if ledger.lost_payloads.remove(&space).is_some() {
+        ready.persist_ledger();
     }
 }
 
 impl Payloads {
     /// Names all that the node lacks of a space. A finding holds for one map, as a witness's does.
-    fn name_of_lacks(&self, shared: &Shared, space: SpaceId) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), shared.ledger.layout.map.version)))
+    fn name_of_lacks(&self, ledger: &Ledger, space: SpaceId) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), ledger.layout.map.version)))
     }
 
     /// Has the ledger name the lacks of each space in which all of them are lost. That is looked at on the `beat`, and
     /// after a finding, which is made durable before the node goes on with it.
-    pub(super) fn note_losses(&mut self, shared: &mut Shared, beat: bool) {
+    pub(super) fn note_losses(&mut self, ledger: &mut Ledger, ready: &mut Ready, beat: bool) {
         let has_found = self.noted_losses != self.lacks.losses;
         if self.roll.unknown_from().is_some() || !(beat || has_found) {
             return;
         }
         self.noted_losses = self.lacks.losses;
         let mut has_news = false;
-        shared.ledger.lost_payloads.retain(|space, _| self.lacks.findings(*space).next().is_some());
+        ledger.lost_payloads.retain(|space, _| self.lacks.findings(*space).next().is_some());
         for space in self.lacks.spaces().filter(|space| self.lacks.findings(*space).eq([Finding::Lost])) {
-            let name = self.name_of_lacks(shared, space);
-            has_news |= shared.ledger.lost_payloads.insert(space, name) != Some(name);
+            let name = self.name_of_lacks(ledger, space);
+            has_news |= ledger.lost_payloads.insert(space, name) != Some(name);
         }
         if has_found && has_news {
-            shared.ready.try_persist_ledger();
+            ready.try_persist_ledger();
         }
     }
 
     /// Whether by its ledger the node has found this payload lost, has not had it since, and has the note of `peer`.
-    pub fn recalls_loss(&self, shared: &Shared, peer: NodeIndex, key: &PayloadKey) -> bool {
-        let is_lack = || match naming(shared, key, READS).0 {
+    pub fn recalls_loss(&self, log: &Log, ledger: &Ledger, peer: NodeIndex, key: &PayloadKey) -> bool {
+        let is_lack = || match naming(log, key, READS).0 {
             Naming::At(start) => self.lacks.finding(key.space, start).is_some(),
             Naming::Nowhere | Naming::Unknown => false,
         };
-        shared.ledger.lost_payloads.get(&key.space) == Some(&self.name_of_lacks(shared, key.space))
-            && shared.has_note_of(peer, key.space)
+        ledger.lost_payloads.get(&key.space) == Some(&self.name_of_lacks(ledger, key.space))
+            && has_note_of(ledger, peer, key.space)
             && (self.is_missing(key) || is_lack())
     }
 }

@@ -12,7 +12,11 @@ use instep_store::{Entry, Offset, Result, Store};
 use instep_wire::{Now, PayloadKey, decode, encode};
 
 use super::{large_payload, payload_at};
-use crate::{second_look::Urgency, shared::Shared};
+use crate::{
+    ledger::Ledger,
+    log::{Log, second_look::Urgency},
+    ready::Ready,
+};
 
 /// The metadata key of the roll's end, and the start of each entry's.
 const END: &[u8] = b"payloads-end";
@@ -52,13 +56,13 @@ impl Page {
         self.entries.is_empty() && self.next.is_none()
     }
 
-    pub fn look_for(self, shared: &mut Shared, files: &Files) -> Look {
+    pub fn look_for(self, ready: &mut Ready, files: &Files) -> Look {
         let (Self { mut entries, next }, files) = (self, files.clone());
         let (job, absent) = Job::new("look for payloads", move || {
             entries.retain(|(key, _)| files.holds(key) != Some(true));
             entries
         });
-        shared.ready.start(job);
+        ready.start(job);
         Look { absent, next }
     }
 }
@@ -89,8 +93,8 @@ fn stored_end(store: &Store) -> Result<Offset> {
 }
 
 impl Roll {
-    pub fn open(shared: &Shared) -> Self {
-        let end = stored_end(&shared.log.store).unwrap_or(0);
+    pub fn open(log: &Log) -> Self {
+        let end = stored_end(&log.store).unwrap_or(0);
         let (unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued) = Default::default();
         let mut roll = Self { end, unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued };
         roll.doubt_all();
@@ -138,78 +142,78 @@ impl Roll {
     }
 
     /// Takes the next steps, and gives the payloads that may be missing.
-    pub fn advance(&mut self, shared: &mut Shared, files: &Files) -> Vec<Named> {
-        let mut found = self.call(shared, files);
+    pub fn advance(&mut self, log: &mut Log, ledger: &Ledger, ready: &mut Ready, files: &Files) -> Vec<Named> {
+        let mut found = self.call(log, ledger, ready, files);
         for _ in 0..QUEUED_RECORDS {
             let Some(start) = self.queued.pop_front() else { break };
-            match payload_at(shared, start) {
+            match payload_at(log, ledger, start) {
                 Ok(key) => found.extend(key.map(|key| (key, start))),
                 Err(_) => self.scan_from(start),
             }
-            shared.busy = true;
+            ready.busy = true;
         }
-        found.extend(self.scan(shared));
-        found.retain(|(key, start)| !shared.ledger.is_dropped(key.space, start + 1));
+        found.extend(self.scan(log, ready));
+        found.retain(|(key, start)| !ledger.is_dropped(key.space, start + 1));
         found
     }
 
-    fn scan(&mut self, shared: &mut Shared) -> Vec<Named> {
+    fn scan(&mut self, log: &mut Log, ready: &mut Ready) -> Vec<Named> {
         let Some(from) = self.unscanned else { return Vec::new() };
-        let mut records: Vec<_> = shared.log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
+        let mut records: Vec<_> = log.store.read_log(from).take(SCAN_RECORDS).map_while(Result::ok).collect();
         if let Some(at) = records.iter().position(|record| record.entry == Entry::Damaged) {
-            shared.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
+            log.suspect(records[at].offset..records[at].end, Urgency::AtOnce);
             records.truncate(at);
         }
         let next = records.last().map_or(from, |record| record.end);
-        self.unscanned = Some(next).filter(|next| *next < shared.log.end());
-        shared.busy |= self.unscanned.is_some() && next > from;
+        self.unscanned = Some(next).filter(|next| *next < log.end());
+        ready.busy |= self.unscanned.is_some() && next > from;
         records.iter().filter_map(|record| large_payload(&record.entry)).collect()
     }
 
     /// Collects what the last job has not found, and starts the next.
-    fn call(&mut self, shared: &mut Shared, files: &Files) -> Vec<Named> {
+    fn call(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, files: &Files) -> Vec<Named> {
         let Some(Call { from, look }) = &self.call else { return Vec::new() };
         if let Some(look) = look {
             let Some(absent) = look.absent.take() else { return Vec::new() };
             let next = look.next.or(std::mem::take(&mut self.is_called_again).then_some(0));
             self.call = next.map(|from| Call { from, look: None });
-            shared.busy = true;
+            ready.busy = true;
             return absent;
         }
         let from = *from;
-        match self.page(shared, from, ENTRIES) {
+        match self.page(log, ledger, from, ENTRIES) {
             // The log still tells what the roll does not.
             None => {
                 (self.call, self.is_called_again) = (None, false);
                 self.scan_from(0);
             }
             Some(page) if page.is_empty() && from == 0 => (self.call, self.is_called_again) = (None, false),
-            Some(page) => self.call = Some(Call { from, look: Some(page.look_for(shared, files)) }),
+            Some(page) => self.call = Some(Call { from, look: Some(page.look_for(ready, files)) }),
         }
         Vec::new()
     }
 
     /// Reads up to `count` entries `from` an offset on, unless the roll is damaged or has been made again.
-    pub fn page(&self, shared: &mut Shared, from: Offset, count: usize) -> Option<Page> {
+    pub fn page(&self, log: &Log, ledger: &Ledger, from: Offset, count: usize) -> Option<Page> {
         let named = |(name, value): (Vec<u8>, Vec<u8>)| {
             Some((decode(&value).ok()?, Offset::from_be_bytes(name.strip_prefix(ENTRY)?.try_into().ok()?)))
         };
-        let (count, store) = (count.min(ENTRIES), &shared.log.store);
+        let (count, store) = (count.min(ENTRIES), &log.store);
         let entries = store.scan_meta(ENTRY, &entry_key(from)).take(count).map(|entry| named(entry.ok()?));
         let mut entries: Vec<Named> =
             entries.collect::<Option<_>>().filter(|_| stored_end(store).ok() == Some(self.end))?;
         let next = entries.last().filter(|_| entries.len() == count).map(|(_, start)| start + 1);
-        entries.retain(|(key, start)| shared.ledger.is_live(&mut shared.places, key.space, start + 1));
+        entries.retain(|(key, start)| ledger.is_live(key.space, start + 1));
         Some(Page { entries, next })
     }
 
     /// Extends the roll over what is durable of the log, if it is time. All of that must have been [noted](Roll::note).
-    pub fn write(&mut self, shared: &mut Shared) {
-        if shared.now < self.write_at {
+    pub fn write(&mut self, log: &mut Log, now: Now) {
+        if now < self.write_at {
             return;
         }
-        self.write_at = shared.now + WRITE_EVERY;
-        let Ok(stored) = stored_end(&shared.log.store) else { return };
+        self.write_at = now + WRITE_EVERY;
+        let Ok(stored) = stored_end(&log.store) else { return };
         if stored != self.end {
             // The index has been built again.
             self.end = stored;
@@ -218,11 +222,11 @@ impl Roll {
         self.unwritten.sort_by_key(|(_, start)| *start);
         self.unwritten.dedup_by_key(|(_, start)| *start);
         let limits = [self.unread_from(), self.skipped_from, self.unwritten.get(ENTRIES).map(|(_, start)| *start)];
-        let end = limits.into_iter().flatten().fold(shared.log.synced(), Offset::min);
+        let end = limits.into_iter().flatten().fold(log.synced(), Offset::min);
         if end <= self.end {
             return;
         }
-        let (count, store) = (self.unwritten.partition_point(|(_, start)| *start < end), &mut shared.log.store);
+        let (count, store) = (self.unwritten.partition_point(|(_, start)| *start < end), &mut log.store);
         let mut entries = self.unwritten[..count].iter();
         let written = (entries.try_for_each(|(key, start)| store.put_meta(&entry_key(*start), &encode(key))))
             .and_then(|()| store.put_meta(END, &end.to_le_bytes()))
@@ -233,7 +237,7 @@ impl Roll {
         self.unwritten.drain(..count);
         self.end = end;
         if count == ENTRIES {
-            self.write_at = shared.now;
+            self.write_at = now;
         }
         if let Some(from) = self.skipped_from.take_if(|_| self.unwritten.len() < ENTRIES) {
             self.scan_from(from);

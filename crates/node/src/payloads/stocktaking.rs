@@ -3,7 +3,7 @@
 
 use instep_store::Offset;
 
-use crate::shared::Shared;
+use crate::{ledger::Ledger, ready::Ready};
 
 pub(super) struct Stocktaking {
     counted_to: Offset,
@@ -12,8 +12,8 @@ pub(super) struct Stocktaking {
 }
 
 impl Stocktaking {
-    pub fn begin(shared: &Shared) -> Self {
-        let (counted_to, known_absent) = shared.ledger.payloads_lacked;
+    pub fn begin(ledger: &Ledger) -> Self {
+        let (counted_to, known_absent) = ledger.payloads_lacked;
         Self { counted_to, known_absent, absent: 0 }
     }
 
@@ -22,14 +22,14 @@ impl Stocktaking {
     }
 
     /// Call it once all have been looked for.
-    pub fn end(self, shared: &mut Shared) {
+    pub fn end(self, ready: &mut Ready) {
         let count = self.absent.saturating_sub(self.known_absent);
         if count > 0 {
             tracing::warn!(
                 count,
                 "large payloads have gone from the disk since the last run, and will be fetched again"
             );
-            shared.counters.repaired_trees += count;
+            ready.counters.repaired_trees += count;
         }
     }
 }

@@ -17,8 +17,8 @@ use instep_rules::Finding;
 use instep_store::Offset;
 use instep_wire::{ConnId, Now, PayloadKey};
 
-use super::{Payloads, lacks::holders};
-use crate::{message::Message, peers::Peers, shared::Shared};
+use super::{Payloads, lacks::holders, recollection::forget_lost_payloads};
+use crate::{ledger::Ledger, log::Log, protocol::Message, ready::Ready, replication::Replication};
 
 /// How many payloads one question names, and how many are given up at a time.
 const PAGE: usize = 512;
@@ -83,79 +83,97 @@ impl Payloads {
     }
 
     /// Whether a payload that is not here has two copies on the co-owners.
-    pub(super) fn is_third_copy(&self, shared: &Shared, (space, start): (SpaceId, Offset)) -> bool {
-        let place = shared.peek_place(space);
-        let co_owners = holders(&place, |node| node != shared.me() && place.is_owner(node));
+    pub(super) fn is_third_copy(&self, ledger: &Ledger, (space, start): (SpaceId, Offset)) -> bool {
+        let place = ledger.place(space);
+        let co_owners = holders(&place, |node| node != ledger.me() && place.is_owner(node));
         matches!(self.lacks.finding(space, start), Some(finding @ Finding::Elsewhere(_)) if finding.excuses(co_owners))
     }
 
     /// Takes the next step, on a beat. Returns whether third copies have to leave the room to others.
-    pub(super) fn make_room(&mut self, shared: &mut Shared, peers: &Peers) -> bool {
-        let needed = self.needed_lengths(shared, peers);
+    pub(super) fn make_room(
+        &mut self,
+        log: &Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        now: Now,
+    ) -> bool {
+        let needed = self.needed_lengths(ledger, replication);
         let Some(&least_bytes) = needed.iter().min() else {
             self.third_copies.pass = None;
             return false;
         };
-        if self.third_copies.pass.is_none() && shared.now >= self.third_copies.begin_at {
+        if self.third_copies.pass.is_none() && now >= self.third_copies.begin_at {
             self.third_copies.pass = Some(Pass { next: Some(0), ..Pass::default() });
         }
         let Some(mut pass) = self.third_copies.pass.take_if(|pass| pass.unanswered.is_empty()) else { return true };
         let spare_bytes: u64 = pass.spare.keys().map(|key| key.len).sum();
-        if let Some(from) = pass.next.filter(|_| spare_bytes < needed.iter().sum() && pass.spare.len() < MOST) {
-            self.ask_what_is_kept(shared, peers, &mut pass, from);
+        if pass.next.is_some() && spare_bytes < needed.iter().sum() && pass.spare.len() < MOST {
+            self.ask_what_is_kept(log, ledger, ready, replication, &mut pass, now);
             self.third_copies.pass = Some(pass);
             return true;
         }
         if spare_bytes.saturating_add(self.files.spare_bytes()) >= least_bytes {
             for key in pass.spare.keys() {
-                shared.forget_lost_payloads(key.space);
+                forget_lost_payloads(ledger, ready, key.space);
             }
             // No file goes while the ledger on the disk may still say that its payload is lost.
-            if shared.ready.is_held() {
+            if ready.is_held() {
                 self.third_copies.pass = Some(pass);
                 return true;
             }
-            self.give_up(shared, pass.spare);
+            self.give_up(ledger, pass.spare);
         }
-        self.third_copies.begin_at = shared.now + PAUSE + PAUSE_STEP * (u32::from(shared.me()) % 8);
+        self.third_copies.begin_at = now + PAUSE + PAUSE_STEP * (u32::from(ledger.me()) % 8);
         true
     }
 
     /// The lengths of the payloads that hold up a start, and for which the disk has no room.
-    fn needed_lengths(&self, shared: &Shared, peers: &Peers) -> Vec<u64> {
-        if peers.is_all_whole() || shared.ledger.layout.extra_lane().is_some() {
+    fn needed_lengths(&self, ledger: &Ledger, replication: &Replication) -> Vec<u64> {
+        if replication.groups().is_all_whole() || ledger.layout.extra_lane().is_some() {
             return Vec::new();
         }
         let is_needed = |space, start: &Offset| {
             matches!(self.lacks.finding(space, *start), Some(Finding::Elsewhere(_)))
-                && !self.is_third_copy(shared, (space, *start))
-                && shared.peek_place(space).co_owners(shared.me()).all(|peer| peers.link_to(peer).is_some())
+                && !self.is_third_copy(ledger, (space, *start))
+                && ledger.place(space).co_owners(ledger.me()).all(|peer| replication.links().link_to(peer).is_some())
         };
         let waiting = self.missing.iter().filter(|(key, _)| self.fetcher.lacks_room_for(key));
         let needed = waiting.filter(|(key, it)| it.starts.iter().any(|start| is_needed(key.space, start)));
         needed.map(|(key, _)| key.len).collect()
     }
 
-    fn ask_what_is_kept(&self, shared: &mut Shared, peers: &Peers, pass: &mut Pass, from: Offset) {
-        let page = self.roll.page(shared, from, PAGE).unwrap_or_default();
+    fn ask_what_is_kept(
+        &self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        pass: &mut Pass,
+
+        now: Now,
+    ) {
+        let Some(from) = pass.next else { return };
+        let page = self.roll.page(log, ledger, from, PAGE).unwrap_or_default();
         let links_of = |key: &PayloadKey| {
-            let place = shared.peek_place(key.space);
-            let links: Option<BTreeSet<_>> = place.co_owners(shared.me()).map(|peer| peers.link_to(peer)).collect();
-            links.filter(|_| place.is_owner(shared.me()))
+            let place = ledger.place(key.space);
+            let links: Option<BTreeSet<_>> =
+                place.co_owners(ledger.me()).map(|peer| replication.links().link_to(peer)).collect();
+            links.filter(|_| place.is_owner(ledger.me()))
         };
         let held = page.entries.into_iter().filter(|(key, start)| self.lacks.finding(key.space, *start).is_none());
         pass.asked = held.filter_map(|(key, start)| links_of(&key).map(|links| (key, (start, links)))).collect();
         pass.unanswered = pass.asked.values().flat_map(|(_, links)| links.iter().copied()).collect();
         pass.links.extend(&pass.unanswered);
-        (pass.next, pass.question) = (page.next, shared.now);
+        (pass.next, pass.question) = (page.next, now);
         for link in &pass.unanswered {
             let keys = pass.asked.iter().filter(|(_, (_, links))| links.contains(link)).map(|(key, _)| key.clone());
-            shared.ready.send(*link, &Message::WhetherKept { question: pass.question, keys: keys.collect() });
+            ready.send(*link, &Message::WhetherKept { question: pass.question, keys: keys.collect() });
         }
     }
 
     /// Their files become remains, which go once their room is of use. The node asks for them again when it is whole.
-    fn give_up(&mut self, shared: &mut Shared, spare: BTreeMap<PayloadKey, Offset>) {
+    fn give_up(&mut self, ledger: &Ledger, spare: BTreeMap<PayloadKey, Offset>) {
         if !spare.is_empty() {
             tracing::warn!(
                 count = spare.len(),
@@ -165,7 +183,7 @@ impl Payloads {
         for (key, start) in spare {
             self.fetcher.disown(&key);
             if self.files.lacks(&key) {
-                let co_owners = holders(&shared.peek_place(key.space), |node| node != shared.me());
+                let co_owners = holders(&ledger.place(key.space), |node| node != ledger.me());
                 self.lacks.set(key.space, start, Finding::Elsewhere(co_owners));
                 self.excused.push_back((key.space, start));
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use instep_model::{PayloadHash, SpaceId, TreeId};
 use instep_wire::PayloadKey;
 
-use crate::layout::Layout;
+use crate::map::Layout;
 
 #[derive(Default)]
 pub(super) struct Witness {

@@ -8,16 +8,20 @@ use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
 use instep_payload::Files;
-use instep_wire::{ConnId, Now, PayloadMessage};
-use serde::{Deserialize, Serialize};
+use instep_wire::{ConnId, Now};
 
-use super::{Closure, LossId, Losses, closure::Offer};
 use crate::{
-    FormerNode, Saver,
-    message::{Message, View},
-    peers::{Dial, Parts, Peers},
-    salvage::Salvaged,
-    shared::Shared,
+    driver::Dial,
+    ledger::{
+        Ledger,
+        losses::{LossId, Offer},
+    },
+    links::Parts,
+    log::Log,
+    protocol::{Message, handover::Note},
+    ready::Ready,
+    replication::Replication,
+    status::FormerNode,
 };
 
 /// How often a former node asks each of the cluster's.
@@ -25,64 +29,41 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A link that is silent for this long is closed. An answer may wait behind parcels.
 const SILENCE: Duration = Duration::from_secs(10);
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
-    /// From the former node: a map that had it, its offer, what it knows to be closed, and whether it has handed
-    /// over all that this asks for.
-    Ask {
-        map: ClusterMap,
-        offer: Offer,
-        closure: Closure,
-        is_done: bool,
-    },
-    Answer {
-        view: Box<View>,
-        losses: Losses,
-    },
-}
-
 /// The former node's end of a link.
-struct Call {
-    node: (NodeIndex, DeviceId),
-    heard: Now,
-    is_trusted: bool,
-    parts: Parts,
+pub(crate) struct Call {
+    pub node: (NodeIndex, DeviceId),
+    pub heard: Now,
+    pub is_trusted: bool,
+    pub parts: Parts,
 }
 
 /// The other end.
-struct Caller {
-    index: NodeIndex,
-    conn: ConnId,
-    heard: Now,
-    offer: Offer,
+pub(crate) struct Caller {
+    pub index: NodeIndex,
+    pub conn: ConnId,
+    pub heard: Now,
+    pub offer: Offer,
 }
 
 #[derive(Default)]
 pub(crate) struct Former {
-    calls: BTreeMap<ConnId, Call>,
+    pub calls: BTreeMap<ConnId, Call>,
     ask_at: Now,
-    callers: BTreeMap<DeviceId, Caller>,
+    pub callers: BTreeMap<DeviceId, Caller>,
 }
 
 /// The map whose nodes this one has to call. If all its old peers have left too, only the cluster file knows of it.
-fn map_to_call(shared: &Shared) -> Option<&ClusterMap> {
-    let (ledger, file) = (&shared.ledger, &shared.config.map);
+fn map_to_call<'a>(ledger: &'a Ledger, file: &'a ClusterMap, has_any_log: bool) -> Option<&'a ClusterMap> {
     let is_left_out = file.version > ledger.layout.target().version && file.node_with_id(&ledger.id).is_none();
     let map = if is_left_out { Some(file) } else { ledger.is_removed().then(|| ledger.layout.target()) };
-    map.filter(|_| ledger.losses.may_hold_last_copies() && shared.has_any_log() && ledger.last_own_map().is_some())
+    map.filter(|_| ledger.losses.may_hold_last_copies() && has_any_log && ledger.last_own_map().is_some())
 }
 
-impl Shared {
-    pub(super) fn has_any_log(&self) -> bool {
-        self.log.end() > 0 || self.salvaged != Salvaged::All
-    }
-
-    /// The loss under which a node that has left the map offers its backup, until the cluster has been opened with that.
-    pub fn offered_loss(&self) -> Option<LossId> {
-        let losses = &self.ledger.losses;
-        let is_due = |loss: &LossId| !losses.is_opened(*loss) || !losses.closure().is_empty();
-        losses.own.filter(|_| self.ledger.is_removed() && self.has_any_log()).map(|own| own.id).filter(is_due)
-    }
+/// The loss under which a node that has left the map offers its backup, until the cluster has been opened with that.
+pub(crate) fn offered_loss(ledger: &Ledger, has_any_log: bool) -> Option<LossId> {
+    let losses = &ledger.losses;
+    let is_due = |loss: &LossId| !losses.is_opened(*loss) || !losses.closure().is_empty();
+    losses.own.filter(|_| ledger.is_removed() && has_any_log).map(|own| own.id).filter(is_due)
 }
 
 impl Former {
@@ -95,13 +76,13 @@ impl Former {
         self.calls.contains_key(&conn) || self.caller_on(conn).is_some()
     }
 
-    fn caller_on(&self, conn: ConnId) -> Option<(&DeviceId, &Caller)> {
+    pub fn caller_on(&self, conn: ConnId) -> Option<(&DeviceId, &Caller)> {
         self.callers.iter().find(|(_, caller)| caller.conn == conn)
     }
 
     /// Those whose backups may have what this node's cluster lacks.
-    pub fn waiting(&self, shared: &Shared) -> Vec<FormerNode> {
-        let losses = &shared.ledger.losses;
+    pub fn waiting(&self, ledger: &Ledger) -> Vec<FormerNode> {
+        let losses = &ledger.losses;
         let calling =
             self.callers.iter().filter(|(_, it)| losses.wants_backup(it.offer)).map(|(id, it)| (*id, it.index));
         let describe = |(id, index)| FormerNode {
@@ -114,17 +95,25 @@ impl Former {
         all.into_iter().filter(|(id, _)| !losses.has_taken_in(id)).map(describe).collect()
     }
 
-    pub fn trust(&self, shared: &mut Shared, peers: &mut Peers, id: DeviceId) {
+    pub fn trust(
+        &self,
+        log: &Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        id: DeviceId,
+        now: Now,
+    ) {
         if let Some(&Caller { index, offer, .. }) = self.callers.get(&id) {
-            peers.change_losses(shared, |losses| losses.trust((id, index), offer));
+            replication.change_losses(log, ledger, ready, |losses| losses.trust((id, index), offer), now);
         }
     }
 
-    pub fn dialled(&mut self, shared: &mut Shared, conn: ConnId, node: (NodeIndex, DeviceId)) {
+    pub fn dialled(&mut self, ready: &mut Ready, conn: ConnId, node: (NodeIndex, DeviceId), now: Now) {
         if self.calls.values().any(|call| call.node == node) {
-            return shared.ready.close(conn);
+            return ready.close(conn);
         }
-        self.calls.insert(conn, Call { node, heard: shared.now, is_trusted: false, parts: Parts::default() });
+        self.calls.insert(conn, Call { node, heard: now, is_trusted: false, parts: Parts::default() });
     }
 
     /// Returns whether it was one of these links.
@@ -134,86 +123,40 @@ impl Former {
     }
 
     /// Asks and dials. Returns the links that are to be closed.
-    pub fn advance(&mut self, shared: &mut Shared, peers: &mut Peers, files: &Files) -> Vec<ConnId> {
-        self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(shared, *conn, files));
-        let (now, losses) = (shared.now, &shared.ledger.losses);
+    pub fn advance(
+        &mut self,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &mut Replication,
+        files: &Files,
+        has_any_log: bool,
+        now: Now,
+    ) -> Vec<ConnId> {
+        self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(ready, *conn, files));
+        let losses = &ledger.losses;
         if now < self.ask_at {
             return Vec::new();
         }
         self.ask_at = now + ASK_EVERY;
-        let nodes = map_to_call(shared).map(|map| map.nodes.clone()).unwrap_or_default();
-        if let Some(map) = shared.ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
-            let offer = Offer { loss: shared.offered_loss(), is_late: losses.missed.is_some() };
+        let nodes = map_to_call(ledger, &replication.links().cluster_file, has_any_log)
+            .map(|map| map.nodes.clone())
+            .unwrap_or_default();
+        if let Some(map) = ledger.last_own_map().filter(|_| !nodes.is_empty()).cloned() {
+            let offer = Offer { loss: offered_loss(ledger, has_any_log), is_late: losses.missed.is_some() };
             let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
             let frame = Message::Former(Box::new(Note::Ask { map, offer, closure, is_done })).frame();
-            self.calls.keys().for_each(|conn| shared.ready.send_frame(*conn, frame.clone()));
+            self.calls.keys().for_each(|conn| ready.send_frame(*conn, frame.clone()));
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
-        let is_wanted =
-            |node: &NodeInfo| shared.ledger.is_removed() || shared.ledger.layout.index_of(&node.id).is_none();
+        let is_wanted = |node: &NodeInfo| ledger.is_removed() || ledger.layout.index_of(&node.id).is_none();
         let nodes = Vec::from_iter(nodes.into_iter().filter(is_wanted));
         let is_over = |call: &Call| now >= call.heard + SILENCE || nodes.iter().all(|node| node.id != call.node.1);
         let over = self.calls.iter().filter(|(_, call)| is_over(call)).map(|(conn, _)| *conn);
         let silent = self.callers.values().filter(|caller| now >= caller.heard + SILENCE);
         let ended = over.chain(silent.map(|caller| caller.conn)).collect();
         for node in nodes.into_iter().filter(|node| self.calls.values().all(|call| call.node.1 != node.id)) {
-            peers.dial_node(shared, Dial::Former(node.index), node);
+            replication.dial_node(ready, Dial::Former(node.index), node);
         }
         ended
-    }
-}
-
-impl Saver {
-    /// Answers a former node. Returns false if the key is none.
-    pub(crate) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
-        let (shared, callers) = (&mut self.shared, &mut self.former.callers);
-        let Note::Ask { map, offer, closure, is_done } = note else { return false };
-        let (layout, known) = (&shared.ledger.layout, callers.get(&id));
-        let is_former = layout.index_of(&id).is_none() && (known.is_some() || map.is_signed_by(&layout.map.admin));
-        let Some(node) = map.node_with_id(&id).filter(|_| is_former) else { return false };
-        let index = known.map_or(node.index, |it| it.index);
-        let earlier = callers.insert(id, Caller { index, conn, heard: shared.now, offer });
-        self.peers.change_losses(shared, |losses| losses.note_call((id, index), offer, (&closure, is_done)));
-        let answer = Note::Answer { view: shared.view().into(), losses: shared.ledger.losses.clone() };
-        shared.ready.send(conn, &Message::Former(Box::new(answer)));
-        if let Some(earlier) = earlier.map(|it| it.conn).filter(|it| *it != conn) {
-            shared.ready.close(earlier);
-            self.forget_source(earlier, Vec::new());
-        }
-        true
-    }
-
-    /// Takes a message at either end of such a link. Returns false if it has no place there.
-    pub(crate) fn hear_on_former_link(&mut self, conn: ConnId, message: Message) -> bool {
-        let now = self.shared.now;
-        if let Some((&id, _)) = self.former.caller_on(conn) {
-            let is_trusted = self.shared.ledger.losses.closure().trusts(&id);
-            match message {
-                Message::Former(note) => return self.answer_former_node(conn, id, *note),
-                Message::HandOver(parcel) if is_trusted => return self.take_parcel(conn, *parcel),
-                Message::Payload(answer) if is_trusted => self.payloads.fetcher.received(conn, answer, now),
-                _ => return false,
-            }
-            return true;
-        }
-        let Some(call) = self.former.calls.get_mut(&conn) else { return false };
-        call.heard = now;
-        match message {
-            Message::Former(note) => {
-                let Note::Answer { view, losses } = *note else { return false };
-                let (peer, sender) = call.node;
-                call.is_trusted = losses.closure().trusts(&self.shared.ledger.id);
-                self.compare_views(sender, &view);
-                if self.shared.ledger.is_removed() {
-                    let (id, me) = (self.shared.ledger.id, self.shared.me());
-                    self.peers.change_losses(&mut self.shared, |own| own.merge_as_former((&id, me), (peer, &losses)));
-                }
-            }
-            Message::HandedOver(answer) => self.handover.hear(&mut self.shared, conn, answer),
-            Message::Payload(PayloadMessage::Want { request, key, part }) => call.parts.want(request, key, part),
-            Message::Held(_) | Message::NoRoomFor(_) => {}
-            _ => return false,
-        }
-        true
     }
 }

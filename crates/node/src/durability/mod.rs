@@ -1,0 +1,11 @@
+//! The node's folder: opening it, writing the ledger, and noticing that it is a copy, has gone back in time, or hangs.
+
+mod birthmark;
+pub(crate) mod disk_watch;
+mod imprint;
+pub(crate) mod opening;
+mod persister;
+
+pub(crate) use birthmark::Birthmark;
+pub(crate) use imprint::Imprint;
+pub(crate) use persister::Persister;

@@ -1,0 +1,197 @@
+//! Opening a node's folder: noting any sign that it has lost data, and bringing the index up to the log.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use instep_disk::Disk;
+use instep_store::{Damage, Entry, Record, Store};
+
+use super::{Birthmark, Imprint, Persister};
+use crate::{
+    driver::{Config, Error},
+    ledger::{Ledger, LedgerFile, LossId},
+    log::{Log, damage, replay::is_index_of_this_log},
+    map::Layout,
+};
+
+pub(crate) struct Opened {
+    pub log: Log,
+    pub ledger: Ledger,
+    pub persister: Persister,
+    pub birthmark: Birthmark,
+}
+
+/// Opens the store and the ledger, and begins a new boot. If the log turns out to be damaged, it begins without that.
+pub(crate) fn open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, Error> {
+    match try_open(disk, config, seed) {
+        Err(Error::Damaged) => try_open(disk, config, seed),
+        other => other,
+    }
+}
+
+fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, Error> {
+    config.map.check_known().map_err(|error| Error::Map(error.into()))?;
+    let mut settings = instep_store::Config::node(seed);
+    settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
+    settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);
+    let store = Store::open(disk.clone(), settings)?;
+    disk.sync_all().map_err(instep_store::Error::from)?;
+    let is_index_foreign = !is_index_of_this_log(&store);
+    keep_ledger_in_place(&**disk);
+    let (mut ledger_file, found) = LedgerFile::open(&**disk).map_err(Error::Ledger)?;
+    let mut lost = config.recover || found.is_none();
+    let may_be_new = !config.recover && found.is_none() && store.log_end() == 0;
+    let has_lost_its_ledger = found.is_none() && store.log_end() > 0;
+    let mut ledger = match (found, config.map.node_with_id(&config.id)) {
+        (Some(ledger), _) if ledger.id == config.id && ledger.layout.map.admin == config.map.admin => ledger,
+        (Some(_), _) => return Err(Error::ForeignDisk),
+        (None, Some(node)) => Ledger::new(config.id, node.index, Layout::steady(config.map.clone(), false)),
+        (None, None) => return Err(Error::NotInMap),
+    };
+    ledger.forget_outlived_restore(store.spaces());
+    // Up to 0.7.0 a node that had left kept no map with itself in it, which it has to show to hand over.
+    if ledger.last_own_map().is_none() && config.map.node_with_id(&config.id).is_some() {
+        ledger.left_map = Some(config.map.clone());
+    }
+    if is_index_foreign {
+        // It may be the log that has been swapped, and then the ledger describes another one too.
+        tracing::warn!("the log lacks the last change of the index");
+        ledger.boots = Default::default();
+        ledger.start_over();
+        lost = true;
+    } else if let Some(imprint) = Imprint::load(&store).filter(|it| it.contradicts(&ledger, &ledger_file)) {
+        tracing::warn!("the ledger is lost, or from another time than the store");
+        imprint.correct(&mut ledger);
+        lost = true;
+    }
+    let birthmark = Birthmark::new(disk.clone());
+    if birthmark.shows_a_copy(ledger_file.was_old).map_err(Error::Ledger)? {
+        tracing::warn!("this folder is a copy, so it may be from a backup");
+        lost = true;
+    }
+    let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
+    if has_old_holes || store.has_old_repairs() {
+        damage::set_apart(&store, &ledger)()?;
+        return Err(Error::Damaged);
+    }
+    let expected = ledger.synced.max(birthmark.durable_log().map_err(Error::Ledger)?);
+    if store.log_end() < expected || store.has_lost_its_end() {
+        tracing::warn!(expected, found = store.log_end(), "the log has lost its end");
+        ledger.start_over();
+        lost = true;
+    }
+    if lost {
+        ledger.lossy = true;
+        ledger.owed = ledger.peers().collect();
+        // A backup taken file by file may lack payloads that its ledger counts on.
+        (ledger.payloads_held, ledger.payloads_lacked) = Default::default();
+        ledger.pledges.notes.clear();
+    }
+    let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
+    let leftovers = ledger.leftovers.values_mut().flat_map(|records| [&mut records.start, &mut records.end]);
+    for offset in offsets.into_iter().chain(ledger.dropped.values_mut()).chain(leftovers) {
+        *offset = store.log_end().min(*offset);
+    }
+    if ledger_file.was_old || has_lost_its_ledger {
+        find_leftovers(&store, &mut ledger);
+    }
+    ledger.begin_boot(xxhash_rust::xxh3::xxh3_64_with_seed(&config.id.0, seed), store.log_end());
+    if lost {
+        ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
+        ledger.losses.note_birth(ledger.index, may_be_new.then_some(LossId(ledger.boots.current().0)));
+        if has_lost_its_ledger {
+            // Nothing shows that the other nodes have not all begun anew since, so it counts as from before that.
+            let nodes = ledger.layout.nodes().map(|node| node.index);
+            ledger.losses.note_unknown_past(nodes, LossId(ledger.boots.current().0));
+        }
+        ledger.doubt_earlier_boots();
+        ledger.boots.forget_emptied();
+    }
+    if ledger_file.was_old && ledger.losses.own.is_none() {
+        ledger.losses.note_upgrade();
+    }
+
+    let mut log = Log::new(store, config.map.admin, config.shipment_bytes, config.unsaved_bytes);
+    let damaged = log.store.take_damage().contains(&Damage::Index);
+    // First, since a new index no longer shows what has been lost.
+    ledger_file.save(&ledger).map_err(Error::Ledger)?;
+    birthmark.renew(ledger.boot());
+    catch_up_index(&mut log, &mut ledger, &mut ledger_file, damaged || is_index_foreign)?;
+    Imprint::of(&ledger, &ledger_file).write(&ledger, &mut log.store);
+    let persister = Persister::new(ledger_file, &ledger);
+    Ok(Opened { log, ledger, persister, birthmark })
+}
+
+/// A node stops if it cannot write its ledger, so that must work on a full disk too.
+fn keep_ledger_in_place(disk: &dyn Disk) {
+    for path in crate::ledger::COPIES {
+        // Its times may be the only sign that the folder is a copy. The next start finds them renewed.
+        if !disk.is_backdated(path).unwrap_or(false)
+            && let Err(error) = disk.keep_in_place(path)
+        {
+            tracing::warn!(%error, path, "cannot have the ledger overwritten in place");
+        }
+    }
+}
+
+/// An index that was built again leaves out the spaces that had moved away, so a ledger with no note of those has to get
+/// them from the log.
+fn find_leftovers(store: &Store, ledger: &mut Ledger) {
+    if !ledger.layout.may_have_former_owners() {
+        return;
+    }
+    for Record { entry, end, .. } in store.read_log(0).map_while(Result::ok) {
+        if let Entry::Change(logged, _) = entry
+            && ledger.is_left_behind(logged.space, end)
+        {
+            ledger.keep_leftovers(logged.space, store.log_end());
+        }
+    }
+}
+
+/// Indexes what the index lacks of the log, or all of it anew. If that cannot be read, the log is set apart.
+pub(crate) fn catch_up_index(
+    log: &mut Log,
+    ledger: &mut Ledger,
+    ledger_file: &mut LedgerFile,
+    anew: bool,
+) -> Result<(), Error> {
+    let outcome = match replay(log, ledger, ledger_file, anew) {
+        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(log, ledger, ledger_file, true),
+        other => other,
+    };
+    if matches!(outcome, Err(Error::Damaged)) {
+        tracing::warn!("cannot read the log to index it");
+        damage::set_apart(&log.store, ledger)()?;
+    }
+    outcome
+}
+
+fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
+    if anew {
+        tracing::warn!("the index is damaged; building it again from the log");
+        log.blocking_steps += 1;
+        log.store.rollback();
+        log.store.reset_index()?;
+    }
+    for (space, dropped) in &ledger.dropped {
+        if log.has_saved(*space) && log.store.types(*space).all(|(_, summary)| summary.changed <= *dropped) {
+            log.store.remove_space(*space)?;
+            log.store.commit()?;
+        }
+    }
+    let (mut replay, mut left, mut noted) = (log.begin_replay(ledger.saved)?, BTreeSet::new(), 0);
+    while log.read_part(&mut replay, |space, end| {
+        left.extend(ledger.is_left_behind(space, end).then_some(space));
+        ledger.is_live(space, end)
+    })? {
+        // Once the index is past the spaces that have moved away, nothing else shows the handover that they are here.
+        if left.len() > noted {
+            left.iter().for_each(|space| ledger.keep_leftovers(*space, log.end()));
+            ledger.synced = log.synced();
+            ledger_file.save(ledger).map_err(Error::Ledger)?;
+            noted = left.len();
+        }
+        log.index_part(&replay);
+    }
+    Ok(())
+}

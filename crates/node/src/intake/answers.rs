@@ -1,0 +1,65 @@
+//! The answers to offers, on their way to the devices, and how many changes have had each kind.
+
+use instep_model::{ChangeId, SpaceId};
+use instep_wire::{ConnId, Offered, Verdict};
+
+use super::{last_id, uploads::Parked, verdicts::Ruling};
+use crate::replication::{Clearance, Rebuff, Replies};
+
+#[derive(Default)]
+pub(crate) struct Answers {
+    pub replies: Replies,
+    pub offered: u64,
+    pub saved: u64,
+    pub refused: u64,
+    pub deferred: u64,
+}
+
+impl Answers {
+    pub(super) fn turn_away(&mut self, batches: Vec<Parked>, why: Rebuff) {
+        for Parked { conn, space, records, .. } in batches {
+            self.rebuff(conn, space, [(last_id(&records), records.len() as u32)], why);
+        }
+    }
+
+    pub fn rebuff_all(&mut self, conn: ConnId, space: SpaceId, offered: &Offered, why: Rebuff) {
+        self.rebuff(conn, space, offered.batches().map(|batch| (last_id(batch), batch.len() as u32)), why);
+    }
+
+    /// Turns away batches, each given by its last change and its length.
+    pub(super) fn rebuff(
+        &mut self,
+        conn: ConnId,
+        space: SpaceId,
+        batches: impl IntoIterator<Item = (ChangeId, u32)>,
+        why: Rebuff,
+    ) {
+        let mut lasts = Vec::new();
+        for (last, changes) in batches {
+            self.count(why.into(), changes);
+            lasts.push(last);
+        }
+        self.replies.rebuff(conn, space, lasts, why);
+    }
+
+    pub(super) fn answer(&mut self, cleared: Clearance<'_>, conn: ConnId, rulings: Vec<Ruling>) {
+        for ruling in &rulings {
+            self.count(ruling.verdict, ruling.changes);
+        }
+        self.replies.vouch(cleared, conn, rulings.iter().map(|ruling| (ruling.last, ruling.verdict)).collect());
+    }
+
+    fn count(&mut self, verdict: Verdict, changes: u32) {
+        let counter = match verdict {
+            Verdict::Saved => &mut self.saved,
+            Verdict::Refused(_) => &mut self.refused,
+            Verdict::ParentMissing
+            | Verdict::Unavailable
+            | Verdict::Crowded
+            | Verdict::NoRoom
+            | Verdict::Gone
+            | Verdict::Outdated(_) => &mut self.deferred,
+        };
+        *counter += u64::from(changes);
+    }
+}

@@ -1,0 +1,357 @@
+//! From a device's offer to its verdict.
+//!
+//! An offer waits for a `Pong` to a `Ping` sent after it arrived. The own log then holds all that two owners had
+//! logged, so any saved revocation; only then is membership checked and the change logged. Whatever is logged is
+//! finished unconditionally. Verdicts wait until the log as it was then is saved, so a refusal follows a full barrier.
+//! It speaks for this offer alone: an absent owner may have logged another one, which only the device can know.
+//!
+//! A record in the log says nothing of where its large payload is now. So a batch with such payloads is called saved only
+//! while this node holds them, and so does a co-owner by its word on a link that stands. That goes for a repeat as well.
+//!
+//! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
+//!
+//! This file has the wait for the round. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
+//! `run` and `verdicts`.
+
+mod answers;
+mod deciding;
+mod gathering;
+mod isolation;
+mod room;
+mod run;
+mod second_copies;
+mod uploads;
+mod verdicts;
+mod vouching;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use answers::Answers;
+use deciding::Admitted;
+use gathering::{Gathered, Gathering};
+use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
+use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use isolation::Isolation;
+use room::Doubts;
+pub(crate) use room::RoomAnswer;
+use uploads::Uploads;
+use verdicts::{Decided, Ruling};
+use vouching::Vouched;
+
+use crate::{
+    driver::Remote,
+    ledger::Ledger,
+    log::{
+        Log,
+        foresight::{Foresight, TURNS_AHEAD},
+    },
+    payloads::Payloads,
+    protocol::{
+        Round,
+        incoming::{Offer, Part},
+    },
+    ready::Ready,
+    replication::{Clearance, Rebuff, Replication},
+    share::{Turn, fair_share, turn_limit},
+};
+
+/// How many bytes of offers may wait for their round, in all and from one connection. More are turned away at once.
+const WAITING_BYTES: usize = 128 << 20;
+const CONN_WAITING_BYTES: usize = 32 << 20;
+/// What a waiting change takes in memory, apart from its record.
+const WAITING_OVERHEAD_BYTES: usize = 400;
+/// The fewest offers of a space that are looked up ahead, however long they are.
+const OFFERS_AHEAD: usize = 2;
+/// How long an offer waits with no second owner in sight.
+const QUORUM_WAIT: Duration = Duration::from_secs(1);
+/// How long it waits behind a backlog.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// An offer that is all here.
+struct Arrival {
+    from: Remote,
+    space: SpaceId,
+    standing: Option<Standing>,
+    offered: Arc<Offered>,
+    /// The memory that it takes while it waits.
+    cost: usize,
+}
+
+struct Waiting {
+    conn: ConnId,
+    standing: Option<Standing>,
+    offered: Arc<Offered>,
+    foresight: Foresight,
+    cost: usize,
+    round: Round,
+    since: Now,
+}
+
+#[derive(Default)]
+struct Load {
+    /// The key at the other end of the connection.
+    sender: DeviceId,
+    waiting_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    pub answers: Answers,
+    gathering: Gathering,
+    waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
+    decided: BTreeMap<SpaceId, VecDeque<Decided>>,
+    uploads: Uploads,
+    doubts: Doubts,
+    isolation: Isolation,
+    vouched: Vouched,
+    loads: BTreeMap<ConnId, Load>,
+    total: Load,
+    offered: BTreeSet<SpaceId>,
+    /// The space that was last given its share.
+    last_served: SpaceId,
+    /// Kept for the next [`run::Run`], which would have to grow its own.
+    run_buffer: Vec<u8>,
+    /// How many changes the last turn took.
+    pub admitted: usize,
+    /// The disk is full, failing or stalled, so nothing new is logged.
+    pub paused: bool,
+}
+
+impl Intake {
+    pub fn offer(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &mut Replication,
+        from: Remote,
+        offer: Offer,
+        now: Now,
+    ) {
+        let Offer { space, standing, signed, forged, bytes } = offer;
+        self.answers.offered += (signed.records.len() + forged.records.len()) as u64;
+        self.answers.rebuff_all(from.conn, space, &forged, Rebuff::Invalid);
+        if signed.records.iter().any(|record| record.ty.is_members())
+            && let Ok(members) = log.members(space)
+        {
+            self.vouched.note(space, &members.logged, &signed.records);
+        }
+        let cost = weight(bytes, signed.records.len() + 1);
+        let arrival = Arrival { from, space, standing, offered: Arc::new(signed), cost };
+        self.enqueue(log, ledger, replication, arrival, now);
+    }
+
+    /// Takes a part of a long batch, which is offered once all are here.
+    pub fn offer_part(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        replication: &mut Replication,
+        from: Remote,
+        part: Part,
+        now: Now,
+    ) {
+        let Remote { conn, id: sender } = from;
+        let Part { space, standing, batch, .. } = part;
+        self.answers.offered += part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
+        let gathered = if is_owner_or_tells(ledger, &mut self.answers, conn, space) {
+            let is_member = log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
+            self.gathering.add(sender, is_member, part, now)
+        } else {
+            Gathered::NoRoom
+        };
+        let why = match gathered {
+            // The parts are kept, and the device comes back to them if this node is soon in touch again.
+            Gathered::Some(..) if self.isolation.is_lasting(ledger, replication, space, None, now) => {
+                Rebuff::Unavailable
+            }
+            Gathered::Some(changes, bytes) => {
+                return self.answers.replies.gathered(conn, space, batch, (changes, bytes));
+            }
+            Gathered::All(all) => {
+                self.answers.replies.gathered(conn, space, batch, (batch.changes, 0));
+                // Its records have their room already.
+                let arrival = Arrival { from, space, standing, offered: all, cost: weight(0, batch.changes as usize) };
+                return self.enqueue(log, ledger, replication, arrival, now);
+            }
+            Gathered::Saved => match Clearance::of(replication, ledger, space) {
+                Some(cleared) => {
+                    let ruling = Ruling { last: batch.last, changes: batch.changes, verdict: Verdict::Saved };
+                    return self.answers.answer(cleared, conn, vec![ruling]);
+                }
+                None => Rebuff::Unavailable,
+            },
+            Gathered::Invalid => Rebuff::Invalid,
+            Gathered::NoRoom => Rebuff::Unavailable,
+        };
+        self.answers.rebuff(conn, space, [(batch.last, batch.changes)], why);
+    }
+
+    /// Has an offer wait for its round, if there is room for it.
+    fn enqueue(&mut self, log: &Log, ledger: &Ledger, replication: &mut Replication, arrival: Arrival, now: Now) {
+        let Arrival { from: Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
+        let load = self.loads.entry(conn).or_insert(Load { sender, waiting_bytes: 0 });
+        let has_room =
+            load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
+        if !is_owner_or_tells(ledger, &mut self.answers, conn, space) {
+            return self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable);
+        } else if !has_room {
+            return self.answers.rebuff_all(conn, space, &offered, Rebuff::Crowded);
+        }
+        load.waiting_bytes += cost;
+        self.total.waiting_bytes += cost;
+        self.offered.insert(space);
+        if !self.waiting.is_empty() || !self.decided.is_empty() || log.has_unsaved(space) {
+            replication.offers_overlap(now, offered.records.len(), self.waiting.is_empty());
+        }
+        let round = replication.begin_saving_round(space);
+        let foresight = Foresight::default();
+        let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: now };
+        self.waiting.entry(space).or_default().push_back(waiting);
+    }
+
+    /// Logs the offers whose round has passed, and turns away those that have waited in vain.
+    pub fn admit(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        payloads: &mut Payloads,
+        Turn { allowance, now }: Turn,
+    ) {
+        let is_backlogged = log.store.is_backlogged();
+        let passed_round = |space: &SpaceId| {
+            let place = ledger.place(*space);
+            if is_backlogged { 0 } else { replication.passed_round(ledger, &place) }
+        };
+        self.admitted = 0;
+        let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
+        let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {
+            queue.iter().take(allowance).take_while(|it| it.round <= *passed).map(|it| it.offered.records.len()).sum()
+        };
+        let share = fair_share(allowance, self.waiting.values().zip(&rounds).map(ready_changes));
+        // A share is at least one offer. So if many spaces wait, they take turns, or the turn would be long.
+        let (mut waiting, most) = (std::mem::take(&mut self.waiting), turn_limit(allowance, rounds.len()));
+        let mut queues: Vec<_> = waiting.iter_mut().zip(rounds).collect();
+        let first = queues.partition_point(|((space, _), _)| **space <= self.last_served);
+        queues.rotate_left(first);
+        for ((&space, queue), passed) in queues {
+            let mut budget = if self.admitted < most { share } else { 0 };
+            while budget > 0
+                && let Some(Waiting { conn, standing, offered, foresight, cost, round, .. }) =
+                    queue.pop_front_if(|it| {
+                        it.round <= passed || self.has_waited_in_vain(ledger, replication, space, it.since, now)
+                    })
+            {
+                budget = budget.saturating_sub(offered.records.len());
+                (self.admitted, self.last_served) = (self.admitted + offered.records.len(), space);
+                self.total.waiting_bytes -= cost;
+                self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
+                match Clearance::of(replication, ledger, space).filter(|_| round <= passed) {
+                    Some(cleared) => {
+                        let admitted = Admitted {
+                            conn,
+                            standing,
+                            cleared,
+                            offered: &offered,
+                            foresight,
+                            second_copies: Vec::new(),
+                        };
+                        self.log(log, ledger, ready, payloads, admitted, now);
+                    }
+                    None => {
+                        self.isolation.note_rebuffed(ledger, replication, space, &offered, now);
+                        self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable)
+                    }
+                }
+            }
+            look_ahead(log, space, queue, share);
+            ready.busy |= budget == 0 && !queue.is_empty();
+        }
+        waiting.retain(|_, queue| !queue.is_empty());
+        self.waiting = waiting;
+        for name in std::mem::take(&mut self.uploads.new) {
+            self.begin_upload(ledger, ready, replication, payloads, name, now);
+        }
+        self.answers.turn_away(std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
+        let dropped = std::mem::take(&mut self.uploads.dropped);
+        dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
+    }
+
+    fn has_waited_in_vain(
+        &self,
+        ledger: &Ledger,
+        replication: &Replication,
+        space: SpaceId,
+        since: Now,
+        now: Now,
+    ) -> bool {
+        let place = ledger.place(space);
+        let patience = match replication.has_quorum(ledger, &place, now) {
+            _ if self.paused => Duration::ZERO,
+            true => LONGEST_WAIT,
+            false
+                if replication.awaits_co_owner(ledger, &place, now)
+                    || replication.links().is_cut_off(ledger, &place, now) =>
+            {
+                Duration::ZERO
+            }
+            false => QUORUM_WAIT,
+        };
+        now >= since + patience
+    }
+
+    /// The spaces that have been offered anything since the last call.
+    pub fn take_offered(&mut self) -> BTreeSet<SpaceId> {
+        std::mem::take(&mut self.offered)
+    }
+
+    /// Forgets a device. Returns the payloads that were wanted for its sake.
+    pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
+        self.loads.remove(&conn);
+        self.uploads.closed(conn);
+        std::mem::take(&mut self.uploads.dropped)
+    }
+}
+
+/// Has jobs look up the trees of the offers that the next turns will take, which each take about `share` changes, or one offer.
+fn look_ahead(log: &mut Log, space: SpaceId, queue: &mut VecDeque<Waiting>, share: usize) {
+    let mut left = TURNS_AHEAD * share;
+    for (at, Waiting { offered, foresight, .. }) in queue.iter_mut().enumerate() {
+        if left == 0 && at >= OFFERS_AHEAD {
+            break;
+        }
+        left = left.saturating_sub(offered.records.len());
+        if foresight.is_wanting(&log.store) {
+            *foresight = log.look_ahead(space, &offered.records);
+        }
+    }
+}
+
+/// The memory that so many waiting `changes` take, if their records have this many `bytes`.
+fn weight(bytes: usize, changes: usize) -> usize {
+    bytes + changes * WAITING_OVERHEAD_BYTES
+}
+
+/// The part of a record's encoded size that can be large.
+fn bulk_of(record: &Record) -> usize {
+    let inline = if let Payload::Inline(bytes) = &record.change.payload { bytes.len() } else { 0 };
+    inline + size_of_val(&record.change.parents[1..])
+}
+
+fn last_id(batch: &[Record]) -> ChangeId {
+    batch.last().expect("no batch is empty").change.id()
+}
+
+/// Whether this node owns the space. If not, it sends the device its map.
+fn is_owner_or_tells(ledger: &Ledger, answers: &mut Answers, conn: ConnId, space: SpaceId) -> bool {
+    let is_owner = ledger.place(space).is_owner(ledger.me());
+    if !is_owner {
+        answers.replies.map(conn, ledger.layout.map.clone());
+    }
+    is_owner
+}

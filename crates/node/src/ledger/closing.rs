@@ -1,0 +1,46 @@
+//! What the ledger says of closed spaces, and of the spaces that it keeps while losses may make them the last copies.
+
+use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_store::Offset;
+use instep_wire::Now;
+
+use super::{Ledger, LossId};
+
+impl Ledger {
+    pub fn is_closed(&self, space: SpaceId) -> bool {
+        self.losses.closure().closes_given(&space, |map: &ClusterMap| match &map.signature {
+            it if *it == self.layout.origin().signature => self.place(space).old,
+            it if *it == self.layout.target().signature => self.place(space).new,
+            _ => map.owners(&space),
+        })
+    }
+
+    /// Whether the space is closed, which lets in nobody but the admin.
+    pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
+        device != self.layout.map.admin && self.is_closed(space)
+    }
+
+    /// The name that this node's loss has, or would have.
+    pub fn own_loss_id(&self) -> LossId {
+        self.losses.own.map_or(LossId(self.boot().0), |own| own.id)
+    }
+
+    /// See [`super::Losses::note_addition`]. The peers hear of it later in the turn.
+    pub fn note_addition(&mut self, now: Now) {
+        let id = LossId(self.boot().0).beside(&instep_wire::encode(&(now, self.losses.closure().additions())));
+        self.losses.note_addition(id);
+    }
+
+    /// Notes that the log has a space before `log_end`, which the index may not show.
+    pub fn keep_leftovers(&mut self, space: SpaceId, log_end: Offset) {
+        self.leftovers.entry(space).or_insert(self.dropped.get(&space).copied().unwrap_or(0)..log_end).end = log_end;
+    }
+
+    /// Dropped records are of no more use once they cannot be the last copies.
+    pub fn forget_dropped_leftovers(&mut self) {
+        if !self.losses.may_hold_last_copies() {
+            self.leftovers
+                .retain(|space, records| self.dropped.get(space).is_none_or(|dropped| records.end > *dropped));
+        }
+    }
+}

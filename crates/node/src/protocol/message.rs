@@ -1,0 +1,224 @@
+//! What nodes say to each other. `docs/node-messages.md` tells the story.
+//!
+//! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
+//! [`instep_wire::added`] says how a released message gains a field.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use instep_model::{ChangeId, Heads, NodeIndex, SpaceId, TreeId, TypeName};
+use instep_store::Offset;
+use instep_wire::{BootId, Now, PayloadKey, PayloadMessage, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Stamp, Words, audit, copy,
+    handover::{self, Answer, Parcel},
+};
+use crate::{
+    ledger::{Floors, Ledger, LossId, Losses},
+    map::{Agreement, Lane, Layout, Placement, Standing},
+};
+
+/// The first byte of a node's frame. No message from a device starts with it.
+pub(crate) const MARK: u8 = 0xff;
+/// The same for a piece of a copy, whose bytes are the store's.
+pub(crate) const PIECE_MARK: u8 = 0xfe;
+
+/// A ticket for a barrier or a membership check: the number of a `Ping` that is not yet sent.
+pub(crate) type Round = u64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Follower, first: asks for a stream.
+    Follow(Box<Follow>),
+    /// Shipper, first: the stream goes on from `start`.
+    Welcome { boot: BootId, start: Offset, witnessed: Option<Position> },
+    /// Shipper, first and last: the two are not at the same stage.
+    Differ(Box<View>),
+    /// Shipper: with these, the follower has all that it needs of the log before `upto`.
+    Ship { batches: Vec<Batch>, upto: Offset, log_end: Offset },
+    /// Follower: its log is durable as far as it was when it had taken in all before `upto`.
+    /// That does not count in the spaces whose third owner is `barred`.
+    Ack { upto: Offset, synced: Offset, barred: Vec<NodeIndex> },
+    /// Follower: asks for a `Pong`. It also says how far it has `absorbed` other logs: all with a heartbeat, and
+    /// otherwise those that have lately brought changes that the shipper could pass on.
+    Ping { number: u64, synced: Offset, absorbed: Vec<Position> },
+    /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
+    Pong(Box<Pong>),
+    /// Shipper: what it knows about the next change of map.
+    Agreement(Agreement),
+    /// Shipper: asks whether the follower has room for all these payloads of a batch that waits, by its device's connection and its last change.
+    WhetherFits { batch: (u64, ChangeId), keys: Vec<PayloadKey> },
+    /// Follower: the answer.
+    Fits { batch: (u64, ChangeId), has_room: bool },
+    /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy.
+    Hold(PayloadKey),
+    /// More has come of a slow upload. The follower takes what there is, so that the device can go on there.
+    Uploading(PayloadKey),
+    /// Follower: that payload is durable here.
+    Held(PayloadKey),
+    /// Follower: it has no room for that payload.
+    NoRoomFor(PayloadKey),
+    /// Follower: asks which of these payloads, for which it has no record, belong to a batch that waits at the shipper.
+    WhetherUsed { question: Now, keys: BTreeSet<PayloadKey> },
+    /// Shipper: the answer.
+    Used { question: Now, keys: Vec<PayloadKey> },
+    /// Follower: asks which of these payloads the shipper keeps, so that it may give up its own third copies.
+    WhetherKept { question: Now, keys: Vec<PayloadKey> },
+    /// Shipper: the answer.
+    Kept { question: Now, keys: Vec<PayloadKey> },
+    /// Follower: asks whether the shipper has a large payload that does not come.
+    WhetherHeld(PayloadKey),
+    /// Shipper: the answer, or `None` if its disk cannot tell; and whether its ledger has the loss and the follower's note.
+    Holding(PayloadKey, Option<instep_rules::Holding>, bool),
+    /// Shipper: it has got this payload, which it may have denied.
+    Arrived(PayloadKey),
+    /// The follower asks for parts of a large payload, and the shipper answers.
+    Payload(PayloadMessage),
+    /// Follower: asks for the changes of a tree that `held` does not cover.
+    WantHistory { request: u64, tree: TreeName, held: Heads },
+    /// Shipper: the oldest of those changes, or `None` if it cannot read them.
+    History { request: u64, batch: Option<Batch>, more: bool },
+    /// Shipper: a note from its feed to the follower's, about relaying a hot space.
+    Relay(Bytes),
+    /// Both: a step in comparing digests.
+    Audit(audit::Note),
+    /// Shipper: its pledges to the follower, and the notes that it holds for it.
+    Words(Box<Words>),
+    /// Shipper, before `Welcome`: the answer to a `Follow` that asks for it. Another `Follow` then starts the stream.
+    Inventory(Inventory),
+    /// Both, on the connection of a copy.
+    Copy(copy::Note),
+    /// Shipper: the next bytes of a frame that is too long to go in one.
+    Fragment { bytes: Bytes, is_last: bool },
+    /// Shipper, before any `Pong` and at each change: whether it has lost data, and what is closed to devices.
+    Losses(Box<Losses>),
+    /// Shipper: changes of a closed space that it no longer owns, and the follower does.
+    HandOver(Box<Parcel>),
+    /// Follower: whether those are saved, with their payloads here. If not, they are to be offered again.
+    HandedOver(Answer),
+    /// Both, last: another process has followed the one with this boot under its key. So this one has to start again if
+    /// it is at the node's address, and else to stop.
+    Twin { boot: BootId, is_at_address: bool },
+    /// Both, on a connection that a node has opened which the map leaves out.
+    Former(Box<handover::Note>),
+    /// Shipper, before any `Pong`: the last boots of each node that another has followed.
+    Barred(Vec<(NodeIndex, BootId)>),
+}
+
+impl Message {
+    pub fn frame(&self) -> Bytes {
+        instep_wire::encode(&(MARK, self))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Follow {
+    pub view: View,
+    pub lane: Lane,
+    pub boot: BootId,
+    /// How far the follower has the shipper's log, in the shipper's last few boots.
+    pub cursor: Vec<Position>,
+    /// Whether it asks for an [`Inventory`] first, to see what it could copy.
+    pub wants_inventory: bool,
+    pub floors: Floors,
+    /// The spaces that it is copying. It gets nothing of them, and its answers say nothing about them.
+    pub withheld: BTreeSet<SpaceId>,
+    /// How far it has the other nodes' logs.
+    pub absorbed: Vec<Position>,
+    /// On [`Lane::Moving`]: how far the spaces copied from each source cover the shipper's log.
+    pub copied: Vec<(NodeIndex, Position)>,
+    /// How much of its log the shipper has said was durable. If it now has less, its disk was rewound.
+    pub witnessed: Option<Position>,
+}
+
+/// The spaces of a lane that a shipper has anything of, each with its number of saved trees.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub spaces: Vec<(SpaceId, u64)>,
+    /// Up to here the log has no others.
+    pub end: Position,
+}
+
+/// A node's layout, and whether it is more than a guess.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub(crate) struct View {
+    /// See [`crate::ledger::Ledger::lineage`]. Before there is one, the sender's own empty starts.
+    pub lineage: Option<BTreeSet<LossId>>,
+    pub layout: Layout,
+    pub confirmed: bool,
+}
+
+impl View {
+    pub fn of(ledger: &Ledger) -> Self {
+        Self {
+            lineage: ledger.lineage.as_ref().or(ledger.losses.ancestry(ledger.index)).cloned(),
+            layout: ledger.layout.clone(),
+            confirmed: ledger.confirmed,
+        }
+    }
+}
+
+instep_wire::extensible!(View);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub number: u64,
+    /// As it was when the `Ping` arrived.
+    pub standing: Standing,
+    /// The shipper's last [`Words`] at that time.
+    pub after: Stamp,
+    /// On [`Lane::Copy`]: how far the stream covers the other owners' logs.
+    pub covers: Box<[Position]>,
+    /// The shipper's disk refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
+    pub cannot_write: bool,
+}
+
+impl Pong {
+    /// Whether it is a vote of `sender` on the space.
+    pub fn counts(&self, sender: NodeIndex, place: &Placement) -> bool {
+        self.standing.is_clear(sender, place)
+    }
+
+    /// Whether its sender has read `follower`.
+    pub fn is_whole_for(&self, follower: NodeIndex) -> bool {
+        !self.standing.awaited.contains(&follower)
+    }
+}
+
+/// Changes of one space, parents first.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub space: SpaceId,
+    /// Where the batch ends in the log of another node that the shipper had it from. Whoever has that much can skip it.
+    pub origin: Option<Position>,
+    /// Encoded [`instep_wire::Record`]s.
+    pub records: Bytes,
+    /// Whether they are one batch of a device, to be logged whole. If not, each stands alone.
+    pub is_whole: bool,
+    /// Whether they may be a remnant of a saved batch: changes that were fetched tree by tree.
+    pub is_remnant: bool,
+}
+
+impl Batch {
+    /// Changes that each stand alone.
+    pub fn loose(space: SpaceId, records: Bytes) -> Self {
+        Self { space, origin: None, records, is_whole: false, is_remnant: false }
+    }
+}
+
+/// All that it takes to find a tree.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TreeName {
+    pub space: SpaceId,
+    pub ty: TypeName,
+    pub id: TreeId,
+}
+
+#[test]
+fn the_bytes_are_as_pinned() {
+    let golden = instep_golden::Golden::default().add::<Message>();
+    golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/nodes.txt"));
+}

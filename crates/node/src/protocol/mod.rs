@@ -1,0 +1,11 @@
+//! What nodes say to each other, and parsing what they and devices send. `docs/node-messages.md` tells the story.
+
+pub(crate) mod audit;
+pub(crate) mod copy;
+pub(crate) mod handover;
+pub(crate) mod incoming;
+mod message;
+mod words;
+
+pub(crate) use message::{Batch, Follow, Inventory, MARK, Message, PIECE_MARK, Pong, Round, TreeName, View};
+pub(crate) use words::{Said, Stamp, Words};

@@ -1,0 +1,132 @@
+//! The proof that a node may answer from its store in a space, and the only way out for what it tells devices.
+//!
+//! A node that is starting indexes changes on acknowledgements that do not count, so its index can have changes that are
+//! not saved, and lack some that are. So [`Replies`] takes a verdict from the store only with a [`Clearance`], and the
+//! feed reaches the store only by one.
+
+use bytes::Bytes;
+use instep_model::{ChangeId, ClusterMap, SpaceId};
+use instep_store::{Result, Store};
+use instep_wire::{BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
+
+use super::Replication;
+use crate::{
+    ledger::Ledger,
+    log::{Log, Membership},
+};
+
+/// Shows that the node owns a space, has all that it has ever vouched for there, and has indexed only what is saved.
+/// It borrows the [`Replication`], so it cannot be kept until a time when that may have ceased to be true.
+#[derive(Clone, Copy)]
+pub(crate) struct Clearance<'a> {
+    space: SpaceId,
+    replication: &'a Replication,
+}
+
+impl<'a> Clearance<'a> {
+    pub fn of(replication: &'a Replication, ledger: &Ledger, space: SpaceId) -> Option<Self> {
+        let (me, place) = (ledger.me(), ledger.place(space));
+        // Around a seal, a start can end on acknowledgements under a map that is not yet safe to save under.
+        let may_answer = match place.is_gained_by(me) || place.has_moved() && !replication.groups().has_entered_whole()
+        {
+            true => replication.groups().is_clear(ledger, &place),
+            false => ledger.confirmed && place.is_owner(me) && replication.groups().is_whole(me, &place),
+        };
+        may_answer.then_some(Self { space, replication })
+    }
+
+    pub fn space(self) -> SpaceId {
+        self.space
+    }
+
+    /// [`Replication::is_crowded`].
+    pub fn is_crowded(self, log: &Log, ledger: &Ledger, now: Now) -> bool {
+        self.replication.is_crowded(log, ledger, self.space, now)
+    }
+
+    pub fn store(self, log: &Log) -> &Store {
+        &log.store
+    }
+
+    pub fn members(self, log: &mut Log) -> Result<&Membership> {
+        log.members(self.space)
+    }
+}
+
+/// A verdict that rests on nothing stored, so any node may give it at any time.
+#[derive(Clone, Copy)]
+pub(crate) enum Rebuff {
+    Unavailable,
+    Crowded,
+    NoRoom,
+    /// The offer is wrong in itself.
+    Invalid,
+}
+
+impl From<Rebuff> for Verdict {
+    fn from(rebuff: Rebuff) -> Self {
+        match rebuff {
+            Rebuff::Unavailable => Self::Unavailable,
+            Rebuff::Crowded => Self::Crowded,
+            Rebuff::NoRoom => Self::NoRoom,
+            Rebuff::Invalid => Self::Refused(Refusal::Invalid),
+        }
+    }
+}
+
+/// Messages for devices, which go out by way of their sessions.
+#[derive(Default)]
+pub(crate) struct Replies(Vec<(ConnId, ToDevice)>);
+
+impl Replies {
+    /// Gives verdicts that rest on the store.
+    pub fn vouch(&mut self, cleared: Clearance<'_>, conn: ConnId, verdicts: Vec<(ChangeId, Verdict)>) {
+        self.verdicts(conn, cleared.space, verdicts);
+    }
+
+    /// Turns away the batches that end with these changes.
+    pub fn rebuff(&mut self, conn: ConnId, space: SpaceId, lasts: impl IntoIterator<Item = ChangeId>, why: Rebuff) {
+        self.verdicts(conn, space, lasts.into_iter().map(|last| (last, why.into())).collect());
+    }
+
+    fn verdicts(&mut self, conn: ConnId, space: SpaceId, verdicts: Vec<(ChangeId, Verdict)>) {
+        if !verdicts.is_empty() {
+            self.0.push((conn, ToDevice::Verdicts { space, verdicts }));
+        }
+    }
+
+    pub fn gathered(&mut self, conn: ConnId, space: SpaceId, batch: BatchName, (changes, bytes): (u32, u32)) {
+        self.0.push((conn, ToDevice::Gathered { space, batch, changes, bytes }));
+    }
+
+    pub fn recalled(&mut self, conn: ConnId, space: SpaceId, request: RequestId) {
+        self.0.push((conn, ToDevice::Recalled { space, request }));
+    }
+
+    pub fn map(&mut self, conn: ConnId, map: ClusterMap) {
+        self.0.push((conn, ToDevice::Map(map)));
+    }
+
+    /// Passes on a request for a payload that the device is uploading.
+    pub fn ask_for_payload(&mut self, conn: ConnId, request: PayloadMessage) {
+        self.0.push((conn, ToDevice::Payload(request)));
+    }
+
+    /// Asks a member whether it has these payloads, which no node has.
+    pub fn seek_payloads(&mut self, cleared: Clearance<'_>, conn: ConnId, keys: Vec<PayloadKey>, ends: Option<u64>) {
+        self.0.push((conn, ToDevice::Sought { space: cleared.space, keys, ends }));
+    }
+
+    /// Answers an operator, who is told of each space whether the node serves it.
+    pub fn admin(&mut self, conn: ConnId, reply: Bytes) {
+        self.0.push((conn, ToDevice::Admin(reply)));
+    }
+
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
+    }
+
+    pub fn take(&mut self) -> Vec<(ConnId, ToDevice)> {
+        std::mem::take(&mut self.0)
+    }
+}

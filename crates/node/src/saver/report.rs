@@ -1,0 +1,321 @@
+//! Telling operators how the node is, and taking their proposals for a new map.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use instep_feed::Feed;
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_rules::Finding;
+use instep_store::Shown;
+
+use super::Saver;
+use crate::{
+    durability::disk_watch::Health,
+    map::{Lane, Placement},
+    restore::offered_loss,
+    status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
+    transition,
+};
+
+/// Both sides of a node at one moment.
+#[derive(Clone, Copy)]
+pub struct Report<'a> {
+    /// The side that saves.
+    pub saver: &'a Saver,
+    /// The side that serves.
+    pub feed: &'a Feed,
+}
+
+impl Report<'_> {
+    /// How many trees a comparison with another owner has found to lack a saved change. Checks expect none.
+    pub fn short_trees(&self) -> u64 {
+        self.saver.audit.short_trees
+    }
+
+    /// How often the saving thread has waited for the disk itself: to install a copy, or to build the index again.
+    pub fn blocking_steps(&self) -> u64 {
+        self.saver.log.blocking_steps
+    }
+
+    /// Whether the disk has not answered for so long that the node has closed its links.
+    pub fn is_disk_hung(&self) -> bool {
+        self.saver.disk_watch.health() == Health::Hung
+    }
+
+    /// Whether the node serves a space, and holds the note of a co-owner there. Checks expect it to have all that is saved.
+    pub fn holds_note(&self, space: SpaceId) -> bool {
+        let Saver { ledger, replication, .. } = self.saver;
+        let place = ledger.place(space);
+        let is_here = |(pledger, third): &(_, _)| place.is_owner(*pledger) && place.is_owner(*third);
+        replication.groups().is_clear(ledger, &place) && ledger.pledges.notes.iter().any(is_here)
+    }
+
+    /// The node's state.
+    pub fn status(&self) -> Status {
+        let now = self.saver.now;
+        let Saver { log, ledger, ready, .. } = self.saver;
+        let feed = self.feed.stats();
+        let kept = || self.saver.replication.links().followers.values().filter(|follower| follower.lane == Lane::Kept);
+        let peer = |follower: &crate::links::Follower| {
+            let shipper = self.saver.replication.links().shippers.get(&(follower.peer, Lane::Kept));
+            PeerStatus {
+                index: follower.peer,
+                connected: follower.conn().is_some() && shipper.is_some_and(|shipper| shipper.is_counted()),
+                behind_bytes: follower.behind_bytes(),
+                unacknowledged_bytes: shipper.map_or(0, |shipper| shipper.unacknowledged_bytes(log)),
+                has_twin: self.saver.replication.links().has_twin(follower.peer, now),
+                storage_full: follower.pong.as_ref().is_some_and(|pong| pong.cannot_write),
+            }
+        };
+        let places = log.spaces().into_iter().map(|space| ledger.place(space));
+        let places: Vec<_> = places.filter(|place| place.is_holder(ledger.index)).collect();
+        let (replication, owned) =
+            (&self.saver.replication, || places.iter().filter(|place| place.is_owner(ledger.index)));
+        let serves_all = owned().all(|place| {
+            replication.has_quorum(ledger, place, now)
+                && replication.keeps_up(log, ledger, place, now)
+                && replication.has_writing_co_owner(ledger, place, now)
+        });
+        let lacks: Vec<_> =
+            owned().filter_map(|place| self.lack(place)).filter(|lack| *lack != Lack::LostPayloads).collect();
+        let spaces_behind = lacks.iter().filter(|lack| **lack < Lack::Payloads).count();
+        let lacks_room = self.saver.payloads.fetcher.lacks_room();
+        let for_room = |wait: Wait| match wait.cause {
+            WaitCause::Payloads if lacks_room => Wait { cause: WaitCause::Room, ..wait },
+            _ => wait,
+        };
+        let (mut waits, mut holders) = (
+            replication.groups().waits(ledger, replication.links()),
+            self.saver.payloads.awaited_holders(ledger, replication, now),
+        );
+        holders.retain(|peer| waits.iter().all(|wait| wait.peer != *peer));
+        waits.splice(..0, holders.into_iter().map(|peer| Wait { peer, cause: WaitCause::Payloads }));
+        let (mut can_restart_without, relied_on) =
+            (replication.groups().noted_absentees(ledger), self.saver.payloads.relied_on(ledger));
+        can_restart_without.retain(|peer| !relied_on.contains(peer));
+        let hears_voter = kept().any(|follower| {
+            follower.is_lively(now)
+                && follower.has_answered(replication.first_recent_round(now))
+                && follower.pong.as_ref().is_some_and(|pong| pong.is_whole_for(ledger.index))
+        });
+        // A node that has reported itself recovered is not found recovering again after a restart.
+        let durable = if ready.is_held() { self.saver.persister.durable() } else { ledger };
+        let is_lossy = ledger.lossy || durable.lossy;
+        let answers = &self.saver.intake.answers;
+        let handing_over = self.saver.handover.spaces_left(log, ledger, self.saver.salvage.salvaged()) as u64;
+        let owes_only_votes = !ledger.layout.is_sealed()
+            && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
+        Status {
+            index: ledger.index,
+            ready: replication.groups().is_whole_in_all_spaces(ledger)
+                && (!is_lossy || !ledger.owed.is_empty() && owes_only_votes)
+                && (ledger.losses.own.is_some() || durable.losses.own.is_none())
+                && handing_over == 0
+                && serves_all
+                && hears_voter
+                && !self.saver.intake.paused,
+            recovering: !ledger.owed.is_empty() || is_lossy || log.is_in_doubt(),
+            awaited: self.saver.replication.groups().standing().awaited.clone(),
+            waits: waits.into_iter().map(for_room).collect(),
+            only_holders: self.saver.payloads.only_holders(log, ledger, replication, now).into_iter().collect(),
+            can_restart_without,
+            storage_full: self.saver.timers.is_disk_failing(),
+            storage_error: self.saver.timers.disk_error().map(Into::into),
+            payload_error: self.saver.payloads.failures.first().map(Into::into),
+            storage_stalled: self.saver.disk_watch.health() > Health::Sound,
+            map: ledger.layout.map.clone(),
+            confirmed: ledger.confirmed,
+            // A node that has left hears of no later stage, so it would report this one for good.
+            transition: transition::status(ledger, replication, |peer| self.saver.taking.written_bytes(peer))
+                .filter(|_| !ledger.is_removed()),
+            proposals: ledger.agreement.proposals.values().cloned().collect(),
+            removed: ledger.is_removed(),
+            offers_backup: offered_loss(ledger, self.saver.salvage.has_any_log(log)).is_some(),
+            spaces: places.len() as u64,
+            closed_spaces: places.iter().filter(|place| ledger.is_closed(place.space)).count() as u64,
+            closure: ledger.losses.closure().clone(),
+            has_loss: ledger.losses.own.or(durable.losses.own).is_some(),
+            handing_over,
+            former_nodes: self.saver.former.waiting(ledger),
+            spaces_behind: spaces_behind as u64,
+            spaces_lacking_payloads: (lacks.len() - spaces_behind) as u64,
+            lacks_room: self.saver.payloads.fetcher.turns_payloads_away(),
+            devices: feed.connections as u64,
+            subscriptions: feed.subscriptions as u64,
+            catching_up: feed.catching_up as u64,
+            fetching: feed.widening as u64,
+            log_bytes: log.end(),
+            disk_bytes: self.saver.disk_bytes,
+            unsaved: log.unsaved_count(),
+            missing_payloads: self.saver.payloads.missing_count(),
+            lost_payloads: places.iter().map(|place| self.saver.payloads.lost_count(place.space)).sum(),
+            damaged_trees: ledger.stranded.values().sum(),
+            lacks_bbr: self.saver.config.lacks_bbr,
+            set_apart_bytes: self.saver.salvage.log_bytes(),
+            peers: kept().map(peer).collect(),
+            counters: Counters {
+                device_bytes: feed.totals.sent_bytes,
+                comparison_steps: feed.totals.comparison_steps,
+                trees_served: feed.totals.trees_served,
+                fetches_deferred: feed.totals.deferred,
+                mended_blocks: self.saver.log.store.mended_blocks(),
+                offered: answers.offered,
+                saved: answers.saved,
+                refused: answers.refused,
+                deferred: answers.deferred,
+                ..ready.counters
+            },
+        }
+    }
+
+    /// One space, if the node has it.
+    pub fn space(&self, space: SpaceId) -> Option<SpaceStatus> {
+        self.space_status(space, &self.feed.subscriptions())
+    }
+
+    /// Every space that the node has.
+    pub fn spaces(&self) -> Vec<SpaceStatus> {
+        let subscriptions = self.feed.subscriptions();
+        let spaces: BTreeSet<_> = self.saver.log.store.spaces().chain(self.saver.taking.shown_spaces()).collect();
+        spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions)).collect()
+    }
+
+    fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
+        let Saver { log, ledger, .. } = self.saver;
+        let place = ledger.place(space);
+        let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
+        let (lost_payloads, lost_mark) = (self.saver.payloads.lost_count(space), self.saver.payloads.lost_mark(space));
+        if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
+            let name = log.has_saved(space).then(|| log.name(space)).flatten();
+            return Some(SpaceStatus {
+                space,
+                name,
+                devices,
+                digest,
+                objects,
+                serving: false,
+                lack: Some(Lack::Content),
+                lost_payloads,
+                lost_mark,
+                closed: ledger.is_closed(space),
+            });
+        }
+        let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
+        (log.has_saved(space) && place.is_holder(ledger.me())).then(|| SpaceStatus {
+            space,
+            name: log.name(space),
+            devices,
+            digest: self.saver.log.store.space_digest(space),
+            objects: types.map(|(_, summary)| summary.trees).sum(),
+            closed: ledger.is_closed(space),
+            serving: self.saver.replication.groups().is_clear(ledger, &place),
+            lack: self.lack(&place),
+            lost_payloads,
+            lost_mark,
+        })
+    }
+
+    fn lack(&self, place: &Placement) -> Option<Lack> {
+        let now = self.saver.now;
+        let Saver { log, ledger, replication, payloads, taking, .. } = self.saver;
+        Some(match () {
+            () if taking.shown(place.space).is_some() => Lack::Content,
+            () if !replication.groups().is_clear(ledger, place) => Lack::Confirmation,
+            () if !replication.is_current(log, ledger, place, now) => Lack::Changes,
+            () => match payloads.lacking().worst(place.space, replication.recent_from(log, now))? {
+                Finding::Lost => Lack::LostPayloads,
+                Finding::Owed if payloads.failures.has_any_in(place.space) => Lack::Storage,
+                Finding::Owed if !payloads.fetcher.lacks_room() => Lack::Payloads,
+                Finding::Owed | Finding::Elsewhere(_) => Lack::Room,
+            },
+        })
+    }
+}
+
+impl Saver {
+    /// Takes the size of the node's folder, which the driver measures.
+    pub fn set_disk_bytes(&mut self, bytes: u64) {
+        self.disk_bytes = bytes;
+    }
+
+    pub(super) fn answer_operator(&mut self, feed: &Feed, id: DeviceId, request: &[u8]) -> Bytes {
+        let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
+        let outcome = match AdminRequest::read(request) {
+            _ if id != self.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
+            Err(why) => Err(why),
+            Ok(AdminRequest::Status) => Ok(status(self)),
+            Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
+            Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
+            Ok(AdminRequest::Open(opened)) => {
+                self.replication.change_losses(
+                    &self.log,
+                    &mut self.ledger,
+                    &mut self.ready,
+                    |losses| losses.open(opened.into_iter()),
+                    self.now,
+                );
+                Ok(status(self))
+            }
+            Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
+            Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
+            Ok(AdminRequest::Trust(id)) => {
+                self.former.trust(&self.log, &mut self.ledger, &mut self.ready, &mut self.replication, id, self.now);
+                Ok(status(self))
+            }
+            Ok(AdminRequest::GiveUp(node)) => {
+                let ledger = &mut self.ledger;
+                if ledger.may_be_given_up(node) && ledger.pledges.given_up.insert(node) {
+                    self.ready.persist_ledger();
+                }
+                Ok(status(self))
+            }
+        };
+        instep_wire::encode(&outcome.unwrap_or_else(AdminReply::Refused))
+    }
+
+    fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
+        let retired: Vec<_> = self.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
+        let mut holders = self.payloads.awaited_holders(&self.ledger, &self.replication, self.now);
+        holders.extend(self.payloads.only_holders(&self.log, &self.ledger, &self.replication, self.now));
+        holders.extend(self.replication.groups().awaited_co_owners(&self.ledger));
+        let kept = || retired.iter().filter(|peer| !accepts_loss && !self.ledger.pledges.given_up.contains(peer));
+        let needed = kept().find(|peer| holders.contains(peer));
+        let unheard = kept().find(|peer| self.replication.groups().standing().awaited.contains(peer));
+        let leavers = self.ledger.layout.target().nodes.iter().filter(|node| map.node(node.index).is_none());
+        let giver =
+            leavers.map(|node| node.index).find(|node| self.replication.losses().may_hand_over(&self.ledger, *node));
+        let ledger = &mut self.ledger;
+        if !ledger.confirmed || ledger.is_removed() {
+            return Err("this node is not part of the running cluster; ask another".into());
+        }
+        let is_new = *ledger.layout.target() != map;
+        if is_new {
+            if let Some(peer) = needed {
+                return Err(format!(
+                    "node {peer} may be the only holder of a saved change; --accept-loss goes on without it"
+                ));
+            }
+            if let Some(peer) = unheard {
+                return Err(format!(
+                    "this node has not heard from node {peer} since it started, and cannot vote on a map before that; \
+                     --accept-loss goes on without it"
+                ));
+            }
+            if let Some(node) = giver.filter(|_| !accepts_loss) {
+                return Err(format!(
+                    "node {node} may have the only copy of spaces that it has yet to hand over; keep it running until \
+                     `instep cluster status` shows it ready, or give --accept-loss to go on without them"
+                ));
+            }
+            ledger.agreement.propose(ledger.layout.target(), map)?;
+        }
+        // A new map also leaves out those of the change that is under way, whose loss nobody has accepted.
+        let is_named = |peer: &&NodeIndex| !is_new || ledger.layout.target().node(**peer).is_some();
+        ledger.pledges.given_up.extend(retired.iter().filter(|peer| accepts_loss && is_named(peer)));
+        if is_new || accepts_loss {
+            self.ready.persist_ledger();
+            self.map_change.gossip(&self.ledger, &mut self.ready, self.replication.links());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! The seam between saving and serving: the notices that the feed gets, and its visits.
+
+use instep_feed::{Feed, Notice, Recorder};
+use instep_model::{DeviceId, SpaceId};
+use instep_wire::{ConnId, Now, ToDevice};
+
+use super::Saver;
+use crate::{ledger::Ledger, map::Lane, protocol::Message, ready::Released, sessions::Served};
+
+/// What waits for the feed.
+#[derive(Default)]
+pub(super) struct Serving {
+    pub recorder: Recorder,
+    notices: Vec<Notice>,
+    /// The version of the map that the feed has.
+    map_version: u64,
+    /// Operators' requests. The answers have the feed's figures.
+    pub requests: Vec<(ConnId, DeviceId, bytes::Bytes)>,
+    /// Whether to free what only spaces with devices need.
+    pub is_sweep_due: bool,
+}
+
+impl Serving {
+    pub fn tell(&mut self, ledger: &Ledger, notice: Notice) {
+        self.bring_up_to_date(ledger);
+        self.notices.push(notice);
+    }
+
+    fn take_all(&mut self, _: &Released<'_>) -> Vec<Notice> {
+        std::mem::take(&mut self.notices)
+    }
+
+    /// Takes those that rest on nothing stored, ahead of the others.
+    fn take_those_without_facts(&mut self) -> Vec<Notice> {
+        self.notices.extract_if(.., |notice| matches!(notice, Notice::Closed(_) | Notice::Visit)).collect()
+    }
+
+    fn bring_up_to_date(&mut self, ledger: &Ledger) {
+        self.notices.extend(self.recorder.take());
+        let map = &ledger.layout.map;
+        if std::mem::replace(&mut self.map_version, map.version) != map.version {
+            self.notices.push(Notice::Map(map.clone().into()));
+        }
+    }
+}
+
+impl Saver {
+    /// What the feed has yet to hear, in order. A node that cannot go on says nothing more.
+    pub fn take_notices(&mut self) -> impl Iterator<Item = Notice> + use<> {
+        self.serving.bring_up_to_date(&self.ledger);
+        let (has_stopped, is_held_for_long) = (self.has_stopped(), self.is_held_for_long());
+        let notices = match self.ready.release() {
+            _ if has_stopped => Vec::new(),
+            Some(released) => self.serving.take_all(&released),
+            None if is_held_for_long => self.serving.take_those_without_facts(),
+            None => Vec::new(),
+        };
+        notices.into_iter()
+    }
+
+    /// Whether a visit would get anywhere. If not, a [`Notice::Visit`] comes once it would.
+    pub fn can_host(&self) -> bool {
+        !self.ready.is_held() || self.is_stuck() && !self.serving.requests.is_empty()
+    }
+
+    /// Has the feed [visit](Feed::visit), if the saver [can host](Saver::can_host) it. It must have heard all notices
+    /// that have been taken. Look at [`Saver::next_wake`] afterwards.
+    pub fn host(&mut self, feed: &mut Feed, now: Now) {
+        self.now = now;
+        if !self.can_host() {
+            return;
+        }
+        let is_stuck = self.is_stuck();
+        for (conn, id, request) in std::mem::take(&mut self.serving.requests) {
+            let reply = self.answer_operator(feed, id, &request);
+            if is_stuck {
+                feed.hear(Notice::Send(conn, ToDevice::Admin(reply).into()), now);
+            } else {
+                // It goes with the next turn, which does not come if the ledger cannot be written.
+                self.replies.admin(conn, reply);
+                self.stirred = true;
+            }
+        }
+        // An operator's request may have changed who is let in.
+        if self.ready.is_held() {
+            return;
+        }
+        for notice in self.take_notices() {
+            feed.hear(notice, now);
+        }
+        feed.visit(&mut self.source(), now);
+        // A note for a node that is out of reach is dropped. The feed hears of the lost link after the next turn.
+        while let Some((peer, note)) = feed.poll_relay() {
+            if let Some(shipper) = self.replication.links().shippers.get(&(peer, Lane::Kept)) {
+                self.ready.send(shipper.conn, &Message::Relay(note));
+            }
+        }
+        if std::mem::take(&mut self.serving.is_sweep_due) {
+            let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
+            self.barriers.forget(|space| !followed.contains_key(space));
+            self.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
+        }
+    }
+
+    pub(super) fn source(&mut self) -> Served<'_> {
+        let now = self.now;
+        let Self { log, ledger, replication, barriers, payloads, serving, stirred, strangers, .. } = self;
+        Served {
+            log,
+            ledger,
+            now,
+            replication,
+            barriers,
+            files: &payloads.files,
+            recorder: &mut serving.recorder,
+            stirred,
+            strangers,
+        }
+    }
+
+    pub(super) fn tell(&mut self, notice: Notice) {
+        self.serving.tell(&self.ledger, notice);
+    }
+
+    /// Sends these spaces' devices elsewhere, since the index is not what their feed has been told.
+    pub(super) fn end_sessions(&mut self, spaces: impl IntoIterator<Item = SpaceId>) {
+        self.tell(Notice::Reset(spaces.into_iter().collect()));
+    }
+}
