@@ -93,10 +93,9 @@ def five_in_a_refilled_log_set_it_apart(rig: Rig) -> Seen:
     time.sleep(PARITY_WRITTEN_AFTER)
     node.stop()
     log = max((node.data / "store/log").iterdir(), key=lambda file: file.stat().st_size)
-    start = int(log.name.split("-")[1]) if log.name.startswith("extent") else 0
     pages = 8 if rig.is_control else 5
     for page in range(pages):
-        overwrite(log, (((2 << 20) - start) // PAGE + 10 + 20 * page) * PAGE, bytes(PAGE))
+        overwrite(log, ((2 << 20) // PAGE + 10 + 20 * page) * PAGE, bytes(PAGE))
     node.start()
     took = waited(lambda: node.has_logged("is set apart") or node.metric("mended_blocks_total") >= pages, 40)
     need(took < NEVER, "the damage is found")

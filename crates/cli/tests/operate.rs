@@ -245,7 +245,7 @@ fn a_node_whose_log_is_damaged_beyond_parity_copies_it_afresh_unattended() {
         Vec::from_iter(fs::read_dir(shell.path(folder)).into_iter().flatten().flatten().map(|it| it.file_name()))
     };
     wait_for("a copy", || {
-        names("d0/store/log").iter().any(|it| it.as_encoded_bytes().starts_with(b"extent")).then_some(())
+        names("d0/store/log").iter().any(|it| it.as_encoded_bytes().starts_with(b"copy")).then_some(())
     });
     wait_for("the old log to go", || (!shell.path("d0/store/set-apart-1").exists()).then_some(()));
     shell.run("cluster status c --wait 30");

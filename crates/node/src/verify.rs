@@ -69,6 +69,11 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     if !ledger.old_holes.is_empty() || store.has_old_repairs() {
         report.add("an earlier version has mended the log; the node will copy it afresh from its peers".into());
     }
+    if store.has_lost_a_deletion() {
+        report.add(
+            "the log has lost a deletion that a pack relies on; the node will copy it afresh from its peers".into(),
+        );
+    }
     let is_of_0_7_0 = Imprint::load(&store).is_none();
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
     let (mut first_unsound, mut is_damaged) = (None, false);

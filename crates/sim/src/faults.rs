@@ -11,7 +11,7 @@ use rand::{Rng, seq::IndexedRandom};
 use crate::{Host, Link, Tablet, World, machine::Kind, ms, process::Process, secs, world::Event};
 
 /// No seed's log outgrows its first file, but copies have files of their own.
-pub(crate) const LOG: &str = "store/log/00000000";
+const LOG: &str = "store/log/";
 
 /// How a machine goes down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -311,7 +311,7 @@ impl World {
     /// Corrupts up to 512 bytes in a row of a node's log, which may take in several records.
     pub fn spoil_log_sector(&mut self, node: Host) {
         let mut files = self.disk(node).files();
-        files.retain(|(path, len)| path.starts_with("store/log/") && *len > 0);
+        files.retain(|(path, len)| path.starts_with(LOG) && *len > 0);
         let Some((path, len)) = files.choose(&mut self.random).cloned() else { return };
         let start = self.random.random_range(0..len);
         let end = len.min(start + self.random.random_range(1..=512));
@@ -320,24 +320,43 @@ impl World {
         (start..end).for_each(|offset| self.disk(node).flip_byte(&path, offset));
     }
 
-    /// Has reads of these bytes of a node's log fail. Unlike other harm, that is allowed beside another node's loss.
+    /// The file that has this byte of a node's log, the offset at which that starts, and where the next does.
+    pub(crate) fn log_file(&self, node: Host, offset: u64) -> (String, u64, u64) {
+        let start_of = |path: &str| path.strip_prefix(LOG)?.split('-').find_map(|part| part.parse::<u64>().ok());
+        let files = self.disk(node).files().into_iter().filter_map(|(path, _)| Some((start_of(&path)?, path)));
+        let (earlier, later): (Vec<_>, Vec<_>) = files.partition(|(start, _)| *start <= offset);
+        let (start, path) = earlier.into_iter().max().unwrap_or_default();
+        (path, start, later.into_iter().map(|(start, _)| start).min().unwrap_or(u64::MAX))
+    }
+
+    /// Has reads of these bytes of a node's log fail, as far as they are in one file. Unlike other harm, that is allowed beside another node's loss.
     pub fn fail_log_reads(&mut self, node: Host, bytes: Range<u64>) {
         self.machines[node.0].has_bad_sectors = true;
-        self.disk(node).fail_reads(LOG, bytes);
+        let (path, start, _) = self.log_file(node, bytes.start);
+        self.disk(node).fail_reads(&path, bytes.start - start..bytes.end - start);
     }
 
     /// The same, for a flipped byte in one change's record.
     pub fn spoil_record(&mut self, node: Host, change: ChangeId) {
         self.machines[node.0].has_bad_sectors = true;
         let signature = self.record.changes[&change].signature.expect("it has been offered");
-        let log = self.disk(node).read(LOG).ok().flatten().unwrap_or_default();
-        self.disk(node).flip_byte(LOG, memchr::memmem::find(&log, &signature.0).expect("the log has it") as u64);
+        let (path, at) = self.find_in_log(node, &signature.0).expect("the log has it");
+        self.disk(node).flip_byte(&path, at);
+    }
+
+    /// The first file of a node's log that has these bytes, and where.
+    pub(crate) fn find_in_log(&self, node: Host, bytes: &[u8]) -> Option<(String, u64)> {
+        let mut paths = self.disk(node).files().into_iter().map(|(path, _)| path).filter(|path| path.starts_with(LOG));
+        paths.find_map(|path| {
+            let at = memchr::memmem::find(&self.disk(node).read(&path).ok()??, bytes)?;
+            Some((path, at as u64))
+        })
     }
 
     /// Corrupts a byte near the end of a stopped node's log, where that looks like a torn write.
     pub fn spoil_last_record(&mut self, node: Host) {
         let files = self.disk(node).files().into_iter();
-        let Some((path, _)) = files.rev().find(|(path, len)| path.starts_with("store/log/") && *len > 0) else {
+        let Some((path, _)) = files.rev().find(|(path, len)| path.starts_with(LOG) && *len > 0) else {
             return;
         };
         let bytes = self.disk(node).read(&path).ok().flatten().unwrap_or_default();

@@ -3,6 +3,7 @@
 //! The list is in `meta`, by where each deletion's record ends. All of it is also in memory, where readers on any thread share it.
 
 use std::{
+    collections::BTreeSet,
     ops::Range,
     sync::{Arc, PoisonError, RwLock},
 };
@@ -12,12 +13,12 @@ use instep_model::{
     Body, Change, Deletion, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
-use instep_rules::{Deletions, Listing, Subject};
+use instep_rules::{Deletions, Listing, Reliance, Subject};
 
 use crate::{
-    Entry, Error, Logged, Offset, Result, Store, Stub, Tip,
+    DurableLog, Entry, Error, Logged, Offset, Result, Store, Stub, Tip,
     index::{Index, Section, TableId, last_number},
-    log::HEADER_BYTES,
+    log::{HEADER_BYTES, LOOKS},
     record::{put_type, read_type},
 };
 
@@ -96,6 +97,12 @@ fn read_list(index: &Index, after: Offset) -> impl Iterator<Item = Result<Listed
     entries.map(|key, value| Some(Listed::decode(last_number(key), value))).map(|listed| Ok(listed??))
 }
 
+/// Whether the deletions in the index reach as far into the log as `reliance` does.
+pub fn reach(index: &Index, reliance: Reliance) -> Result<bool> {
+    let Some(before) = reliance.0.checked_sub(1) else { return Ok(true) };
+    Ok(read_list(index, before).next().transpose()?.is_some())
+}
+
 impl DeletionList {
     pub fn load(index: &Index) -> Result<Self> {
         let mut list = Self { uncommitted: read_list(index, 0).collect::<Result<_>>()?, ..Self::default() };
@@ -161,6 +168,20 @@ impl Omissions {
     }
 }
 
+/// What `read` gives, or `None` if that is damage however often it is tried.
+fn patiently<T>(read: impl Fn() -> Result<T>) -> Result<Option<T>> {
+    (0..LOOKS).map(|_| read()).find(|outcome| !matches!(outcome, Err(Error::Damaged(_)))).transpose()
+}
+
+/// The deletion whose record is at `start`, or `None` for a purge that is omitted under a later deletion.
+fn read_deletion(log: &DurableLog, start: Offset) -> Result<Option<Listed>> {
+    match log.read(start).next().transpose()?.map(|record| record.entry) {
+        Some(Entry::Dead { .. }) => Ok(None),
+        Some(Entry::Change(logged, body)) if let Some(listed) = Listed::of(&logged, &body) => Ok(Some(listed)),
+        _ => Err(Error::Damaged("the log has lost a deletion")),
+    }
+}
+
 fn subject(logged: &Logged) -> Subject<'_> {
     let is_purge = logged.is_extension && logged.id == logged.tree.erased_head();
     Subject { ty: &logged.ty, tree: logged.tree, is_purge }
@@ -205,6 +226,26 @@ impl Store {
             self.index.remove_type(number);
         }
         Ok(false)
+    }
+
+    /// Begins a new index with the deletions under which packs omit records. Packs are written in any order, so without those
+    /// it would take in changes whose parents are gone.
+    pub(crate) fn list_deletions_of_packs(&mut self) -> Result<()> {
+        let (log, mut starts) = (self.durable_log(), BTreeSet::new());
+        for pack in log.log.segments().packs().filter(|pack| pack.name.reliance > Reliance::default()) {
+            match patiently(|| pack.contents())? {
+                Some(contents) => starts.extend(contents.deletions),
+                None => self.side.has_lost_a_deletion = true,
+            }
+        }
+        for start in starts {
+            match patiently(|| read_deletion(&log, start))? {
+                Some(Some(listed)) => self.side.deletions.put(&mut self.index, listed),
+                Some(None) => {}
+                None => self.side.has_lost_a_deletion = true,
+            }
+        }
+        self.commit()
     }
 
     /// Makes a purge all of its tree's history.

@@ -37,7 +37,7 @@ impl Keeper for ContentFiles {
     fn changes<'a>(&'a self, index: &'a Index, space: SpaceId, ty: &TypeName) -> Option<View<'a>> {
         let (_, TypeState { content, files, .. }) = index.catalog.find(space, ty)?;
         let salt = index.folder.salt;
-        Some(View { segments: files.as_ref()?, salt, tail_start: content.end, tail: &content.uncommitted })
+        Some(View { segments: files.as_deref()?, salt, tail_start: content.end, tail: &content.uncommitted })
     }
 }
 

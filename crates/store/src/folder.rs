@@ -42,17 +42,27 @@ pub struct Config {
     pub overlay_bytes: usize,
     /// How much of the durable end of a node's log is read from memory, for peers that are nearly up to date.
     pub recent_bytes: usize,
+    /// A segment of a node's log closes once it is this long. No pack takes much more.
+    pub segment_bytes: u64,
+    /// How much of the log one block of a pack takes. Longer blocks are smaller, and slower to read one record from.
+    pub pack_block_bytes: usize,
 }
 
 impl Config {
     /// The settings for a node.
     pub fn node(seed: u64) -> Self {
-        Self { seed, overlay_bytes: 64 << 20, recent_bytes: 4 << 20 }
+        Self {
+            seed,
+            overlay_bytes: 64 << 20,
+            recent_bytes: 4 << 20,
+            segment_bytes: 64 << 20,
+            pack_block_bytes: 16 << 10,
+        }
     }
 
     /// The settings for a device.
     pub fn device(seed: u64) -> Self {
-        Self { seed, overlay_bytes: 12 << 20, recent_bytes: 0 }
+        Self { overlay_bytes: 12 << 20, recent_bytes: 0, ..Self::node(seed) }
     }
 }
 
@@ -72,10 +82,12 @@ pub struct Folder {
     pub salt: u64,
     pub overlay_bytes: usize,
     pub recent_bytes: usize,
+    pub segment_bytes: u64,
+    pub pack_block_bytes: usize,
     pub upgrade: Upgrade,
     pub mends: Mends,
-    /// Whether it is still marked with an earlier format, so that nothing may be committed.
-    is_marked_earlier: bool,
+    /// Whether it is still marked with an earlier format, so that nothing may be committed, and the log gets no new kind of file.
+    pub is_marked_earlier: bool,
     _lock: Arc<Lock>,
 }
 
@@ -109,13 +121,15 @@ impl Folder {
                 }
             }
         }
-        let Config { overlay_bytes, recent_bytes, .. } = *config;
+        let Config { overlay_bytes, recent_bytes, segment_bytes, pack_block_bytes, .. } = *config;
         let mut folder = Self {
             disk,
             layout,
             salt,
             overlay_bytes,
             recent_bytes,
+            segment_bytes,
+            pack_block_bytes,
             upgrade,
             mends: Mends::default(),
             is_marked_earlier: version < VERSION,

@@ -13,7 +13,7 @@ use instep_model::{ChangeId, Guess, Heads, Since, SpaceId, TreeId, TypeName};
 use crate::{
     Error, Offset, Result, Side, Store, StoreOf, StoredChange, Tip,
     history::{Tree, Visited, Walk},
-    log::Log,
+    log::{Log, NodeFiles},
     places::{Milestone, Place, Places},
     record::Link,
 };
@@ -99,7 +99,7 @@ impl Part {
 /// Some changes of a long history on a node, to be read on any thread.
 #[derive(Debug)]
 pub struct Stretch {
-    log: Log,
+    log: Log<NodeFiles>,
     name: (SpaceId, TypeName, TreeId),
     ordinals: Range<u64>,
     ends: Vec<Place>,

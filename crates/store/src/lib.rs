@@ -22,6 +22,7 @@ mod lacking;
 mod log;
 mod metadata;
 mod node_log;
+mod packing;
 mod places;
 mod record;
 mod scan;
@@ -50,7 +51,9 @@ pub use index::{
     Summary, TreesAhead, read_unchecked_meta,
 };
 pub use lacking::{Lacking, Stretch};
+pub use log::Contents as PackContents;
 pub use node_log::{DurableLog, NodeLog, Store, WARMED_TREES};
+pub use packing::{PACK_JOB, PackSummary, Packed};
 pub use places::Fit;
 pub use record::{Entry, Logged, Record, Ties};
 pub use set_apart::{Limits, SetApart};

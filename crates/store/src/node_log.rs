@@ -2,9 +2,9 @@
 
 mod accord;
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use instep_disk::{Job, PAGE_BYTES};
+use instep_disk::Job;
 use instep_model::{Change, Kind, Payload, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
@@ -15,7 +15,7 @@ use crate::{
     folder::Folder,
     history::Walk,
     index::{Index, Reach, Section, SyncJob, TableId, sync_job_then},
-    log::{HEADER_BYTES, Log, Parity, Segments, View},
+    log::{Files, HEADER_BYTES, Log, NodeFiles, View},
     record::{Address, COPY, Link, NOTE, Repairs},
     scan::Scan,
     set_apart,
@@ -26,7 +26,6 @@ use crate::{
 
 /// How many trees to give [`Store::warm_lookups`] and [`Store::warm_indexing`] at a time.
 pub const WARMED_TREES: usize = WARMED_KEYS;
-const SEGMENT_BYTES: u64 = 1 << 30;
 /// Appends are refused while this much is not durable.
 const UNSYNCED_BYTES: u64 = 256 << 20;
 const NOTE_BYTES: usize = 16 << 20;
@@ -37,8 +36,10 @@ pub type Store = StoreOf<NodeLog>;
 /// A node's side of a store: one log for all changes, outside commits.
 #[derive(Debug)]
 pub struct NodeLog {
-    pub(crate) log: Log,
+    pub(crate) log: Log<NodeFiles>,
     pub(crate) deletions: DeletionList,
+    /// Whether a pack omits records under a deletion that the log has lost.
+    pub(crate) has_lost_a_deletion: bool,
     /// Whether an earlier version has repaired a history in it.
     has_repairs: bool,
     /// The index knows that the log is durable up to here.
@@ -57,7 +58,7 @@ pub struct NodeLog {
 /// The start of a node's log, as far as it was durable at [`Store::durable_log`].
 #[derive(Debug)]
 pub struct DurableLog {
-    pub(crate) log: Log,
+    pub(crate) log: Log<NodeFiles>,
     omissions: Omissions,
 }
 
@@ -84,16 +85,9 @@ impl DurableLog {
     }
 }
 
-/// The files of the log that is under `dir`.
-pub fn log_files(folder: &Folder, dir: &str) -> Result<Arc<Segments>> {
-    let files = Segments::new(folder.disk.clone(), format!("{dir}/log"), SEGMENT_BYTES);
-    files.open_for_node(Parity::new(folder.disk.clone(), &format!("{dir}/parity"), folder.salt))?;
-    Ok(files)
-}
-
 /// Opens the log that goes with an index, and replaces an index that cannot be trusted. Also says whether it did.
 fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog, bool)> {
-    let files = log_files(folder, "store")?;
+    let files = NodeFiles::open(folder.disk.clone(), "store", folder.salt)?;
     folder.disk.remove_dir(DRAFTS)?;
     let stored_end = files.stored_end()?;
     let mut has_lost_its_end = false;
@@ -118,13 +112,14 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
         has_repairs |= body[0] == COPY;
         !Ties::split(body[0]).1.to_next
     })?;
-    let covered_at_opening = log.segments().parity().map_or(Ok(0), |parity| parity.cut_off(log.end()))?;
+    let covered_at_opening = log.segments().cut_off_parity(log.end())?;
     let (syncing, error) = (None, None);
     Ok((
         index,
         NodeLog {
             log,
             deletions,
+            has_lost_a_deletion: false,
             has_repairs,
             marked,
             noted_extents,
@@ -142,7 +137,16 @@ impl Keeper for NodeLog {
 
     fn open(folder: &Folder, open_index: impl FnOnce() -> Result<(Index, bool)>) -> Result<Store> {
         set_apart::tidy(&*folder.disk)?;
-        open(folder, open_index()).map(|(index, log, reset)| Store::resume(index, log, reset))
+        let (index, log, reset) = open(folder, open_index())?;
+        let mut store = Store::resume(index, log, reset);
+        if reset {
+            store.list_deletions_of_packs()?;
+        }
+        // Appends would hide that the log is too short.
+        store.side.has_lost_a_deletion |=
+            store.side.log.segments().packs().any(|it| !it.name.reliance.is_met(store.log_end()));
+        store.close_full_segment();
+        Ok(store)
     }
 
     fn changes<'a>(&'a self, _: &'a Index, _: SpaceId, _: &TypeName) -> Option<View<'a>> {
@@ -271,6 +275,9 @@ impl Store {
         change: &Change,
         (tag, ties): (u64, Ties),
     ) -> Result<Logged> {
+        if !ties.to_previous {
+            self.close_full_segment();
+        }
         self.side.append_change((tag, ties), (space, ty), root, tip, change)
     }
 
@@ -282,15 +289,19 @@ impl Store {
         self.side.append(Ties::default(), |out| out.extend([NOTE].iter().chain(note)))
     }
 
-    /// Has the log end where a block of parity does. An extent that began elsewhere would have each of its pages in two
-    /// blocks, and so bear half as many bad ones.
-    pub(crate) fn pad_log_to_a_page(&mut self) {
-        let end = self.log_end();
-        if !end.is_multiple_of(PAGE_BYTES) {
-            let body = end + HEADER_BYTES as u64;
-            let zeros = ((body + 1).next_multiple_of(PAGE_BYTES) - body - 1) as usize;
-            self.side.log.append(|out| out.extend(std::iter::once(NOTE).chain(std::iter::repeat_n(0, zeros))));
+    /// Call it between batches.
+    #[inline]
+    fn close_full_segment(&mut self) {
+        let (files, folder) = (self.side.log.segments(), &self.index.folder);
+        if self.log_end() - files.last_start() >= folder.segment_bytes && !folder.is_marked_earlier {
+            files.begin_segment(self.log_end());
         }
+    }
+
+    /// Whether a pack omits records under a deletion that the log has lost. Histories then lack their starts, and nothing
+    /// stands in for those, so the log has to be set apart before anything is appended.
+    pub fn has_lost_a_deletion(&self) -> bool {
+        self.side.has_lost_a_deletion
     }
 
     /// Whether the log has histories that 0.5.0 or earlier repaired. They cannot be read, so it has to be set apart.
@@ -410,6 +421,6 @@ impl Store {
         (self.side.marked, self.side.noted_extents) = (0, 0);
         self.side.deletions = DeletionList::default();
         (self.backlog, self.suspects, self.scrub) = Default::default();
-        Ok(())
+        self.list_deletions_of_packs()
     }
 }

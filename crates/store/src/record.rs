@@ -178,6 +178,16 @@ impl<'a> Address<'a> {
         }
     }
 
+    pub fn ty(&self) -> Result<TypeName, Malformed> {
+        type_name(self.ty)
+    }
+
+    /// A first change's nonce, from the bytes that follow the tree's id.
+    pub fn nonce_in(bytes: &[u8]) -> Option<Nonce> {
+        let (flags, rest) = bytes.split_first()?;
+        rest.first_chunk().copied().filter(|_| flags & HAS_NONCE != 0)
+    }
+
     pub fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
         let (kind, ties) = Ties::split(input.byte()?);
         if !matches!(kind, CHANGE | COPY) {

@@ -25,15 +25,16 @@ pub enum State<'a> {
         body: &'a [u8],
         ties: Ties,
     },
-    /// One dead record.
+    /// One dead record, with the deletion that it is omitted `under`, or a gap in a pack.
     Dead {
-        under: Listing,
+        under: Option<Listing>,
+        reliance: Reliance,
         is_in_batch: bool,
     },
     Damaged,
 }
 
-/// The batch that a scan is in, if a deletion may cover some of it.
+/// The batch that a scan is in.
 #[derive(Debug, Clone, Copy, Default)]
 struct Batch {
     /// Where its last live record ends, or 0 if none is left.
@@ -65,6 +66,9 @@ fn omission(omissions: &Omissions, frame: &Framed<'_>) -> Option<Listing> {
 fn live_end(log: View<'_>, omissions: &Omissions, from: Offset) -> io::Result<Offset> {
     let (mut records, mut live_end) = (log.records(from), 0);
     while let Some(frame) = records.next()? {
+        if frame.gap.is_some() {
+            continue;
+        }
         if omission(omissions, &frame).is_none() {
             live_end = frame.end;
         }
@@ -82,13 +86,18 @@ impl<'a> Scan<'a> {
 
     pub fn next(&mut self) -> io::Result<Option<Scanned<'_>>> {
         let Some(frame) = self.records.next()? else { return Ok(None) };
+        // A pack has mended the ties around its gaps, so a batch that is open goes on after one.
+        if let Some(reliance) = frame.gap {
+            let is_in_batch = self.batch.is_some_and(|batch| frame.end < batch.live_end);
+            return Ok(Some(Scanned { frame, state: State::Dead { under: None, reliance, is_in_batch } }));
+        }
         let Some(body) = frame.body else {
             self.batch = None;
             return Ok(Some(Scanned { frame, state: State::Damaged }));
         };
         let stored = Ties::split(body[0]).1;
         if !may_be_dead(&self.omissions, body) {
-            self.batch = None;
+            self.batch = stored.to_next.then_some(Batch { live_end: Offset::MAX, has_had_live: true });
             return Ok(Some(Scanned { frame, state: State::Live { body, ties: stored } }));
         }
         let batch = match self.batch.filter(|_| stored.to_previous) {
@@ -98,10 +107,10 @@ impl<'a> Scan<'a> {
             }
             None => Batch { live_end: 0, has_had_live: stored.to_previous },
         };
-        let (under, goes_on) = (omission(&self.omissions, &frame), frame.end < batch.live_end);
+        let (under, goes_on) = (omission(&self.omissions, &frame), stored.to_next && frame.end < batch.live_end);
         self.batch = stored.to_next.then_some(Batch { has_had_live: batch.has_had_live || under.is_none(), ..batch });
         let state = match under {
-            Some(under) => State::Dead { under, is_in_batch: goes_on },
+            Some(deletion) => State::Dead { under, reliance: Reliance::on(deletion), is_in_batch: goes_on },
             None => State::Live { body, ties: Ties { to_previous: batch.has_had_live, to_next: goes_on } },
         };
         Ok(Some(Scanned { frame, state }))
@@ -132,7 +141,7 @@ impl Scanned<'_> {
                 }
                 entry
             }
-            State::Dead { under, is_in_batch } => Entry::Dead { reliance: Reliance::on(under), is_in_batch },
+            State::Dead { reliance, is_in_batch, .. } => Entry::Dead { reliance, is_in_batch },
             State::Damaged => Entry::Damaged,
         };
         Record { offset, end, entry }

@@ -12,8 +12,7 @@ use crate::{
     Offset, Record, Result, Store,
     deletions::Omissions,
     folder::{Folder, read_numbers, write_numbers},
-    log::{Segments, View},
-    node_log::log_files,
+    log::{Files, NodeFiles, View},
     record::Repairs,
     scan::Scan,
 };
@@ -58,14 +57,14 @@ pub struct SetApart {
     pub limits: Limits,
     /// Where it ends.
     pub end: Offset,
-    files: Arc<Segments>,
+    files: Arc<NodeFiles>,
     folder: Folder,
 }
 
 impl SetApart {
     /// [`Store::read_log`].
     pub fn read(&self, from: Offset) -> impl Iterator<Item = Result<Record>> {
-        let view = View { segments: &self.files, salt: self.folder.salt, tail_start: self.end, tail: &[] };
+        let view = View { segments: &*self.files, salt: self.folder.salt, tail_start: self.end, tail: &[] };
         Scan::new(view, Omissions::default(), from).decoded(Repairs::AreChanges)
     }
 
@@ -144,7 +143,8 @@ impl Store {
         let open = |dir: String| {
             let numbers = read_numbers(&*folder.disk, &format!("{dir}/{LIMITS}")).ok().flatten();
             let limits = numbers.and_then(|numbers| Limits::from_numbers(&numbers)).unwrap_or_default();
-            let files = log_files(folder, &dir)?;
+            let files = NodeFiles::open(folder.disk.clone(), &dir, folder.salt)?;
+            files.salvage();
             Ok(SetApart { dir, limits, end: files.stored_end()?, files, folder: folder.clone() })
         };
         numbers(&*folder.disk)?.into_iter().map(dir).map(open).collect()

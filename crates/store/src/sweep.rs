@@ -5,9 +5,9 @@ use std::{io, ops::Range};
 use instep_disk::{Job, Ticket};
 
 use crate::{
-    DurableLog, Offset, Result, Store,
+    DurableLog, Error, Offset, Result, Store,
     copy::has_large_payload,
-    log::{Parity, STRIPE_BYTES},
+    log::{Framed, Holder, NodeFiles, Pack, Raw, STRIPE_BYTES},
     scan::{Scanned, State},
 };
 
@@ -33,56 +33,137 @@ pub struct Swept {
     pub parity_error: Option<io::Error>,
 }
 
-/// It renews the parity if it is told how far that is `durable`.
-fn sweep(durable_log: &DurableLog, range: Range<Offset>, durable: Option<Offset>) -> Result<Swept> {
-    let log = &durable_log.log;
-    let mut swept = Swept { resume: range.start, ..Swept::default() };
-    // The last record mostly reaches a little beyond the range.
-    let mut bytes =
-        Vec::with_capacity((range.end.min(log.end()).saturating_sub(range.start) + STRIPE_BYTES / 16) as usize);
-    let mut records = durable_log.scan(&range);
-    while range.start + (bytes.len() as u64) < range.end
-        && let Some(Scanned { frame: record, state }) = records.next()?
-    {
-        let last_stripe = (record.end - 1) / STRIPE_BYTES * STRIPE_BYTES;
-        if record.offset <= last_stripe {
-            swept.resume = if record.body.is_some() { record.offset } else { last_stripe };
-        }
-        match state {
-            State::Live { body, .. } => swept.payloads.extend(has_large_payload(body).then_some(record.offset)),
-            State::Dead { .. } => {}
-            State::Damaged => swept.damaged.push(record.offset..record.end),
-        }
-        bytes.extend_from_slice(record.bytes);
-        bytes.resize((record.end - range.start) as usize, 0);
-    }
-    swept.next = range.start + bytes.len() as u64;
-    swept.is_at_end = swept.next >= log.end();
-    swept.covered = if swept.is_at_end { swept.next } else { swept.next - swept.next % STRIPE_BYTES };
-    let parity = log.segments().parity().zip(durable);
-    swept.parity_error = parity.and_then(|(parity, durable)| cover(parity, durable, &swept, range.start, &bytes).err());
-    Ok(swept)
+/// One job's read.
+struct Sweep<'a> {
+    log: &'a DurableLog,
+    /// It renews the parity if it is told how far that is durable.
+    durable: Option<Offset>,
+    swept: Swept,
 }
 
-/// Renews the parity of each stripe that starts among `bytes`, which were read at `offset`.
-fn cover(parity: &Parity, durable: Offset, swept: &Swept, offset: Offset, bytes: &[u8]) -> io::Result<()> {
-    let (stripes, mut has_written) = (offset.div_ceil(STRIPE_BYTES)..swept.covered.div_ceil(STRIPE_BYTES), false);
-    for stripe in stripes.clone() {
-        let (start, end) = (stripe * STRIPE_BYTES, swept.covered.min((stripe + 1) * STRIPE_BYTES));
-        let is_partly_lost = swept.damaged.iter().any(|lost| lost.start < end && start < lost.end);
-        let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
-        has_written |= parity.cover(stripe, bytes, is_partly_lost, end <= durable)?;
+impl Sweep<'_> {
+    fn files(&self) -> &NodeFiles {
+        self.log.log.segments()
     }
-    if has_written { parity.sync(stripes) } else { Ok(()) }
+
+    fn run(mut self, range: Range<Offset>) -> Result<Swept> {
+        let log_end = self.log.log.end();
+        self.swept = Swept { next: range.start, resume: range.start, covered: range.start, ..Swept::default() };
+        while self.swept.next < range.end.min(log_end) {
+            let (holder, file_end) = self.files().holder_at(self.swept.next);
+            let part = self.swept.next..range.end.min(file_end);
+            match holder {
+                Holder::Raw(raw) => self.sweep_raw(&raw, part, file_end)?,
+                Holder::Pack(pack) => self.sweep_pack(&pack, part)?,
+                Holder::Plain => self.read(part, |_| {})?,
+            }
+            if self.swept.next >= file_end {
+                self.swept.resume = self.swept.next;
+                self.swept.covered = self.swept.next;
+            }
+        }
+        self.swept.is_at_end = self.swept.next >= log_end;
+        Ok(self.swept)
+    }
+
+    /// Takes note of the records that start in `part`, and shows each to `each`.
+    fn read(&mut self, part: Range<Offset>, mut each: impl FnMut(&Framed<'_>)) -> Result<()> {
+        let (mut scan, swept) = (self.log.scan(&part), &mut self.swept);
+        while swept.next < part.end
+            && let Some(Scanned { frame, state }) = scan.next()?
+        {
+            match state {
+                State::Live { body, .. } => swept.payloads.extend(has_large_payload(body).then_some(frame.offset)),
+                State::Dead { .. } => {}
+                State::Damaged => swept.damaged.push(frame.offset..frame.end),
+            }
+            each(&frame);
+            swept.next = frame.end;
+        }
+        Ok(())
+    }
+
+    fn sweep_pack(&mut self, pack: &Pack, part: Range<Offset>) -> Result<()> {
+        match pack.scrub(part.clone(), self.durable.is_some()) {
+            // The records tell of damage.
+            Ok(_) | Err(Error::Damaged(_)) => {}
+            Err(error) => self.swept.parity_error = Some(io::Error::other(error)),
+        }
+        // A sweep of the raw file may have been meant to go on inside a record.
+        if let Ok(block) = pack.block(part.start) {
+            self.swept.next = block.record_from(part.start);
+        }
+        self.read(self.swept.next..part.end, |_| {})?;
+        self.swept.resume = self.swept.next;
+        self.swept.covered = self.swept.next;
+        Ok(())
+    }
+
+    fn sweep_raw(&mut self, raw: &Raw, part: Range<Offset>, file_end: Offset) -> Result<()> {
+        let stripe_start = |offset: Offset| offset - (offset - raw.start) % STRIPE_BYTES;
+        let end = file_end.min(self.log.log.end());
+        // The last record mostly reaches a little beyond the part.
+        let mut bytes = Vec::with_capacity((part.end.min(end) - part.start + STRIPE_BYTES / 16) as usize);
+        let mut resume = part.start;
+        self.read(part.clone(), |record| {
+            let last_stripe = stripe_start(record.end - 1);
+            if record.offset <= last_stripe {
+                resume = if record.body.is_some() { record.offset } else { last_stripe };
+            }
+            bytes.extend_from_slice(record.bytes);
+            bytes.resize((record.end - part.start) as usize, 0);
+        })?;
+        self.swept.resume = resume;
+        let is_whole = self.swept.next >= end && !raw.is_packed_from(file_end)?;
+        self.swept.covered = if is_whole { end } else { stripe_start(self.swept.next.min(end)) };
+        if let Err(error) = self.cover(raw, part.start, &bytes) {
+            self.swept.parity_error = Some(error);
+        }
+        Ok(())
+    }
+
+    /// Renews the parity of each stripe that starts among `bytes`, which were read at `offset`.
+    fn cover(&self, raw: &Raw, offset: Offset, bytes: &[u8]) -> io::Result<()> {
+        let (Some(durable), Swept { covered, damaged, .. }) = (self.durable, &self.swept) else { return Ok(()) };
+        let stripes = (offset - raw.start).div_ceil(STRIPE_BYTES)..(covered - raw.start).div_ceil(STRIPE_BYTES);
+        let mut has_written = false;
+        for stripe in stripes.clone() {
+            let start = raw.start + stripe * STRIPE_BYTES;
+            let end = (start + STRIPE_BYTES).min(*covered);
+            let is_partly_lost = damaged.iter().any(|lost| lost.start < end && start < lost.end);
+            let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
+            let note_growth = || self.files().note_growth(end);
+            has_written |= raw.parity.cover(stripe, bytes, is_partly_lost, end <= durable, note_growth)?;
+        }
+        if has_written { raw.parity.sync(stripes) } else { Ok(()) }
+    }
+}
+
+/// Where each stripe starts that lacks sound parity, of those of a raw file that begin before the log is `covered`.
+fn stripes_without_parity(raw: &Raw, file_end: Offset, covered: Offset, is_growing: bool) -> io::Result<Vec<Offset>> {
+    let len = covered.min(file_end).saturating_sub(raw.start);
+    // No sweep renews the stripe in which a pack takes over.
+    let stripes = if raw.is_packed_from(file_end)? { len / STRIPE_BYTES } else { len.div_ceil(STRIPE_BYTES) };
+    let mut lost = Vec::new();
+    for stripe in 0..stripes {
+        // The last stripe's parity is written again as it grows. A power cut may tear that, but not shorten the file.
+        let may_be_torn = is_growing && covered < file_end && stripe == len / STRIPE_BYTES;
+        if !(if may_be_torn { raw.parity.reaches(stripe) } else { raw.parity.protects(&raw.bytes, stripe, len) })? {
+            lost.push(raw.start + stripe * STRIPE_BYTES);
+        }
+    }
+    Ok(lost)
 }
 
 impl Store {
     /// A job for the durable records that start in `range`. If it `covers`, it renews the parity of each
-    /// stripe that it reads from the start. Only one such job may be out at a time.
+    /// stripe that it reads from the start. Only one such job, or one that [packs](Store::pack_job), may be out at a time.
     pub fn sweep_job(&self, range: Range<Offset>, covers: bool) -> Option<(Job, Ticket<Result<Swept>>)> {
         let (log, folder) = (self.durable_log(), self.index.folder.clone());
         let durable = covers.then(|| self.noted_parity().unwrap_or(0));
-        Some(Job::new("sweep the log", move || (sweep(&log, range, durable), drop(folder)).0))
+        Some(Job::new("sweep the log", move || {
+            (Sweep { log: &log, durable, swept: Swept::default() }.run(range), drop(folder)).0
+        }))
     }
 
     /// Notes, in a commit, how far a sweep has left the log with durable parity.
@@ -99,7 +180,11 @@ impl Store {
     pub fn parity_at_opening(&self) -> (Offset, Offset) {
         // A power cut can leave the last stripe of a sweep whole, and tear those before it.
         let covered = self.side.covered_at_opening.min(self.noted_parity().unwrap_or(Offset::MAX));
-        (covered, (covered / STRIPE_BYTES).saturating_sub(1) * STRIPE_BYTES)
+        let from = match self.side.log.segments().holder_at(covered.saturating_sub(1)).0 {
+            Holder::Raw(raw) => raw.start + ((covered - raw.start) / STRIPE_BYTES).saturating_sub(1) * STRIPE_BYTES,
+            Holder::Pack(_) | Holder::Plain => covered,
+        };
+        (covered, from)
     }
 
     /// Counts the stripes that have had parity and lack it now, and has the next sweeps begin at the first.
@@ -108,18 +193,19 @@ impl Store {
     /// A store that `is_of_0_7_0` or earlier has no note of how far that was, so its last sound stripe has to tell.
     pub fn check_parity(&mut self, is_of_0_7_0: bool) -> Result<u64> {
         let unnoted = if is_of_0_7_0 { self.side.covered_at_opening } else { 0 };
-        let (log, end) = (self.side.log.segments().clone(), self.noted_parity().unwrap_or(unnoted));
-        let Some(parity) = log.parity() else { return Ok(0) };
+        let (files, end) = (self.side.log.segments().clone(), self.noted_parity().unwrap_or(unnoted));
+        let is_growing = end < self.log_end() && (is_of_0_7_0 || files.may_have_grown_past(end)?);
         let (mut first, mut count) = (None, 0);
-        let is_growing = end < self.log_end() && (is_of_0_7_0 || parity.may_have_grown_past(end)?);
-        for stripe in 0..end.div_ceil(STRIPE_BYTES) {
-            // The last stripe's parity is written again as it grows. A power cut may tear that, but not shorten the file.
-            let may_be_torn = is_growing && stripe == end / STRIPE_BYTES;
-            if !(if may_be_torn { parity.reaches(stripe) } else { parity.protects(&log, stripe, end) })? {
-                (first, count) = (first.or(Some(stripe)), count + 1);
-            }
+        for (holder, range) in files.holders() {
+            let lost = match holder {
+                Holder::Raw(raw) => stripes_without_parity(&raw, range.end, end, is_growing)?,
+                Holder::Pack(pack) => vec![range.start; pack.scrub(range, false)? as usize],
+                Holder::Plain => Vec::new(),
+            };
+            first = first.or(lost.first().copied());
+            count += lost.len() as u64;
         }
-        first.map_or(Ok(()), |first| self.note_parity(first * STRIPE_BYTES).and_then(|()| self.sync()))?;
+        first.map_or(Ok(()), |first| self.note_parity(first.min(end)).and_then(|()| self.sync()))?;
         Ok(count)
     }
 
@@ -130,6 +216,6 @@ impl Store {
 
     /// How many blocks of the log have been mended from parity since opening.
     pub fn mended_blocks(&self) -> u64 {
-        self.side.log.segments().parity().map_or(0, |parity| parity.mended_blocks())
+        self.side.log.segments().mended_blocks()
     }
 }

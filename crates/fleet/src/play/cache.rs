@@ -168,13 +168,19 @@ pub(super) fn clone_folder(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether a store never writes to this file again: a sorted run, a whole large payload, or a segment of changes that
+/// Whether a store never writes to this file again: a sorted run, a whole large payload, a pack, or a segment of changes that
 /// another follows. docs/disk-format.md has the names.
 fn is_finished(file: &Path) -> bool {
     let name = file.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     if let Ok(segment) = name.parse::<u64>() {
         let next = file.with_file_name(format!("{:0width$}", segment + 1, width = name.len()));
         return next.exists() && !file.parent().is_some_and(|folder| folder.to_string_lossy().ends_with("commits"));
+    }
+    if file.parent().is_some_and(|folder| folder.ends_with("store/log")) {
+        let is_later = |other: fs::DirEntry| other.file_name().to_str().is_some_and(|other| other > name);
+        let is_closed =
+            || file.parent().and_then(|log| log.read_dir().ok()).is_some_and(|log| log.flatten().any(is_later));
+        return name.starts_with("pack-") || name.starts_with("segment-") && is_closed();
     }
     let parts: Vec<_> = name.split('-').collect();
     parts.len() == 3 && parts[2].parse::<u64>().is_ok()
@@ -213,6 +219,10 @@ mod tests {
         let files = [
             ("store/log/00000000", true),
             ("store/log/00000001", false),
+            ("store/log/copy-0000000000000010-0000000000000020", false),
+            ("store/log/pack-0000000000000020-0000000000000030-0-0", true),
+            ("store/log/segment-0000000000000030", true),
+            ("store/log/segment-0000000000000040", false),
             ("store/index-1/commits/00000007", false),
             ("store/index-1/commits/00000008", false),
             ("store/index-1/stubs-1-4", true),

@@ -69,7 +69,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         lost = true;
     }
     let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
-    if has_old_holes || store.has_old_repairs() {
+    if has_old_holes || store.has_old_repairs() || store.has_lost_a_deletion() {
         damage::set_apart(&store, &ledger)()?;
         return Err(Error::Damaged);
     }

@@ -135,7 +135,7 @@ fn a_copy_that_follows_other_records_bears_eight_bad_pages_in_a_mebibyte() {
     cluster.until_ready();
     cluster.run(seconds(3));
     cluster.stop(0);
-    let (extent, _) = disk.files().into_iter().find(|(path, _)| path.contains("extent-")).unwrap();
+    let (extent, _) = disk.files().into_iter().find(|(path, _)| path.contains("log/copy-")).unwrap();
     (0..8).for_each(|page| disk.fail_reads(&extent, page * 5 * 4096..(page * 5 + 1) * 4096));
     cluster.start(0);
     cluster.until("the log is mended", seconds(5), |it| is_mended(it, 0));
@@ -165,10 +165,14 @@ fn parity_catches_up_with_a_long_log_as_fast_as_that_can_be_read() {
     cluster.machines[0].config.parity_after = Some(seconds(1));
     cluster.machines[0].config.scrub_trees_per_s = 0;
     cluster.start(0);
-    let stripes = |it: &Cluster| it.machines[0].disk.open(PARITY).map_or(0, |file| file.len().unwrap()) / 33_836;
-    cluster.until("it begins", seconds(5), |it| stripes(it) > 0);
+    let stripes = |it: &Cluster, folder: &str, stripe_bytes| -> u64 {
+        let files = it.machines[0].disk.files().into_iter();
+        let files = files.filter(|(path, _)| path.starts_with(folder) && !path.ends_with("growing"));
+        files.map(|(_, len)| len.div_ceil(stripe_bytes)).sum()
+    };
+    cluster.until("it begins", seconds(5), |it| stripes(it, "store/parity/", 33_836) > 0);
     cluster.run(seconds(1) / 20);
-    assert_eq!(stripes(&cluster), cluster.status(0).log_bytes.div_ceil(1 << 20));
+    assert_eq!(stripes(&cluster, "store/parity/", 33_836), stripes(&cluster, "store/log/", 1 << 20));
 }
 
 #[test]

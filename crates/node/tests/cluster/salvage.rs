@@ -28,7 +28,7 @@ fn with_damage_met(before: impl FnOnce(&mut Cluster)) -> (Cluster, SpaceId, Reco
 fn a_node_whose_peers_are_whole_copies_its_spaces_and_salvages_nothing() {
     let (mut cluster, space, lost) = with_damage_met(|_| ());
     cluster.until("mended", seconds(2), |it| is_mended(it, 0));
-    assert!(cluster.machines[0].disk.files().iter().any(|(path, _)| path.starts_with("store/log/extent-")));
+    assert!(cluster.machines[0].disk.files().iter().any(|(path, _)| path.starts_with("store/log/copy-")));
     assert_eq!((cluster.read(0, space), cluster.status(0).counters.salvaged), (Ok(31), 0));
     assert!(cluster.shows(0, space, &lost));
 }

@@ -85,7 +85,7 @@ fn whichever_file_is_gone_short_or_old_a_node_is_right_or_knows_of_its_loss_befo
         let mut life = Life::new(rebuilds_index);
         let (disk, backups) = (life.disk().snapshot(), std::mem::take(&mut life.backups));
         let mut parts: BTreeSet<_> = disk.files().into_iter().map(|(path, _)| path).collect();
-        assert!(parts.iter().any(|path| path.starts_with("store/log/extent-")));
+        assert!(parts.iter().any(|path| path.starts_with("store/log/copy-")));
         for (path, len) in disk.files().into_iter().filter(|(path, _)| parts.contains(path)) {
             for kept in [0, len / 2] {
                 let harmed = disk.snapshot();

@@ -7,9 +7,8 @@ use instep_model::ChangeId;
 use instep_store::{Config, Entry, Record, Store};
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, World, checks::SET_APART, faults::LOG, random::Run};
+use crate::{Host, World, checks::SET_APART, random::Run};
 
-const EXTENT: &str = "store/log/extent-";
 const INDEX: &str = "store/index-";
 const HEADER_BYTES: u64 = 16;
 const PAGE_BYTES: u64 = 4096;
@@ -63,20 +62,6 @@ impl World {
     fn log_records(&self, node: Host, end: u64) -> Vec<Record> {
         let Ok(store) = Store::open(self.disk(node).snapshot().shared(), Config::node(0)) else { return Vec::new() };
         store.read_log(0).map_while(Result::ok).take_while(|record| record.end <= end).collect()
-    }
-
-    /// The file that has this byte of a node's log, the offset at which that starts, and where its run of bytes ends.
-    fn log_file(&self, node: Host, offset: u64) -> (String, u64, u64) {
-        for (path, _) in self.disk(node).files() {
-            let Some((start, end)) = path.strip_prefix(EXTENT).and_then(|range| range.split_once('-')) else {
-                continue;
-            };
-            let [start, end] = [start, end].map(|number| number.parse().expect("an offset"));
-            if offset < end {
-                return if offset < start { (LOG.into(), 0, start) } else { (path, start, end) };
-            }
-        }
-        (LOG.into(), 0, u64::MAX)
     }
 
     fn is_aimed_at(&self, node: Host, aim: Aim, records: &[Record], at: usize) -> bool {

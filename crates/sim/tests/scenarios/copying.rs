@@ -12,7 +12,7 @@ const READING: Option<&str> = Some("read records");
 const FINISHING: Option<&str> = Some("index a copy");
 
 fn has_copied(world: &World, node: Host) -> bool {
-    world.disk(node).files().iter().any(|(path, _)| path.starts_with("store/log/extent-"))
+    world.disk(node).files().iter().any(|(path, _)| path.starts_with("store/log/copy-"))
 }
 
 fn is_serving(world: &World, node: Host, space: SpaceId) -> bool {

@@ -168,7 +168,6 @@ impl Store {
         }
         let numbers = first_number..first_number + types.len() as u64;
         self.index.ingest(|table| format!("{}/run-{}", import.dir, table as u8), numbers.clone())?;
-        self.pad_log_to_a_page();
         let extent = self.side.log.splice(&format!("{}/records", import.dir), import.records.len)?;
         for ((number, (space, ty, _)), written) in numbers.zip(import.staged()).zip(types) {
             let sum = import.tally.sum(space, ty).ok_or(MISMATCH)?;

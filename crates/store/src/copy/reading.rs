@@ -13,7 +13,7 @@ use super::{ENTRIES, Item, LONG, Label, Mark, RECORDS, varint_bytes};
 use crate::{
     DurableLog, Entry, Error, Offset, Result, RootRange, Stub, StubRange, Ties,
     index::put_counted,
-    log::{HEADER_BYTES, Log},
+    log::{HEADER_BYTES, Log, NodeFiles},
     record::{Address, CHANGE, Link, put_type},
     scan::{Scanned, State},
 };
@@ -180,7 +180,7 @@ impl Reading {
     }
 
     /// Finds the records that the histories had when the export began. Each is given by its last.
-    pub fn list_histories(&self, log: &Log, lasts: &[Offset]) -> Result<Pieces> {
+    pub fn list_histories(&self, log: &Log<NodeFiles>, lasts: &[Offset]) -> Result<Pieces> {
         let (mut pieces, log) = (Pieces::new(self.mark), log.view());
         for &last in lasts {
             let mut next = Some(last);
@@ -232,7 +232,7 @@ impl Reading {
     }
 
     /// Reads single records. Those of spaces that have deletions are never listed, since only a scan mends their batches.
-    pub fn read_listed(&self, log: &Log, offsets: &[Offset]) -> Result<Pieces> {
+    pub fn read_listed(&self, log: &Log<NodeFiles>, offsets: &[Offset]) -> Result<Pieces> {
         let (mut pieces, log) = (Pieces::new(self.mark), log.view());
         for &offset in offsets {
             let body = &log.record(offset)?[HEADER_BYTES..];

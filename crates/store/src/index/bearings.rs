@@ -129,7 +129,8 @@ fn find(disk: &Arc<dyn Disk>, for_checkpoint: bool) -> Result<Option<Bearings>> 
     // A payload can look like a note. So the salt has to fit a checksum that lies where no payload can.
     notes.retain(|(note, _)| {
         let salt = note.salt();
-        let first_record = |segments| View { segments, salt, tail_start: Offset::MAX, tail: &[] }.record(0);
+        let first_record =
+            |files: &Arc<Segments>| View { segments: &**files, salt, tail_start: Offset::MAX, tail: &[] }.record(0);
         sealed.iter().any(|bytes| unseal(bytes, salt).is_some()) || logs.iter().any(|log| first_record(log).is_ok())
     });
     // With an earlier checkpoint, opening would delete that run.

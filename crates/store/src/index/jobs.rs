@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Error, Offset, Result,
     folder::Folder,
-    log::{Log, Segments, View},
+    log::{Files, Log, Segments, View},
     table::{LiveTypes, Remains, Rewrite, Run, Table},
 };
 
@@ -47,7 +47,7 @@ pub fn sync_job(label: &'static str, folder: &Folder, log: &Log, slot: &mut Sync
 pub fn sync_job_then(
     label: &'static str,
     folder: &Folder,
-    log: &Log,
+    log: &Log<impl Files>,
     slot: &mut SyncJob,
     then: impl FnOnce() + Send + 'static,
 ) -> Option<Job> {
@@ -135,7 +135,7 @@ impl Flush {
     fn run(&self) -> Result<Vec<Run>> {
         let Folder { disk, salt, .. } = &self.folder;
         if self.recopy {
-            let commits = View { segments: &self.commit_files, salt: *salt, tail_start: self.commits.end, tail: &[] };
+            let commits = View { segments: &*self.commit_files, salt: *salt, tail_start: self.commits.end, tail: &[] };
             copy_content(commits, self.commits.start, |number, offset, bytes| {
                 self.content.get(&number).map_or(Ok(()), |(files, _)| files.write(offset, bytes))
             })?;

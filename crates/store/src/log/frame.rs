@@ -1,10 +1,15 @@
 //! Checksummed records: how they are sealed, read at an offset, and found again after damage.
 
-use std::io;
+use std::{io, sync::Arc};
 
+use instep_rules::Reliance;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Segments, parity::Mended};
+use super::{
+    Files, Holder, Place, Raw,
+    pack::{Block, Pack, Unpacked},
+    parity::Mended,
+};
 use crate::{Error, Offset, Result};
 
 /// Four little-endian `u32`s: the body's length, the distance back to the durable end, and two checksums.
@@ -68,7 +73,7 @@ impl Header {
 /// Records in files, followed by some that are in memory.
 #[derive(Debug, Clone, Copy)]
 pub struct View<'a> {
-    pub segments: &'a Segments,
+    pub segments: &'a dyn Files,
     pub salt: u64,
     pub tail_start: Offset,
     pub tail: &'a [u8],
@@ -81,7 +86,7 @@ impl<'a> View<'a> {
 
     /// What the offsets in the record at `offset` count from: the start of its extent, if it is in one.
     pub fn origin(&self, offset: Offset) -> Offset {
-        self.segments.origin(offset).0
+        self.segments.place(offset).origin
     }
 
     /// Extends `bytes`, which start at `offset`, to `len` bytes or to the end.
@@ -101,18 +106,33 @@ impl<'a> View<'a> {
 
     /// The whole record at `offset`, header included.
     pub fn record(&self, offset: Offset) -> Result<Vec<u8>> {
-        let stored = self.read_record(offset, |_| Ok(()))?;
-        let sound = if stored.is_some() { stored } else { self.mend(offset)? };
+        let mut place = self.segments.place(offset);
+        loop {
+            let outcome = match &place.holder {
+                Holder::Pack(pack) => pack.record(offset),
+                Holder::Raw(_) | Holder::Plain => self.raw_record(&place, offset),
+            };
+            match outcome.is_err().then(|| self.segments.place(offset)) {
+                Some(new) if new.has_replaced(&place) => place = new,
+                _ => return outcome,
+            }
+        }
+    }
+
+    fn raw_record(&self, place: &Place, offset: Offset) -> Result<Vec<u8>> {
+        let stored = self.read_record(place.origin, offset, |_| Ok(()))?;
+        let sound = if stored.is_some() { stored } else { self.mend(place, offset)? };
         sound.ok_or(Error::Damaged("a record fails its checksum"))
     }
 
     /// The record at `offset`, if it is sound once `correct` has seen what was read.
     fn read_record(
         &self,
+        origin: Offset,
         offset: Offset,
         mut correct: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<Option<Vec<u8>>> {
-        let (mut bytes, salt) = (Vec::new(), salt_from(self.origin(offset), self.salt, offset));
+        let (mut bytes, salt) = (Vec::new(), salt_from(origin, self.salt, offset));
         self.extend(&mut bytes, offset, GUESS_BYTES as usize)?;
         let Some(start) = bytes.first_chunk_mut::<HEADER_BYTES>() else { return Ok(None) };
         correct(start)?;
@@ -126,15 +146,16 @@ impl<'a> View<'a> {
 
     /// Reads a record that has failed its check again, with the help of parity, and mends the files.
     #[cold]
-    fn mend(&self, offset: Offset) -> io::Result<Option<Vec<u8>>> {
-        let Some(parity) = self.segments.parity() else { return Ok(None) };
-        let mut mended = Mended::default();
-        let record = self.read_record(offset, |bytes| {
-            parity.work_out(self.segments, offset..offset + bytes.len() as u64, &mut mended)?;
-            mended.apply(offset, bytes);
+    fn mend(&self, place: &Place, offset: Offset) -> io::Result<Option<Vec<u8>>> {
+        let Holder::Raw(raw) = &place.holder else { return Ok(None) };
+        let Raw { bytes: file, parity, .. } = &**raw;
+        let (start, mut mended) = (offset - raw.start, Mended::default());
+        let record = self.read_record(place.origin, offset, |bytes| {
+            parity.work_out(file, start..start + bytes.len() as u64, &mut mended)?;
+            mended.apply(start, bytes);
             Ok(())
         })?;
-        Ok(record.inspect(|bytes| parity.write_back(self.segments, offset..offset + bytes.len() as u64, mended)))
+        Ok(record.inspect(|bytes| parity.write_back(file, start..start + bytes.len() as u64, mended)))
     }
 
     /// The same log, cut short so that a reader who stops at `end` never searches far beyond it for a sound record.
@@ -146,7 +167,8 @@ impl<'a> View<'a> {
     /// The records from `from` on.
     pub fn records(self, from: Offset) -> Records<'a> {
         let (window, read_bytes) = (Vec::new(), WINDOW_BYTES.start);
-        Records { view: self, window, window_start: from, next: from, read_bytes, origin: (0, 0) }
+        let place = self.segments.place(from);
+        Records { view: self, window, window_start: from, next: from, read_bytes, place, block: None }
     }
 }
 
@@ -159,10 +181,12 @@ pub struct Framed<'a> {
     pub synced: Offset,
     /// See [`View::origin`].
     pub origin: Offset,
-    /// All of it, unless it is damaged.
+    /// All of it, unless it is damaged or omitted. A packed record has zeros for its header.
     pub bytes: &'a [u8],
-    /// `None` for damaged bytes, which may cover many records.
+    /// `None` for damaged bytes and for a gap, which may both cover many records.
     pub body: Option<&'a [u8]>,
+    /// What the pack relies on, if this is a gap where that omits records.
+    pub gap: Option<Reliance>,
 }
 
 /// A sequential read, in windows that grow as it goes on.
@@ -172,8 +196,17 @@ pub struct Records<'a> {
     window_start: Offset,
     next: Offset,
     read_bytes: usize,
-    /// The last answer of [`Segments::origin`].
-    origin: (Offset, Offset),
+    /// Where `next` was, when that was last looked up.
+    place: Place,
+    /// The last that was read, if that place is a pack.
+    block: Option<Arc<Block>>,
+}
+
+/// A [`Framed`], whose bytes are in the window.
+enum Found {
+    Record { synced: Offset },
+    Gap(Reliance),
+    Damage { synced: Offset },
 }
 
 impl Records<'_> {
@@ -189,12 +222,8 @@ impl Records<'_> {
         Ok(&self.window[(offset - self.window_start) as usize..])
     }
 
-    /// `offset` never goes back.
-    fn salt(&mut self, offset: Offset) -> u64 {
-        if offset >= self.origin.1 {
-            self.origin = self.view.segments.origin(offset);
-        }
-        salt_from(self.origin.0, self.view.salt, offset)
+    fn salt(&self, offset: Offset) -> u64 {
+        salt_from(self.place.origin, self.view.salt, offset)
     }
 
     fn header(&mut self, offset: Offset) -> io::Result<Option<Header>> {
@@ -211,29 +240,86 @@ impl Records<'_> {
         Ok(Some((header, is_sound)))
     }
 
+    /// What is at `offset` among bytes that are as they were appended, and where it ends.
+    fn find_raw(&mut self, offset: Offset) -> io::Result<(Found, Offset)> {
+        let mut found = self.check(offset)?;
+        if !matches!(found, Some((_, true)))
+            && let Some(record) = self.view.mend(&self.place, offset)?
+        {
+            (self.window, self.window_start, self.read_bytes) = (record, offset, WINDOW_BYTES.start);
+            found = self.check(offset)?;
+        }
+        match found {
+            Some((header, true)) => Ok((Found::Record { synced: header.synced }, offset + header.len as u64)),
+            Some((header, false)) => Ok((Found::Damage { synced: header.synced }, offset + header.len as u64)),
+            None => {
+                let (mut end, limit) = (offset + 1, self.view.end().min(self.place.until));
+                // Bytes that a pack has just replaced would be searched through in vain.
+                if !self.view.segments.place(offset).has_replaced(&self.place) {
+                    while end < limit && self.header(end)?.is_none() {
+                        end += 1;
+                    }
+                }
+                Ok((Found::Damage { synced: 0 }, end))
+            }
+        }
+    }
+
+    fn find_packed(&mut self, pack: &Pack, offset: Offset) -> io::Result<(Found, Offset)> {
+        let block =
+            self.block.take().filter(|block| block.range.contains(&offset)).map_or_else(|| pack.block(offset), Ok);
+        self.window_start = offset;
+        let unpacked = block.and_then(|block| Ok(self.block.insert(block).unpack(offset, &mut self.window)?));
+        Ok(match unpacked {
+            Ok((Unpacked::Record, end)) => (Found::Record { synced: 0 }, end),
+            Ok((Unpacked::Gap, end)) => (Found::Gap(pack.name.reliance), end.min(self.view.end())),
+            Ok((Unpacked::Remainder, end)) => (Found::Damage { synced: 0 }, end),
+            Err(Error::Damaged(_)) => (Found::Damage { synced: 0 }, pack.block_end(offset).min(self.view.end())),
+            Err(Error::Io(error)) => return Err(error),
+            Err(error) => return Err(io::Error::other(error)),
+        })
+    }
+
+    fn move_to(&mut self, place: Place, offset: Offset) {
+        // What was read ahead may be from a file that had been replaced.
+        self.window.clear();
+        self.window_start = offset;
+        self.block = None;
+        self.place = place;
+    }
+
+    fn find(&mut self, offset: Offset) -> io::Result<(Found, Offset)> {
+        if offset >= self.place.until {
+            self.move_to(self.view.segments.place(offset), offset);
+        }
+        loop {
+            let found = match &self.place.holder {
+                Holder::Pack(pack) => self.find_packed(&pack.clone(), offset),
+                Holder::Raw(_) | Holder::Plain => self.find_raw(offset),
+            };
+            let has_failed = matches!(found, Ok((Found::Damage { .. }, _)) | Err(_));
+            match has_failed.then(|| self.view.segments.place(offset)) {
+                Some(new) if new.has_replaced(&self.place) => self.move_to(new, offset),
+                _ => return found,
+            }
+        }
+    }
+
     pub fn next(&mut self) -> io::Result<Option<Framed<'_>>> {
         let offset = self.next;
         if offset >= self.view.end() {
             return Ok(None);
         }
-        let mut found = self.check(offset)?;
-        if !matches!(found, Some((_, true)))
-            && let Some(record) = self.view.mend(offset)?
-        {
-            (self.window, self.window_start, self.read_bytes) = (record, offset, WINDOW_BYTES.start);
-            found = self.check(offset)?;
-        }
-        let Some((header, is_sound)) = found else {
-            let mut end = offset + 1;
-            while end < self.view.end() && self.header(end)?.is_none() {
-                end += 1;
+        let (found, end) = self.find(offset)?;
+        self.next = end;
+        let frame = Framed { offset, end, synced: 0, origin: self.place.origin, bytes: &[], body: None, gap: None };
+        Ok(Some(match found {
+            Found::Record { synced } => {
+                let bytes = &self.window[(offset - self.window_start) as usize..][..(end - offset) as usize];
+                Framed { synced, bytes, body: Some(&bytes[HEADER_BYTES..]), ..frame }
             }
-            self.next = end;
-            return Ok(Some(Framed { offset, end, synced: 0, origin: 0, bytes: &[], body: None }));
-        };
-        self.next += header.len as u64;
-        let bytes = &self.window[(offset - self.window_start) as usize..][..if is_sound { header.len } else { 0 }];
-        let (synced, origin, body) = (header.synced, self.origin.0, bytes.get(HEADER_BYTES..));
-        Ok(Some(Framed { offset, end: self.next, synced, origin, bytes, body }))
+            Found::Gap(reliance) => Framed { gap: Some(reliance), ..frame },
+            Found::Damage { synced } => Framed { synced, ..frame },
+        }))
     }
 }

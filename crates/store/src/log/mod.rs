@@ -4,7 +4,11 @@
 //! full disk or a failed fsync is mended by writing them again. They can be written ahead of their fsync, to outlast
 //! the process.
 
+mod files;
 mod frame;
+mod names;
+mod node_files;
+mod pack;
 mod parity;
 mod segments;
 mod spare;
@@ -20,7 +24,11 @@ use std::{
 
 use instep_disk::is_bad_sector;
 
+pub use files::{Files, Holder, Place};
 pub use frame::{BODY_BYTES, Framed, HEADER_BYTES, Records, View, put_record};
+pub use names::PackName;
+pub use node_files::{FIRST_FILE_BYTES, NodeFiles, Raw};
+pub use pack::{Contents, Pack, PackWriter, Unpacked};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
 pub use spare::Spare;
@@ -31,8 +39,8 @@ use crate::{Offset, locked};
 const KEPT_ROOM_BYTES: usize = 2 << 20;
 
 #[derive(Debug)]
-struct Shared {
-    segments: Arc<Segments>,
+struct Shared<F> {
+    segments: Arc<F>,
     spare: Option<Spare>,
     synced: AtomicU64,
     /// Held from a write to the end of its fsync, because the system reports a lost write to one fsync only.
@@ -41,7 +49,19 @@ struct Shared {
     has_failed: AtomicBool,
 }
 
-impl Shared {
+impl<F: Files> Shared<F> {
+    /// The files, if the page that has `offset` cannot be read and their spare stands in for it.
+    fn with_bad_sector_at(&self, offset: Offset) -> Option<&Segments> {
+        self.segments.as_plain().filter(|segments| segments.has_bad_sector_at(offset))
+    }
+
+    /// Has the spare take in that the log is durable up to `end`.
+    fn lead_spare(&self, end: Offset) {
+        if let Some((spare, segments)) = self.spare.as_ref().zip(self.segments.as_plain()) {
+            spare.follow(segments, end);
+        }
+    }
+
     /// Makes the log durable up to the end of `bytes`, which lie at `start`. What is before them has been written.
     fn save(&self, start: Offset, bytes: &[u8]) -> io::Result<()> {
         let _writing = locked(&self.writing);
@@ -52,14 +72,14 @@ impl Shared {
             }
             let from = synced.max(start);
             // The spare is copied from the files, and only memory still has what was written ahead in that page.
-            if from > synced && self.segments.has_bad_sector_at(end - 1) {
+            if from > synced && self.with_bad_sector_at(end - 1).is_some() {
                 return self.note(Err(io::Error::other("the end of the log cannot be read, and is written again")));
             }
             let bytes = &bytes[(from - start) as usize..];
             let written =
                 if from == synced { self.write_unsynced(from, bytes) } else { self.segments.write(from, bytes) };
             self.note(written.and_then(|()| self.segments.sync(synced..end)))?;
-            self.spare.iter().for_each(|spare| spare.follow(&self.segments, end));
+            self.lead_spare(end);
             self.synced.store(end, Ordering::Release);
         }
         Ok(())
@@ -69,12 +89,11 @@ impl Shared {
     fn write_unsynced(&self, synced: Offset, bytes: &[u8]) -> io::Result<()> {
         let outcome = self.segments.write(synced, bytes);
         let mut ends = [synced, synced + bytes.len() as u64].into_iter();
-        if !is_bad_sector(&outcome) || !ends.any(|end| self.segments.has_bad_sector_at(end)) {
-            return outcome;
-        }
+        let harmed = is_bad_sector(&outcome).then(|| ends.find_map(|end| self.with_bad_sector_at(end)));
+        let Some(segments) = harmed.flatten() else { return outcome };
         // Whatever was written ahead in that page has gone with it.
         self.has_failed.store(true, Ordering::Release);
-        self.segments.write_over_bad_sector(synced, bytes)
+        segments.write_over_bad_sector(synced, bytes)
     }
 
     fn note(&self, outcome: io::Result<()>) -> io::Result<()> {
@@ -83,8 +102,8 @@ impl Shared {
 }
 
 #[derive(Debug)]
-pub struct Log {
-    shared: Arc<Shared>,
+pub struct Log<F = Segments> {
+    shared: Arc<Shared<F>>,
     salt: u64,
     /// The last bytes: all that are not durable, and some before them.
     tail: Vec<u8>,
@@ -96,7 +115,7 @@ pub struct Log {
 }
 
 /// How often opening reads a record before it takes it for torn. A sound disk can give wrong bytes for a moment.
-const LOOKS: usize = 32;
+pub const LOOKS: usize = 32;
 
 /// The records that a view has in memory, if all pass their checks. Any that parity has mended are given as mended.
 fn sound_tail(view: View<'_>) -> io::Result<Option<Vec<u8>>> {
@@ -110,13 +129,13 @@ fn sound_tail(view: View<'_>) -> io::Result<Option<Vec<u8>>> {
     Ok(Some(tail).filter(|tail| tail.len() == view.tail.len()))
 }
 
-impl Log {
+impl<F: Files> Log<F> {
     /// Finds the end of a log that is known to be durable up to `from`, and cuts off a torn tail.
     ///
     /// Bad bytes are damage, and stay, if a later record says that they had been durable. `each` sees the sound
     /// records from `from` on, including any beyond the end, and says whether the log may end after one.
     pub fn open(
-        segments: Arc<Segments>,
+        segments: Arc<F>,
         salt: u64,
         from: Offset,
         keep_bytes: usize,
@@ -127,7 +146,7 @@ impl Log {
 
     /// [`Log::open`], for a log that may have a spare, and with that the end of what is known to have been durable.
     pub fn open_with(
-        segments: Arc<Segments>,
+        segments: Arc<F>,
         spare: Option<(Spare, Offset)>,
         salt: u64,
         from: Offset,
@@ -137,10 +156,10 @@ impl Log {
         let (spare, durable) = spare.map_or((None, 0), |(spare, durable)| (Some(spare), durable));
         // A lost end stays a gap, which reads as damage. So no place in the log is ever used twice.
         let stored_end = segments.stored_end()?.max(durable);
-        let mut synced = from.max(segments.extents_end()).max(durable);
+        let mut synced = from.max(segments.sealed_end()).max(durable);
         let mut bad = std::collections::VecDeque::new();
-        let stored = || View { segments: &segments, salt, tail_start: stored_end, tail: &[] };
-        let (mut records, mut looks) = (stored().records(from), 1);
+        let stored = || View { segments: &*segments, salt, tail_start: stored_end, tail: &[] };
+        let (mut records, mut looks) = (stored().records(from.max(segments.packed_end())), 1);
         // Where the records begin that are waiting for one after which the log may end.
         let mut unfinished = None;
         while let Some(record) = records.next()? {
@@ -168,20 +187,25 @@ impl Log {
             .max(from);
         if end < stored_end {
             // A device has to open on any disk, to read and offer what only it has.
-            if spare.is_some() { segments.truncate_or_owe(end) } else { segments.truncate(end) }?;
+            match segments.as_plain().filter(|_| spare.is_some()) {
+                Some(segments) => segments.truncate_or_owe(end)?,
+                None => segments.truncate(end)?,
+            }
         }
         // What follows `synced` may be in the system's cache alone, so it counts as not yet written.
         let mut tail = vec![0; (end - synced) as usize];
         for _ in 0..LOOKS {
             segments.read(synced, &mut tail)?;
-            if let Some(sound) = sound_tail(View { segments: &segments, salt, tail_start: synced, tail: &tail })? {
+            if let Some(sound) = sound_tail(View { segments: &*segments, salt, tail_start: synced, tail: &tail })? {
                 tail = sound;
                 break;
             }
         }
         let (writing, has_failed) = Default::default();
-        spare.iter().filter(|_| synced > from).for_each(|spare| spare.follow(&segments, synced));
         let shared = Arc::new(Shared { segments, spare, synced: synced.into(), writing, has_failed });
+        if synced > from {
+            shared.lead_spare(synced);
+        }
         let mut log = Self { shared, salt, tail, tail_start: synced, written: synced, keep_bytes };
         if let Err(error) = log.sync() {
             tracing::warn!(%error, "the end of a log is readable but not yet durable");
@@ -197,7 +221,7 @@ impl Log {
         self.shared.synced.load(Ordering::Acquire)
     }
 
-    pub fn segments(&self) -> &Arc<Segments> {
+    pub fn segments(&self) -> &Arc<F> {
         &self.shared.segments
     }
 
@@ -211,7 +235,7 @@ impl Log {
     }
 
     pub fn view(&self) -> View<'_> {
-        View { segments: &self.shared.segments, salt: self.salt, tail_start: self.tail_start, tail: &self.tail }
+        View { segments: &*self.shared.segments, salt: self.salt, tail_start: self.tail_start, tail: &self.tail }
     }
 
     /// Appends a record whose body, which may not be empty, `body` writes.
@@ -219,16 +243,6 @@ impl Log {
         self.trim();
         let (offset, synced) = (self.end(), self.synced());
         put_record(&mut self.tail, self.salt, offset, synced, body);
-    }
-
-    /// Makes the log durable, and then the `len` bytes of records at `path` its end. After an error, open it again.
-    pub fn splice(&mut self, path: &str, len: u64) -> io::Result<Range<Offset>> {
-        self.sync()?;
-        let range = self.end()..self.end() + len;
-        self.segments().splice(path, range.clone())?;
-        (self.tail, self.tail_start, self.written) = (Vec::new(), range.end, range.end);
-        self.shared.synced.store(range.end, Ordering::Release);
-        Ok(range)
     }
 
     /// Takes back the records from `end` on, which no [`Log::saver`] has been given and which are not durable.
@@ -258,7 +272,7 @@ impl Log {
     pub fn write_ahead(&mut self) -> io::Result<()> {
         let from = self.written.max(self.synced());
         match self.segments().write(from, &self.tail[(from - self.tail_start) as usize..]) {
-            outcome if is_bad_sector(&outcome) && self.segments().has_bad_sector_at(from) => {
+            outcome if is_bad_sector(&outcome) && self.shared.with_bad_sector_at(from).is_some() => {
                 let (_writing, synced) = (locked(&self.shared.writing), self.synced());
                 self.shared.write_unsynced(synced, &self.tail[(synced - self.tail_start) as usize..])?;
             }
@@ -283,14 +297,6 @@ impl Log {
         Ok(())
     }
 
-    /// Writes, without syncing, what is not yet durable, if that needs no further file to be opened.
-    pub fn write_last(&self) -> io::Result<()> {
-        let _writing = locked(&self.shared.writing);
-        let (segments, synced) = (self.segments(), self.synced());
-        let bytes = &self.tail[(synced - self.tail_start) as usize..];
-        if segments.is_open(synced, bytes.len()) { segments.write(synced, bytes) } else { Ok(()) }
-    }
-
     /// A copy to read while this one is borrowed.
     pub fn snapshot(&self) -> Self {
         Self { shared: self.shared.clone(), tail: self.tail.clone(), ..*self }
@@ -302,9 +308,31 @@ impl Log {
     }
 
     /// [`Log::sync`] for another thread.
-    pub fn saver(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+    pub fn saver(&self) -> impl FnOnce() -> io::Result<()> + Send + use<F> {
         let (start, bytes) = self.unwritten();
         let (shared, bytes) = (self.shared.clone(), bytes.to_vec());
         move || shared.save(start, &bytes)
+    }
+}
+
+impl Log<Segments> {
+    /// Writes, without syncing, what is not yet durable, if that needs no further file to be opened.
+    pub fn write_last(&self) -> io::Result<()> {
+        let _writing = locked(&self.shared.writing);
+        let (segments, synced) = (self.segments(), self.synced());
+        let bytes = &self.tail[(synced - self.tail_start) as usize..];
+        if segments.is_open(synced, bytes.len()) { segments.write(synced, bytes) } else { Ok(()) }
+    }
+}
+
+impl Log<NodeFiles> {
+    /// Makes the log durable, and then the `len` bytes of records at `path` its end. After an error, open it again.
+    pub fn splice(&mut self, path: &str, len: u64) -> io::Result<Range<Offset>> {
+        self.sync()?;
+        let range = self.end()..self.end() + len;
+        self.segments().splice(path, range.clone())?;
+        (self.tail, self.tail_start, self.written) = (Vec::new(), range.end, range.end);
+        self.shared.synced.store(range.end, Ordering::Release);
+        Ok(range)
     }
 }

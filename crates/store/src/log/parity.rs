@@ -13,7 +13,6 @@ use std::{
     },
 };
 
-use instep_disk::Disk;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Segments;
@@ -30,20 +29,52 @@ pub const STRIPE_BYTES: u64 = (DATA_BLOCKS * BLOCK_BYTES) as u64;
 /// How many bytes it covers, a check of each block, and a checksum.
 const HEAD_BYTES: usize = 4 * (1 + DATA_BLOCKS + PARITY_BLOCKS) + 8;
 const STORED_BYTES: u64 = (HEAD_BYTES + PARITY_BLOCKS * BLOCK_BYTES) as u64;
-const FILE_STRIPES: u64 = 1024;
-/// The file that says how far the last stripe to be written again was to reach. Only that write can have been torn.
-const GROWING: &str = "growing";
 
-/// The parity of one log. Any thread may mend with it, and one at a time may write it.
+/// The length of the parity for so many bytes.
+pub fn stored_bytes(protected: u64) -> u64 {
+    protected.div_ceil(STRIPE_BYTES) * STORED_BYTES
+}
+
+/// How many bytes of a file are protected, if their parity follows them and ends it.
+pub fn protected_bytes(file_bytes: u64) -> Option<u64> {
+    let protected = file_bytes.checked_sub(file_bytes.div_ceil(STRIPE_BYTES + STORED_BYTES) * STORED_BYTES)?;
+    (protected + stored_bytes(protected) == file_bytes).then_some(protected)
+}
+
+fn check(block: &[u8], salt: u64) -> u32 {
+    xxh3_64_with_seed(block, salt) as u32
+}
+
+fn checks(bytes: &[u8], salt: u64) -> Vec<u32> {
+    bytes.chunks(BLOCK_BYTES).map(|block| check(block, salt)).collect()
+}
+
+/// All that is stored for a stripe with these `bytes`.
+pub fn encode(salt: u64, stripe: u64, bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let data = checks(bytes, salt);
+    let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
+    let last = (!rest.is_empty()).then(|| padded(rest));
+    let parity = reed_solomon_simd::encode(data.len(), PARITY_BLOCKS, whole.iter().chain(&last));
+    let parity = parity.map_err(io::Error::other)?.concat();
+    let unused = std::iter::repeat_n(0, DATA_BLOCKS - data.len());
+    let numbers = [bytes.len() as u32].into_iter().chain(data).chain(unused).chain(checks(&parity, salt));
+    let mut stored: Vec<_> = numbers.flat_map(u32::to_le_bytes).collect();
+    seal(&mut stored, 0, salt ^ stripe);
+    stored.extend(parity);
+    Ok(stored)
+}
+
+/// The parity of one file of a log, whose offsets count from that file's start. Any thread may mend with it, and one at a time may write it.
 #[derive(Debug)]
 pub struct Parity {
     files: Arc<Segments>,
-    disk: Arc<dyn Disk>,
-    dir: String,
+    /// Where in those it starts.
+    base: u64,
     salt: u64,
     /// The stripes that had too many bad blocks when they were last tried.
     hopeless: Mutex<BTreeSet<u64>>,
-    mended_blocks: AtomicU64,
+    /// Counts the blocks that are written back.
+    mended_blocks: Arc<AtomicU64>,
 }
 
 /// What is stored of a stripe before its parity blocks.
@@ -74,28 +105,31 @@ impl Mended {
 }
 
 impl Parity {
-    pub fn new(disk: Arc<dyn Disk>, dir: &str, salt: u64) -> Self {
-        let (files, (hopeless, mended_blocks)) =
-            (Segments::new(disk.clone(), dir.into(), FILE_STRIPES * STORED_BYTES), Default::default());
-        Self { files, disk, dir: dir.into(), salt, hopeless, mended_blocks }
+    pub fn new(files: Arc<Segments>, base: u64, salt: u64, mended_blocks: Arc<AtomicU64>) -> Self {
+        Self { files, base, salt, hopeless: Mutex::default(), mended_blocks }
     }
 
-    /// How many blocks have been written back.
-    pub fn mended_blocks(&self) -> u64 {
-        self.mended_blocks.load(Ordering::Relaxed)
-    }
-
-    fn check(&self, block: &[u8]) -> u32 {
-        xxh3_64_with_seed(block, self.salt) as u32
+    /// Where a stripe's parity is stored.
+    fn at(&self, stripe: u64) -> u64 {
+        self.base + stripe * STORED_BYTES
     }
 
     fn checks(&self, bytes: &[u8]) -> Vec<u32> {
-        bytes.chunks(BLOCK_BYTES).map(|block| self.check(block)).collect()
+        checks(bytes, self.salt)
+    }
+
+    /// Gives back the room of all but the first `stripes`.
+    pub fn shorten(&self, stripes: u64) -> io::Result<()> {
+        self.files.shorten(self.at(stripes))
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        self.files.remove()
     }
 
     fn head(&self, stripe: u64) -> io::Result<Option<Head>> {
         let mut bytes = [0; HEAD_BYTES];
-        self.files.read(stripe * STORED_BYTES, &mut bytes)?;
+        self.files.read(self.at(stripe), &mut bytes)?;
         let Some(sound) = unseal(&bytes, self.salt ^ stripe) else { return Ok(None) };
         let numbers: Vec<_> = sound.as_chunks().0.iter().map(|number| u32::from_le_bytes(*number)).collect();
         let len = numbers[0] as usize;
@@ -108,7 +142,7 @@ impl Parity {
 
     fn parity_blocks(&self, stripe: u64) -> io::Result<Vec<u8>> {
         let mut blocks = vec![0; PARITY_BLOCKS * BLOCK_BYTES];
-        self.files.read(stripe * STORED_BYTES + HEAD_BYTES as u64, &mut blocks).map(|()| blocks)
+        self.files.read(self.at(stripe) + HEAD_BYTES as u64, &mut blocks).map(|()| blocks)
     }
 
     /// Durably drops what covers bytes beyond `end`, which are about to be written anew. Returns how far the rest reaches.
@@ -134,53 +168,42 @@ impl Parity {
 
     /// Sees to it that a stripe's parity is that of `bytes`. If those `are_partly_lost`, parity that is as long stays.
     /// Right parity stays too if it `is_durable`: a kill or a failed fsync can leave some that only the system's cache has.
-    /// Returns whether it wrote any.
-    pub fn cover(&self, stripe: u64, bytes: &[u8], are_partly_lost: bool, is_durable: bool) -> io::Result<bool> {
+    /// `before_growing` is called before sound parity is overwritten with longer. Returns whether it wrote any.
+    pub fn cover(
+        &self,
+        stripe: u64,
+        bytes: &[u8],
+        are_partly_lost: bool,
+        is_durable: bool,
+        before_growing: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<bool> {
         locked(&self.hopeless).remove(&stripe);
-        let data = self.checks(bytes);
         match self.head(stripe)? {
-            Some(head) if head.len < bytes.len() => self.note_growth(stripe * STRIPE_BYTES + bytes.len() as u64)?,
+            Some(head) if head.len < bytes.len() => before_growing()?,
             Some(_) if are_partly_lost => return Ok(false),
-            Some(head)
-                if is_durable && head.data == data && head.parity == self.checks(&self.parity_blocks(stripe)?) =>
-            {
-                return Ok(false);
-            }
+            Some(head) if is_durable && self.fits(stripe, &head, bytes)? => return Ok(false),
             _ => {}
         }
-        let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
-        let last = (!rest.is_empty()).then(|| padded(rest));
-        let parity = reed_solomon_simd::encode(data.len(), PARITY_BLOCKS, whole.iter().chain(&last));
-        let parity = parity.map_err(io::Error::other)?.concat();
-        let unused = std::iter::repeat_n(0, DATA_BLOCKS - data.len());
-        let numbers = [bytes.len() as u32].into_iter().chain(data).chain(unused).chain(self.checks(&parity));
-        let mut stored: Vec<_> = numbers.flat_map(u32::to_le_bytes).collect();
-        seal(&mut stored, 0, self.salt ^ stripe);
-        stored.extend(parity);
-        self.files.write(stripe * STORED_BYTES, &stored).map(|()| true)
+        self.put(stripe, bytes).map(|()| true)
     }
 
-    /// Durably says that sound parity is about to be overwritten with some that reaches to `end`.
-    fn note_growth(&self, end: Offset) -> io::Result<()> {
-        let file = self.disk.open_or_create(&format!("{}/{GROWING}", self.dir))?;
-        let mut bytes = end.to_le_bytes().to_vec();
-        seal(&mut bytes, 0, self.salt);
-        if file.len()? == 0 {
-            self.disk.sync_dir(&self.dir)?;
-        }
-        file.write_at(0, &bytes).and_then(|()| file.sync())
+    /// Writes the parity of a stripe with these `bytes`.
+    pub fn put(&self, stripe: u64, bytes: &[u8]) -> io::Result<()> {
+        self.files.write(self.at(stripe), &encode(self.salt, stripe, bytes)?)
     }
 
-    /// Whether a write may have begun that takes a stripe beyond `end`.
-    pub fn may_have_grown_past(&self, end: Offset) -> io::Result<bool> {
-        let Some(bytes) = self.disk.read(&format!("{}/{GROWING}", self.dir))? else { return Ok(false) };
-        let noted = unseal(&bytes, self.salt).and_then(|it| it.try_into().ok()).map(u64::from_le_bytes);
-        Ok(noted.is_none_or(|noted| noted > end))
+    fn fits(&self, stripe: u64, head: &Head, bytes: &[u8]) -> io::Result<bool> {
+        Ok(head.data == self.checks(bytes) && head.parity == self.checks(&self.parity_blocks(stripe)?))
+    }
+
+    /// Whether a stripe has sound parity for these `bytes`.
+    pub fn is_of(&self, stripe: u64, bytes: &[u8]) -> io::Result<bool> {
+        self.head(stripe)?.map_or(Ok(false), |head| self.fits(stripe, &head, bytes))
     }
 
     /// Whether the files are long enough to have a stripe.
     pub fn reaches(&self, stripe: u64) -> io::Result<bool> {
-        Ok(self.files.stored_end()? >= (stripe + 1) * STORED_BYTES)
+        Ok(self.files.stored_end()? >= self.at(stripe + 1))
     }
 
     /// Whether a stripe has sound parity for the `log` as it is, and as far as `end`.
@@ -191,11 +214,11 @@ impl Parity {
         };
         let mut bytes = vec![0; head.len];
         log.read(start, &mut bytes)?;
-        Ok(head.data == self.checks(&bytes) && head.parity == self.checks(&self.parity_blocks(stripe)?))
+        self.fits(stripe, &head, &bytes)
     }
 
     pub fn sync(&self, stripes: Range<u64>) -> io::Result<()> {
-        self.files.sync(stripes.start * STORED_BYTES..stripes.end * STORED_BYTES)
+        self.files.sync(self.at(stripes.start)..self.at(stripes.end))
     }
 
     /// Works out the bad blocks of each stripe in which `range` of the `log` has one, as far as that can be done.
@@ -225,7 +248,7 @@ impl Parity {
         let sound = |bytes: &[u8], checks: &[u32]| {
             let blocks = bytes.chunks(BLOCK_BYTES).enumerate();
             Vec::from_iter(
-                blocks.filter(|(at, block)| self.check(block) == checks[*at]).map(|(at, it)| (at, padded(it))),
+                blocks.filter(|(at, block)| check(block, self.salt) == checks[*at]).map(|(at, it)| (at, padded(it))),
             )
         };
         let (data, parity) = (sound(&data, &head.data), sound(&parity, &head.parity));

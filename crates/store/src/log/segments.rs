@@ -1,6 +1,6 @@
 //! One long run of bytes, kept as equal files in a folder so that its start can be deleted.
 //!
-//! A node's log may also have *extents*: files that were written elsewhere, and then made a range of it in one step.
+//! A node's log from before format 6 may also have *extents*: files that were written elsewhere, and made a range of it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,6 @@ use std::{
 
 use instep_disk::{Disk, File, PAGE_BYTES, is_bad_sector};
 
-use super::Parity;
 use crate::{locked, plausible};
 
 /// Byte `n` is in the file named `n / segment_bytes`. Any thread may use it.
@@ -22,6 +21,8 @@ use crate::{locked, plausible};
 pub struct Segments {
     disk: Arc<dyn Disk>,
     dir: String,
+    /// The name of the only file, if it is never split.
+    single: Option<String>,
     segment_bytes: u64,
     files: Mutex<BTreeMap<u64, Arc<dyn File>>>,
     /// The segments whose names are known to be durable.
@@ -36,8 +37,6 @@ pub struct Segments {
     extents: RwLock<Vec<Extent>>,
     /// Where the last of them ends. Most reads lie beyond it, and take no lock.
     extents_end: AtomicU64,
-    /// Only a node's log has any.
-    parity: OnceLock<Parity>,
     /// A copy, from which the pages are read that the disk fails to read here.
     stand_in: OnceLock<Arc<Segments>>,
 }
@@ -63,10 +62,20 @@ fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<
 impl Segments {
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, dir: String, segment_bytes: u64) -> Arc<Self> {
-        let (files, named, floor, owed, owed_cut, extents, extents_end, parity, stand_in) = Default::default();
+        Self::with(disk, dir, None, segment_bytes)
+    }
+
+    /// The bytes of one file, however many. Touches no file.
+    pub fn single(disk: Arc<dyn Disk>, dir: String, name: String) -> Arc<Self> {
+        Self::with(disk, dir, Some(name), 1 << 60)
+    }
+
+    fn with(disk: Arc<dyn Disk>, dir: String, single: Option<String>, segment_bytes: u64) -> Arc<Self> {
+        let (files, named, floor, owed, owed_cut, extents, extents_end, stand_in) = Default::default();
         Arc::new(Self {
             disk,
             dir,
+            single,
             segment_bytes,
             files,
             named,
@@ -75,7 +84,6 @@ impl Segments {
             owed_cut,
             extents,
             extents_end,
-            parity,
             stand_in,
         })
     }
@@ -89,45 +97,32 @@ impl Segments {
         self.stand_in.get_or_init(|| copy);
     }
 
-    pub fn parity(&self) -> Option<&Parity> {
-        self.parity.get()
-    }
-
-    /// Makes these the files of a node's log, and finds its extents. Call it before any other use.
-    pub fn open_for_node(&self, parity: Parity) -> io::Result<()> {
-        self.parity.get_or_init(|| parity);
+    /// Finds the extents of a node's log. Call it before any other use.
+    pub fn find_extents(&self) -> io::Result<Vec<Range<u64>>> {
         let range = |name: &str| {
             let (start, end) = name.strip_prefix("extent-")?.split_once('-')?;
             Some(plausible(start.parse().ok()?).ok()?..plausible(end.parse().ok()?).ok()?)
         };
+        let mut extents = self.extents.write().unwrap_or_else(PoisonError::into_inner);
         for range in self.disk.list(&self.dir)?.iter().filter_map(|name| range(name)) {
             if range.start >= self.extents_end() && !range.is_empty() {
-                self.add_extent(range)?;
+                self.extents_end.store(range.end, Ordering::Release);
+                extents.push(Extent { file: self.disk.open(&self.extent_path(&range))?, range });
             }
         }
-        // The last process may have died before the last name was durable.
-        if self.extents_end() > 0 { self.disk.sync_dir(&self.dir) } else { Ok(()) }
+        Ok(extents.iter().map(|extent| extent.range.clone()).collect())
     }
 
     fn extent_path(&self, range: &Range<u64>) -> String {
         format!("{}/extent-{:016}-{:016}", self.dir, range.start, range.end)
     }
 
-    fn add_extent(&self, range: Range<u64>) -> io::Result<()> {
-        let (file, end) = (self.disk.open(&self.extent_path(&range))?, range.end);
-        self.extents.write().unwrap_or_else(PoisonError::into_inner).push(Extent { range, file });
-        self.extents_end.store(end, Ordering::Release);
-        Ok(())
+    /// Takes out the last extent, if it starts at `offset` or later.
+    fn take_extent_from(&self, offset: u64) -> Option<Extent> {
+        self.extents.write().unwrap_or_else(PoisonError::into_inner).pop_if(|last| last.range.start >= offset)
     }
 
-    /// Durably makes the durable file at `path` these bytes, which lie beyond all others.
-    pub fn splice(&self, path: &str, range: Range<u64>) -> io::Result<()> {
-        self.disk.rename(path, &self.extent_path(&range))?;
-        self.disk.sync_dir(&self.dir)?;
-        self.add_extent(range)
-    }
-
-    pub fn extents_end(&self) -> u64 {
+    fn extents_end(&self) -> u64 {
         self.extents_end.load(Ordering::Acquire)
     }
 
@@ -140,24 +135,17 @@ impl Segments {
         extents.get(extents.partition_point(|extent| extent.range.end <= offset)).map(look)
     }
 
-    /// The first extent that ends after `offset`.
-    pub fn extent_from(&self, offset: u64) -> Option<Range<u64>> {
-        self.next_extent(offset, |extent| extent.range.clone())
-    }
-
-    /// What the offsets in the bytes at `offset` count from, and where that stops being so.
-    pub fn origin(&self, offset: u64) -> (u64, u64) {
-        match self.extent_from(offset) {
-            Some(extent) if extent.start <= offset => (extent.start, extent.end),
-            next => (0, next.map_or(u64::MAX, |extent| extent.start)),
+    fn path(&self, segment: u64) -> String {
+        match &self.single {
+            Some(name) => format!("{}/{name}", self.dir),
+            None => format!("{}/{segment:08}", self.dir),
         }
     }
 
-    fn path(&self, segment: u64) -> String {
-        format!("{}/{segment:08}", self.dir)
-    }
-
     fn stored(&self) -> io::Result<BTreeSet<u64>> {
+        if self.single.is_some() {
+            return Ok(self.file(0, false)?.map(|_| 0).into_iter().collect());
+        }
         Ok(self.disk.list(&self.dir)?.iter().filter_map(|name| name.parse::<u32>().ok().map(u64::from)).collect())
     }
 
@@ -184,7 +172,7 @@ impl Segments {
         std::iter::from_fn(move || {
             let at = offset + done as u64;
             let within = at % self.segment_bytes;
-            let piece = done..len.min(done + (self.segment_bytes - within) as usize);
+            let piece = done..done + (self.segment_bytes - within).min((len - done) as u64) as usize;
             done = piece.end;
             (!piece.is_empty()).then_some((at / self.segment_bytes, within, piece))
         })
@@ -382,6 +370,29 @@ impl Segments {
             self.truncate(end)?;
             *owed = None;
         }
+        Ok(())
+    }
+
+    /// Gives back the room of all from `end` on, without an fsync. Unlike [`Segments::truncate`], it never adds to a file.
+    pub fn shorten(&self, end: u64) -> io::Result<()> {
+        let shorten = |file: &dyn File, len: u64| if file.len()? > len { file.truncate(len) } else { Ok(()) };
+        while let Some(last) = self.take_extent_from(end) {
+            self.disk.remove(&self.extent_path(&last.range))?;
+        }
+        if let Some(Extent { range, file }) = self.next_extent(end, Extent::clone) {
+            shorten(&*file, end - range.start)?;
+        }
+        for &segment in self.stored()?.range(end.div_ceil(self.segment_bytes)..).rev() {
+            locked(&self.files).remove(&segment);
+            self.disk.remove(&self.path(segment))?;
+        }
+        self.file(end / self.segment_bytes, false)?.map_or(Ok(()), |file| shorten(&*file, end % self.segment_bytes))
+    }
+
+    /// Deletes all files, without an fsync. A late write makes none again.
+    pub fn remove(&self) -> io::Result<()> {
+        self.shorten(0)?;
+        self.floor.store(u64::MAX / self.segment_bytes, Ordering::Relaxed);
         Ok(())
     }
 

@@ -118,7 +118,7 @@ impl Spare {
     fn mended_pages(&self, log: &Segments, from: Offset, end: Offset) -> io::Result<(Pages, Offset)> {
         let log_end = log.stored_end()?;
         let main = View { segments: log, salt: self.salt, tail_start: log_end, tail: &[] };
-        let mut records = View { segments: &self.files, tail_start: end, ..main }.records(from);
+        let mut records = View { segments: &*self.files, tail_start: end, ..main }.records(from);
         let (mut pages, mut sound_end) = (Pages::new(), from);
         while let Some(record) = records.next()? {
             if record.body.is_none() {

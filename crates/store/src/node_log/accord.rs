@@ -5,29 +5,28 @@
 
 use std::{io, ops::Range};
 
-use super::SEGMENT_BYTES;
 use crate::{
-    Error, Offset, Result,
+    Error, Offset, Result, deletions,
     index::{Index, Section, TableId, last_number},
-    log::{Segments, View},
+    log::{FIRST_FILE_BYTES, Files, Holder, NodeFiles, View},
 };
 
 /// More than the longest record of a change.
 const RECORD_BYTES: u64 = 64 << 10;
 
-fn extents(files: &Segments) -> impl Iterator<Item = Range<Offset>> {
+fn extents(files: &NodeFiles) -> impl Iterator<Item = Range<Offset>> {
     std::iter::successors(files.extent_from(0), |last| files.extent_from(last.end))
 }
 
 /// Adds to the next commit which extents the log has, and how many flushes they need. A lost extent leaves no other
-/// trace, since the segments have a gap where it was.
-pub fn note_extents(index: &mut Index, files: &Segments, after: Offset) {
+/// trace, at least in a log from before format 6, whose first segment has a gap where it was.
+pub fn note_extents(index: &mut Index, files: &NodeFiles, after: Offset) {
     let flushes = index.durable_flushes();
     extents(files).filter(|it| it.end > after).for_each(|it| index.put_number(Section::LogMark, it.end, flushes));
 }
 
 /// Fails with [`Error::Damaged`] if they disagree. Returns where the last extent ends that the index has noted.
-pub fn check(index: &Index, files: &Segments) -> Result<Offset> {
+pub fn check(index: &Index, files: &NodeFiles) -> Result<Offset> {
     index.check_ingested()?;
     let has_extent = |end: Offset| files.extent_from(end - 1).is_some_and(|extent| extent.end == end);
     let notes = index.table(TableId::Meta).scan(&[Section::LogMark as u8], &Section::LogMark.key(1));
@@ -39,20 +38,47 @@ pub fn check(index: &Index, files: &Segments) -> Result<Offset> {
     if notes.iter().any(|(_, flushes)| *flushes > index.durable_flushes()) {
         return Err(Error::Damaged("the checkpoint is older than the commits"));
     }
-    let marked = index.number(Section::LogMark, 0)?.unwrap_or(0);
-    let log = View { segments: files, salt: index.folder.salt, tail_start: files.stored_end()?, tail: &[] };
-    let segment_ends = (1..).map(|count| count * SEGMENT_BYTES).take_while(|end| *end < marked);
-    for end in extents(files).flat_map(|it| [it.start, it.end]).filter(|end| *end > 0).chain(segment_ends) {
-        if !reaches(log, end)? {
-            return Err(Error::Damaged("a file of the log has lost its end"));
-        }
+    let reliance = files.packs().map(|pack| pack.name.reliance).max().unwrap_or_default();
+    if !deletions::reach(index, reliance)? {
+        return Err(Error::Damaged("the index is older than a pack"));
     }
+    check_ends(files, index.folder.salt, index.number(Section::LogMark, 0)?.unwrap_or(0))?;
     Ok(notes.last().map_or(0, |(end, _)| *end))
 }
 
+/// Checks that each file has its end, as far as the log is known to be durable: up to `marked`, and to any pack or extent.
+fn check_ends(files: &NodeFiles, salt: u64, marked: Offset) -> Result<()> {
+    let durable = marked.max(files.sealed_end());
+    let log = View { segments: files, salt, tail_start: files.stored_end()?, tail: &[] };
+    for (holder, range) in files.holders().take_while(|(_, range)| range.start < durable) {
+        let mut ends = vec![range.end];
+        match holder {
+            Holder::Pack(pack) => {
+                pack.read_trailer()?;
+                continue;
+            }
+            Holder::Plain => return Err(Error::Damaged("a file of the log is missing")),
+            // The first segment may be many files.
+            Holder::Raw(_) if range.start == 0 => {
+                ends.extend((1..).map(|count| count * FIRST_FILE_BYTES).take_while(|end| *end < marked.min(range.end)));
+                ends.extend(
+                    extents(files).flat_map(|it| [it.start, it.end]).filter(|end| (1..range.end).contains(end)),
+                );
+            }
+            Holder::Raw(_) => {}
+        }
+        for end in ends.into_iter().filter(|end| *end <= durable) {
+            if !reaches(log, range.start, end)? {
+                return Err(Error::Damaged("a file of the log has lost its end"));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Whether the byte before `end` is in a sound record. The files only ever grow, so an older one fails this too.
-fn reaches(log: View<'_>, end: Offset) -> io::Result<bool> {
-    let mut records = log.near(end).records(end.saturating_sub(RECORD_BYTES));
+fn reaches(log: View<'_>, file_start: Offset, end: Offset) -> io::Result<bool> {
+    let mut records = log.near(end).records(end.saturating_sub(RECORD_BYTES).max(file_start));
     while let Some(record) = records.next()? {
         if record.end >= end {
             return Ok(record.body.is_some());

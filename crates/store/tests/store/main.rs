@@ -11,6 +11,7 @@ mod format;
 mod heads_runs;
 mod history;
 mod node;
+mod packs;
 mod parity;
 mod shards;
 mod spares;

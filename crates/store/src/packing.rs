@@ -1,0 +1,245 @@
+//! Rewriting the closed parts of a node's log as packs, in a job: write, verify, fsync, rename, and only then delete.
+
+use std::{ops::Range, sync::Arc};
+
+use instep_disk::{Job, Room, Ticket};
+use instep_rules::{Listing, Reliance};
+
+use crate::{
+    DurableLog, Error, Offset, Result, Store, Ties,
+    folder::Folder,
+    log::{Contents, HEADER_BYTES, Holder, NodeFiles, Pack, PackName, PackWriter, STRIPE_BYTES, Unpacked},
+    record::COPY,
+    scan::{Scanned, State},
+};
+
+/// The label of the job.
+pub const PACK_JOB: &str = "pack the log";
+/// With this share of the disk, and a quarter more, a pack stays under 1% of it even if nothing shrinks.
+const DISK_SHARE: u64 = 130;
+/// A file shrinks by whole stripes, so a smaller piece might free nothing.
+const LEAST_PIECE_BYTES: u64 = 2 * STRIPE_BYTES;
+
+/// How a job has ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Packed {
+    /// No file was due.
+    Nothing,
+    /// A pack now stands for this range.
+    Range(Range<Offset>),
+    /// These bytes could be neither read nor mended, and nothing has changed.
+    Damaged(Range<Offset>),
+}
+
+/// One pack of a log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PackSummary {
+    /// The offsets that it stands for.
+    pub range: Range<Offset>,
+    /// The length of its file.
+    pub file_bytes: u64,
+    /// What it holds.
+    pub contents: Contents,
+}
+
+/// The most of the log that one pack takes, but for a quarter more.
+fn piece_bytes(folder: &Folder, room: Room) -> u64 {
+    (room.total_bytes / DISK_SHARE).min(room.free_bytes / 3).max(LEAST_PIECE_BYTES).min(folder.segment_bytes)
+}
+
+/// The pack after this one, if both together are small enough to become one.
+fn small_neighbour(files: &NodeFiles, pack: &Pack, piece_bytes: u64) -> Option<Arc<Pack>> {
+    let Holder::Pack(next) = files.holder_at(pack.name.range.end).0 else { return None };
+    let live_bytes = pack.live_bytes()?.saturating_add(next.live_bytes()?);
+    (next.name.extent == pack.name.extent && live_bytes <= piece_bytes / 2).then_some(next)
+}
+
+/// Where the last piece starts of the raw file that has the offsets in `range`. It lies between batches, and within one extent.
+fn last_piece(log: &DurableLog, range: Range<Offset>, piece_bytes: u64) -> Result<Offset> {
+    let start = range.start.max(log.log.segments().origin_changes_before(range.end));
+    let mut len = piece_bytes;
+    while range.end - start > len + len / 4 {
+        // The search begins inside a record, which reads as damage.
+        let mut records = log.log.view().near(range.end).records(range.end - len);
+        while let Some(record) = records.next()?.filter(|record| record.offset < range.end) {
+            if record.body.is_some_and(|body| !Ties::split(body[0]).1.to_previous) {
+                return Ok(record.offset);
+            }
+        }
+        len *= 2;
+    }
+    Ok(start)
+}
+
+/// What a pack is to have of a range of the log.
+enum Step<'a> {
+    Live(Offset, &'a [u8]),
+    Dead(Option<Listing>),
+}
+
+/// Passes on each record in `range`, with its ties mended. Stops at damage, and returns that.
+fn read(
+    log: &DurableLog,
+    range: &Range<Offset>,
+    mut each: impl FnMut(Step<'_>) -> Result<()>,
+) -> Result<Option<Range<Offset>>> {
+    let (mut scan, mut next, mut tied) = (log.scan(range), range.start, Vec::new());
+    while next < range.end {
+        let Some(Scanned { frame, state }) = scan.next()? else { return Ok(Some(next..range.end)) };
+        match state {
+            State::Live { body, ties } if body[0] != COPY && frame.end <= range.end => {
+                tied.clear();
+                tied.extend_from_slice(body);
+                tied[0] = ties.replace_in(body[0]);
+                each(Step::Live(frame.offset, &tied))?;
+            }
+            State::Dead { under, .. } => each(Step::Dead(under))?,
+            State::Live { .. } | State::Damaged => return Ok(Some(frame.offset..frame.end)),
+        }
+        next = frame.end;
+    }
+    Ok(None)
+}
+
+/// Reads the log again, and fails unless the pack has exactly its live records and sound parity.
+fn verify(log: &DurableLog, pack: &Pack) -> Result<Option<Range<Offset>>> {
+    const MISMATCH: Error = Error::Invalid("a new pack does not read back as it was written");
+    let range = &pack.name.range;
+    let (mut next, mut record) = (range.start, Vec::new());
+    let mut next_record = |record: &mut Vec<u8>| {
+        while next < range.end {
+            let offset = next;
+            let unpacked;
+            (unpacked, next) = pack.block(offset)?.unpack(offset, record)?;
+            if unpacked != Unpacked::Gap {
+                return Ok(Some(offset));
+            }
+        }
+        Ok::<_, Error>(None)
+    };
+    let damage = read(log, range, |step| match step {
+        Step::Live(offset, body) => {
+            let is_same = next_record(&mut record)? == Some(offset) && record[HEADER_BYTES..] == *body;
+            if is_same { Ok(()) } else { Err(MISMATCH) }
+        }
+        Step::Dead(_) => Ok(()),
+    })?;
+    let is_whole = damage.is_some() || next_record(&mut record)?.is_none() && pack.scrub(range.clone(), false)? == 0;
+    if is_whole { Ok(damage) } else { Err(MISMATCH) }
+}
+
+/// Where the oldest file starts that is due. Segments within the newest `recent_bytes` wait.
+fn first_due(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> Option<Offset> {
+    let (files, log_end) = (log.log.segments(), log.log.end());
+    let piece_bytes = piece_bytes(folder, folder.disk.room());
+    let is_due = |(holder, range): &(Holder, Range<Offset>)| match holder {
+        // A long file is packed from its end, so its start decides.
+        Holder::Raw(_) => {
+            let aged = range.end.min(range.start + folder.segment_bytes);
+            range.end <= log_end && aged.saturating_add(recent_bytes) <= log_end
+        }
+        Holder::Pack(pack) => small_neighbour(files, pack, piece_bytes).is_some(),
+        Holder::Plain => false,
+    };
+    files.holders().find(is_due).map(|(_, range)| range.start).filter(|_| !folder.is_marked_earlier)
+}
+
+/// Packs the closed file that has `offset`, or the end of it if it is long. A pack is written again, with a small neighbour.
+fn pack(log: &DurableLog, folder: &Folder, offset: Offset) -> Result<Packed> {
+    let (files, room) = (log.log.segments(), folder.disk.room());
+    let piece_bytes = piece_bytes(folder, room);
+    let (range, replaced) = match files.holder_at(offset) {
+        (Holder::Raw(raw), end) if end <= log.log.end() => {
+            (last_piece(log, raw.start..end, piece_bytes)?..end, Vec::new())
+        }
+        (Holder::Pack(pack), end) => {
+            let next = small_neighbour(files, &pack, piece_bytes);
+            let range = pack.name.range.start..next.as_ref().map_or(end, |next| next.name.range.end);
+            (range, Vec::from_iter([pack].into_iter().chain(next)))
+        }
+        (Holder::Plain, end) => return Ok(Packed::Damaged(offset..end)),
+        (Holder::Raw(_), _) => return Err(Error::Invalid("only a closed and durable segment can be packed")),
+    };
+    // The log's own writes go on meanwhile.
+    if replaced.is_empty() && room.free_bytes < 2 * (range.end - range.start) {
+        return Err(Error::Full);
+    }
+    let generation = replaced.iter().map(|pack| pack.name.generation + 1).max().unwrap_or(0);
+    let extent = files.extent_from(range.start).filter(|extent| extent.start <= range.start);
+    let name = PackName { range: range.clone(), generation, reliance: Reliance::default(), extent };
+    let mut writer = PackWriter::new(files, name, folder.pack_block_bytes)?;
+    let damage = read(log, &range, |step| match step {
+        Step::Live(offset, body) => writer.push(offset, body),
+        Step::Dead(under) => {
+            under.inspect(|deletion| writer.rely_on(*deletion));
+            Ok(())
+        }
+    })?;
+    if let Some(damage) = damage {
+        return Ok(Packed::Damaged(damage));
+    }
+    for earlier in &replaced {
+        writer.rely_as(earlier)?;
+    }
+    let written = writer.finish()?;
+    if let Some(damage) = verify(log, &written.pack)? {
+        return Ok(Packed::Damaged(damage));
+    }
+    files.replace_with(written.keep()?)?;
+    Ok(Packed::Range(range))
+}
+
+impl Store {
+    /// A job that makes one pack, if any file is due: a closed one that is not within the newest `recent_bytes` of the log,
+    /// or two small packs. It omits dead records.
+    ///
+    /// Only one job that packs or [sweeps](Store::sweep_job) may be out at a time. Reads and appends go on.
+    pub fn pack_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Packed>>) {
+        let (log, folder) = (self.durable_log(), self.index.folder.clone());
+        Job::new(PACK_JOB, move || match first_due(&log, &folder, recent_bytes) {
+            Some(offset) => pack(&log, &folder, offset),
+            None => Ok(Packed::Nothing),
+        })
+    }
+
+    /// The same for the closed file that has `offset`, due or not. So a pack loses the records that have died since it was made.
+    pub fn repack_job(&self, offset: Offset) -> (Job, Ticket<Result<Packed>>) {
+        let (log, folder) = (self.durable_log(), self.index.folder.clone());
+        Job::new(PACK_JOB, move || pack(&log, &folder, offset))
+    }
+
+    /// Where the log's closed files end.
+    pub fn closed_log_end(&self) -> Offset {
+        self.side.log.segments().last_start()
+    }
+
+    /// The log's packs, in order. It reads the footer of each.
+    pub fn packs(&self) -> impl Iterator<Item = Result<PackSummary>> {
+        self.side.log.segments().packs().map(|pack| {
+            Ok(PackSummary {
+                range: pack.name.range.clone(),
+                file_bytes: pack.file_bytes()?,
+                contents: pack.contents()?,
+            })
+        })
+    }
+}
+
+#[test]
+fn a_pack_that_differs_from_the_log_in_any_way_fails_its_check() {
+    let mut store = Store::open(instep_disk::SimDisk::new(0).shared(), crate::Config::node(0)).unwrap();
+    let [second, end] = [b"one", b"two"].map(|note| store.log_note(note).unwrap());
+    store.log_sync_job().unwrap().run();
+    let log = store.durable_log();
+    let passes = |records: &[(Offset, &[u8])]| {
+        let name = PackName { range: 0..end, generation: 0, reliance: Reliance::default(), extent: None };
+        let mut writer = PackWriter::new(log.log.segments(), name, 1).unwrap();
+        for (offset, body) in records {
+            writer.push(*offset, body).unwrap();
+        }
+        verify(&log, &writer.finish().unwrap().pack).is_ok_and(|damage| damage.is_none())
+    };
+    assert!(passes(&[(0, b"\0one"), (second, b"\0two")]));
+    assert!(!passes(&[(0, b"\0one"), (second, b"\0twp")]));
+    assert!(!passes(&[(0, b"\0one")]) && !passes(&[(second, b"\0two")]));
+}
