@@ -6,7 +6,7 @@
 
 **Cause.** The first guess was that nodes forget a batch when they turn it away. They keep it. But each try goes to the next owner, and the device asked how much an owner has only if that was the last one that it had tried.
 
-**Fix.** A batch that is set aside always begins with that question (`replica/src/outbox/offers/parts.rs`).
+**Fix.** A batch that is set aside always begins with that question (`replica/src/upload/parts.rs`).
 
 **Left by the fix,** and found by a model that checked its record of requests: a batch of under two frames was still offered whole, which came to 1 to 4 GB a day. The simulator found it too, with seed 42371. Now any with over 1 KiB of records goes in parts once it is set aside.
 

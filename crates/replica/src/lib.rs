@@ -17,6 +17,7 @@
 //! | `trees` | what the cluster has shown: stubs, content, the selection and pins |
 //! | `scrub` | the search for damage |
 //! | `outbox` | the device's own changes over those, until they are saved or refused |
+//! | `upload` | the state of each batch on its way to a verdict. It has no access to the store |
 //! | `stream` | the session with a node, and all that is asked for in it |
 //! | `syncs` | whatever waits for a read barrier |
 //! | `value`, `read`, `status` | what the application is shown. They change no other part |
@@ -45,6 +46,7 @@ mod stream;
 mod syncs;
 mod trees;
 mod upgrade;
+mod upload;
 mod value;
 mod verify;
 mod view;

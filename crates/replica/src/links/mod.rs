@@ -211,6 +211,16 @@ impl Links {
         self.open.iter().find(|(_, link)| link.node == node && link.lane.is_none()).map(|(conn, link)| (*conn, link))
     }
 
+    /// A connection to `node` that is up without a dial.
+    #[cfg(test)]
+    pub fn open_at_once(&mut self, node: NodeIndex, now: Now) -> ConnId {
+        self.last += 1;
+        self.open
+            .insert(ConnId(self.last), Connection { up: true, ..Connection::dialling(node, self.round_trip, now) });
+        self.review(now);
+        ConnId(self.last)
+    }
+
     /// The connection to `node`, if it is up and has missed no heartbeat.
     pub fn heard_from(&self, node: NodeIndex, now: Now) -> Option<ConnId> {
         self.to(node).filter(|(_, link)| !link.is_quiet(now)).map(|(conn, _)| conn)

@@ -20,7 +20,7 @@ const TABLES: [Table; 2] = [Table::Batches, Table::BatchCopies];
 
 /// What it takes to offer a batch, or a change that stands alone.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Size {
+pub(crate) struct Size {
     pub changes: usize,
     /// Of the records.
     pub bytes: usize,

@@ -1,6 +1,6 @@
 //! The one way out of the outbox, for a change that is saved or refused, and what that does to its batch.
 
-use super::Seq;
+use super::{Notice, Seq};
 use crate::{Result, core::Core, outbox::Local};
 
 impl Local {
@@ -13,7 +13,7 @@ impl Local {
             Vec::from_iter(outbox.members(last).filter(is_of_tree)).into_iter().for_each(|it| outbox.note_proof(it));
         }
         self.dissolve(core, last)?;
-        self.offers.note_gone(seq);
+        self.outbox.notify(Notice::Gone(seq));
         self.outbox.remove(&mut core.store, self.id, seq)
     }
 
@@ -26,9 +26,11 @@ impl Local {
     /// Lets each change of a batch stand alone. They have waited under the batch's name, for a verdict that will not come
     /// now, so those that are unsaved are offered again.
     pub(super) fn dissolve(&mut self, core: &mut Core, last: Seq) -> Result<()> {
-        self.offers.forget(last);
+        self.outbox.notify(Notice::NeedsNoVerdict(last));
         let members = self.outbox.batches.get(last).into_iter().flat_map(|_| self.outbox.members(last));
-        members.filter(|seq| self.outbox.unsaved.contains(seq)).for_each(|seq| self.offers.offer_again(seq));
+        for seq in Vec::from_iter(members.filter(|seq| self.outbox.unsaved.contains(seq))) {
+            self.outbox.notify(Notice::NeedsVerdict(seq));
+        }
         self.outbox.batches.dissolve(&mut core.store, self.id, last)
     }
 }

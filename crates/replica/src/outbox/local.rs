@@ -4,30 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, Prefix, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Members, Prefix, Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Damage, Stub};
-use instep_wire::{Now, OwnChange, PayloadKey, Record};
+use instep_wire::{OwnChange, PayloadKey, Record};
 
-use super::{Marks, Offers, Outbox, Reason, RefusedList, Seq, Unconfirmed, read_record, reclaim::Reclaim};
+use super::{Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, read_record, reclaim::Reclaim};
 use crate::{
     Commit, Error, Event, Result,
     core::Core,
     meta::Joined,
     trees::{Downloads, Gain, Move, Trees},
 };
-
-/// What the outbox needs to know of the space's stream.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Footing {
-    /// The subscription has yet to reach a node.
-    pub is_seeking: bool,
-    /// The cluster has said for good that the device is no member.
-    pub is_denied: bool,
-    /// The index has all that was saved before the subscription.
-    pub is_caught_up: bool,
-    /// The membership's digest has matched the node's.
-    pub have_members_matched: bool,
-}
 
 #[derive(Debug)]
 pub(crate) struct Local {
@@ -36,7 +23,6 @@ pub(crate) struct Local {
     pub(super) outbox: Outbox,
     pub(super) marks: Marks,
     pub(super) refused: RefusedList,
-    pub(super) offers: Offers,
     /// The latest writes, which may not be durable yet.
     pub(super) unconfirmed: Vec<Unconfirmed>,
     /// The changes that leave the outbox as saved in the open commit, and whether each was known to be saved before.
@@ -44,13 +30,12 @@ pub(crate) struct Local {
     pub(super) reclaim: Reclaim,
     /// Memory does not match the store, and reading it again has failed.
     pub(super) must_reload: bool,
-    pub(super) footing: Footing,
+    /// The cluster has said for good that the device is no member.
+    pub(super) is_denied: bool,
     /// The changes that have been found to be saved, and that stay queued until the index covers them.
     pub(super) newly_saved: Vec<Seq>,
     /// Whether the counts or the digest may have changed since that was last asked.
     pub(super) has_moved: bool,
-    /// All that its offers have taken.
-    pub(super) sent_bytes: u64,
 }
 
 impl Local {
@@ -62,15 +47,13 @@ impl Local {
             outbox: Outbox::default(),
             marks: Marks::default(),
             refused: RefusedList::default(),
-            offers: Offers::default(),
             unconfirmed: Vec::new(),
             retired: Vec::new(),
             reclaim: Reclaim::default(),
             must_reload: false,
-            footing: Footing::default(),
+            is_denied: false,
             newly_saved: Vec::new(),
             has_moved: false,
-            sent_bytes: 0,
         }
     }
 
@@ -146,16 +129,9 @@ impl Local {
         &self.refused
     }
 
-    pub fn offers(&self) -> &Offers {
-        &self.offers
-    }
-
-    pub fn offers_mut(&mut self) -> &mut Offers {
-        &mut self.offers
-    }
-
-    pub fn offered_at(&self) -> Now {
-        self.offers.offered_at
+    /// What the uploader works with.
+    pub fn for_upload(&mut self) -> (&mut Outbox, &Members) {
+        (&mut self.outbox, self.trees.members())
     }
 
     /// They hold no stub and no content, so the outbox need not hear of them.
@@ -163,12 +139,8 @@ impl Local {
         self.trees.downloads_mut()
     }
 
-    pub fn set_footing(&mut self, footing: Footing) {
-        self.footing = footing;
-    }
-
     pub fn set_denied(&mut self, is_denied: bool) {
-        self.footing.is_denied = is_denied;
+        self.is_denied = is_denied;
     }
 
     pub fn take_newly_saved(&mut self) -> Vec<Seq> {
@@ -177,10 +149,6 @@ impl Local {
 
     pub fn take_moved(&mut self) -> bool {
         std::mem::take(&mut self.has_moved)
-    }
-
-    pub fn sent_bytes(&self) -> u64 {
-        self.sent_bytes
     }
 
     /// A change that the feed has only named, if it is in the outbox.

@@ -13,7 +13,7 @@ use instep_payload::Lease;
 use instep_store::device::Store;
 
 use super::{
-    Lane, Outbox, Queued, Seq, Unconfirmed,
+    Lane, Notice, Outbox, Queued, Seq, Unconfirmed,
     batches::Binder,
     marks::{Deselected, Marks, SLICE_RECORDS, Tag, encode_tagged, split_tag},
     put_record,
@@ -186,7 +186,7 @@ impl Local {
         self.unconfirmed.push(Unconfirmed::new(commit, seqs, leases));
         apart.changes.values_mut().for_each(|queued| queued.commit = commit.0);
         self.outbox.absorb(apart);
-        self.offers.go_back_to(first);
+        self.outbox.notify(Notice::Inserted(first));
         self.tell_written(core, created);
         Ok((commit, written))
     }

@@ -6,20 +6,22 @@
 
 mod batches;
 mod buried;
+mod confirming;
 mod discards;
 mod keyed;
 mod leaving;
 mod local;
 mod long_write;
 mod marks;
-mod offers;
 mod orphans;
 mod overlaid;
+mod queue;
 mod reclaim;
 mod refused;
 mod refusing;
 mod retry;
 mod settle;
+mod stored_verdicts;
 mod turning_up;
 mod unconfirmed;
 mod write;
@@ -30,8 +32,10 @@ use std::{
     ops::{Range, RangeInclusive},
 };
 
-use batches::{Batches, Size};
+use batches::Batches;
+pub(crate) use batches::Size;
 use buried::Buried;
+use confirming::Confirmed;
 use discards::Discard;
 use foldhash::HashMap;
 use instep_model::{
@@ -41,14 +45,15 @@ use instep_rules::OpenOffers;
 use instep_store::{Offset, Stub, device::Store};
 use instep_wire::{OwnChange, PayloadKey, Record};
 pub use keyed::Keyed;
-pub(crate) use local::{Footing, Local};
+pub(crate) use local::Local;
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
-pub(crate) use offers::Offers;
 pub(crate) use orphans::Descent;
+pub(crate) use queue::Notice;
 pub(crate) use reclaim::remove_payload;
 pub(crate) use refused::{Reason, RefusedList};
 pub use retry::Retry;
+use stored_verdicts::Unstored;
 pub(crate) use unconfirmed::Unconfirmed;
 
 use crate::{
@@ -276,6 +281,10 @@ pub(crate) struct Outbox {
     pub stale: BTreeMap<TreeId, News>,
     /// Changes that are free to leave, and did not fit in their commit.
     put_off: VecDeque<(TreeId, Vec<Seq>)>,
+    confirmed: Confirmed,
+    unstored: Unstored,
+    /// For the uploader, which takes them before it acts.
+    notices: Vec<Notice>,
     /// How many numbers each lane has given out.
     taken: [u64; 3],
     /// Of all its changes.
@@ -362,6 +371,9 @@ impl Outbox {
             (other.taken, other.batches, other.broken) = (self.taken, take(&mut self.batches), take(&mut self.broken));
             (other.foreign, other.discarded) = (take(&mut self.foreign), take(&mut self.discarded));
             other.doubted = take(&mut self.doubted);
+            other.confirmed = take(&mut self.confirmed);
+            other.unstored = take(&mut self.unstored);
+            other.notices = take(&mut self.notices);
             std::mem::swap(self, &mut other);
         }
         let Self {
@@ -381,6 +393,9 @@ impl Outbox {
             foreign: _,
             doubted: _,
             discarded: _,
+            confirmed: _,
+            unstored: _,
+            notices: _,
             taken: _,
             claim,
             work: _,
@@ -539,12 +554,12 @@ impl Outbox {
     }
 
     /// The changes of the batch that ends with `last`, in order.
-    fn members(&self, last: Seq) -> impl Iterator<Item = Seq> {
+    pub fn members(&self, last: Seq) -> impl Iterator<Item = Seq> {
         self.runs(last).flatten()
     }
 
     /// Updates what is known of the offers of a batch.
-    fn count_offers(&mut self, last: Seq, count: impl Fn(&mut OpenOffers)) {
+    pub fn count_offers(&mut self, last: Seq, count: impl Fn(&mut OpenOffers)) {
         for run in Vec::from_iter(self.runs(last)) {
             for (_, queued) in self.changes.range_mut(run) {
                 count(&mut queued.open_offers);
@@ -558,7 +573,7 @@ impl Outbox {
         runs.into_iter().flatten().cloned().chain(alone)
     }
 
-    fn size(&self, last: Seq) -> Size {
+    pub fn size(&self, last: Seq) -> Size {
         self.batches.get(last).map_or_else(|| Size::of(&self.changes[&last]), |batch| batch.size)
     }
 
@@ -594,7 +609,7 @@ impl Local {
         let place = (self.id, core.config.key.id());
         let outbox = Outbox::load(&core.store, place, &self.outbox, &mut self.marks)?;
         let earlier = std::mem::replace(&mut self.outbox, outbox);
-        self.offers.forget_batches();
+        self.outbox.notify(Notice::Reloaded);
         self.load_verdicts(core, &earlier)?;
         self.refused = RefusedList::load(&core.store, place, &mut self.outbox)?;
         Ok(())
@@ -619,7 +634,7 @@ pub(crate) fn read_record(store: &Store, space: SpaceId, seq: Seq) -> Result<Rec
 }
 
 /// A record as it is offered.
-fn read_encoded(store: &Store, space: SpaceId, seq: Seq) -> Result<Vec<u8>> {
+pub(crate) fn read_encoded(store: &Store, space: SpaceId, seq: Seq) -> Result<Vec<u8>> {
     let mut bytes = Table::Outbox.get(store, space, &seq.to_be_bytes())?;
     bytes.drain(..bytes.len() - marks::split_tag(&bytes).1.len());
     Ok(bytes)

@@ -50,7 +50,7 @@ impl Local {
     }
 
     /// Whether changes are waiting to be moved.
-    pub(super) fn is_refusing(&self) -> bool {
+    pub fn is_refusing(&self) -> bool {
         !self.refused.doomed.changes.is_empty()
     }
 

@@ -11,7 +11,7 @@ use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
-use super::{Edited, Lane, News, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
+use super::{Edited, Lane, News, Notice, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
 use crate::{
     Result,
     core::{Core, Level},
@@ -54,6 +54,14 @@ impl Outbox {
             }
         }
         news
+    }
+
+    fn offer_uncovered_again(&mut self, seqs: &[Seq]) {
+        for &seq in seqs {
+            if self.changes.get(&seq).is_some_and(|queued| !queued.is_covered) {
+                self.notify(Notice::NeedsVerdict(seq));
+            }
+        }
     }
 
     /// Whether only a verdict can show a change to be saved.
@@ -207,8 +215,7 @@ impl Local {
                 self.outbox.stale.insert(tree, News { is_upset: true, due, moved, ..News::default() });
                 continue;
             }
-            let is_covered = |seq: &Seq| self.outbox.changes.get(seq).is_some_and(|queued| queued.is_covered);
-            due.iter().filter(|seq| !is_covered(seq)).for_each(|seq| self.offers.offer_again(*seq));
+            self.outbox.offer_uncovered_again(&due);
             let mut leaving = self.outbox.free_to_leave(covered.iter().copied().chain(proven).collect());
             self.outbox.put_off_beyond(tree, &mut leaving, &mut slice_bytes);
             if retiring {
@@ -273,8 +280,7 @@ impl Local {
     fn next_put_off(&mut self) -> Option<(TreeId, News)> {
         let (tree, seqs) = self.outbox.put_off.pop_front()?;
         // Placing a tree anew forgets what a barrier has shown, and only another verdict brings another barrier.
-        let uncovered = seqs.iter().filter(|seq| self.outbox.changes.get(seq).is_some_and(|it| !it.is_covered));
-        uncovered.for_each(|seq| self.offers.offer_again(*seq));
+        self.outbox.offer_uncovered_again(&seqs);
         Some((tree, News { proven: seqs, ..News::default() }))
     }
 
@@ -399,7 +405,9 @@ impl Local {
         for seq in renumbered {
             // The cluster has lost a part of its batch, so the rest is offered by itself.
             let last = self.outbox.batches.last_of(seq);
-            self.outbox.members(last).for_each(|member| self.offers.offer_again(member));
+            for member in Vec::from_iter(self.outbox.members(last)) {
+                self.outbox.notify(Notice::NeedsVerdict(member));
+            }
             self.take_back(core, seq)?;
         }
         let lane = if ty.is_members() { Lane::LostMembers } else { Lane::Lost };
@@ -416,7 +424,7 @@ impl Local {
         put_record(&mut core.store, self.id, seq, &encoded)?;
         self.outbox.insert(seq, &record.ty, Queued::new(self.id, record, encoded.len(), 0));
         self.outbox.upset(record.change.tree());
-        self.offers.go_back_to(seq);
+        self.outbox.notify(Notice::Inserted(seq));
         Ok(())
     }
 }

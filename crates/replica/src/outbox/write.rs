@@ -262,7 +262,7 @@ impl Local {
         } else if !self.trees.selects(ty) {
             Err(Error::TypeNotSelected(ty.clone()))
         } else if self.trees.members().name().is_some()
-            && (self.footing.is_denied
+            && (self.is_denied
                 || !self.trees.members().may_write(&core.config.key.id(), ty) && self.trees.has_members(core))
         {
             Err(Error::NotPermitted)

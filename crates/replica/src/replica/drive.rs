@@ -77,12 +77,12 @@ impl Replica {
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.monitor_mut().count_received(bytes);
-                space.local_mut().take_gathered(&mut self.core, conn, batch, (changes, next_bytes));
+                space.take_gathered(&mut self.core, conn, batch, (changes, next_bytes));
             }
             ToDevice::Recalled { space, request } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.monitor_mut().count_received(bytes);
-                space.local_mut().offers_mut().take_recalled(request, self.core.clock.now);
+                space.take_recalled(request, self.core.clock.now);
             }
             ToDevice::Sought { space, keys, ends } => {
                 let held = keys.iter().map(|key| !self.core.files.lacks(key)).collect();
@@ -283,7 +283,7 @@ impl Replica {
         let due = self.agenda.take_due(setting, core.clock.now);
         let mut due = due.map_or_else(|| Vec::from_iter(self.spaces.keys().copied()), Vec::from_iter);
         // Whichever goes first takes the room on the link, so that must not always be the same space.
-        due.sort_by_cached_key(|id| self.spaces.get(id).map(|space| space.local().offered_at()));
+        due.sort_by_cached_key(|id| self.spaces.get(id).map(|space| space.uploader().offered_at()));
         for id in due {
             self.take_turn(id);
         }
@@ -353,9 +353,7 @@ impl Replica {
             }
             PayloadMessage::Want { request, key, part } => {
                 let before = std::mem::replace(&mut link.uploaded, now);
-                self.spaces
-                    .entry(key.space)
-                    .and_modify(|space| space.local_mut().offers_mut().note_asked(conn, before, now));
+                self.spaces.entry(key.space).and_modify(|space| space.note_asked(conn, before, now));
                 link.add_upload(Upload { request, key, part, rest: None });
             }
             PayloadMessage::Piece { request, .. }
@@ -392,7 +390,8 @@ impl Replica {
             {
                 // A payload that has gone to another owner since must not go up twice.
                 let is_due = |space: &&mut Space| {
-                    space.local().is_uploading(&key, main) || brings_back && !core.files.lacks(&key)
+                    space.uploader().is_uploading(space.local().outbox(), &key, main)
+                        || brings_back && !core.files.lacks(&key)
                 };
                 let Some(space) = self.spaces.get_mut(&key.space).filter(is_due) else {
                     core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request }));
@@ -401,7 +400,7 @@ impl Replica {
                 let Some(mut rest) = rest.or_else(|| core.files.read(&key, part).ok()) else {
                     space
                         .monitor_mut()
-                        .count_payload_sent(core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request })));
+                        .count_sent(core.send(conn, &ToNode::Payload(PayloadMessage::Missing { request })));
                     space.payload_lost(core, &key, true);
                     continue;
                 };
@@ -410,10 +409,10 @@ impl Replica {
                 if !rest.is_empty() {
                     link.uploads.push_front(Upload { request, key: key.clone(), part, rest: Some(rest) });
                 }
-                space.monitor_mut().count_payload_sent(core.send(conn, &ToNode::Payload(answer)));
+                space.monitor_mut().count_sent(core.send(conn, &ToNode::Payload(answer)));
                 core.links.note_uploaded(conn, now);
                 if is_whole {
-                    space.local_mut().note_whole(core, &key, conn);
+                    space.note_whole(core, &key, conn);
                 }
             }
         }
@@ -433,7 +432,7 @@ impl Replica {
                     let bytes = core.send(conn, &ToNode::Payload(message));
                     if let Some((link, space)) = core.links.open.get_mut(&conn).zip(self.spaces.get_mut(&id)) {
                         link.downloads.insert(request, id);
-                        space.monitor_mut().count_payload_sent(bytes);
+                        space.monitor_mut().count_sent(bytes);
                     }
                 }
                 instep_payload::Output::Fetched(key) => {

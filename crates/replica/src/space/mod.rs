@@ -3,15 +3,16 @@
 //! A part calls only those below it. What it has for those above, it queues, and [`Space::pass_news`] delivers.
 //! All syncing runs in [`Space::guarded`]: if anything fails before the commit, store and memory go back to the last one.
 
+mod offering;
 #[cfg(test)]
 mod tests;
 mod untold;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_model::{ChangeId, Selection, SpaceId, TreeId};
+use instep_model::{Selection, SpaceId, TreeId};
 use instep_store::Damage;
-use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice, Verdict};
+use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
 
 use self::untold::Untold;
 use crate::{
@@ -24,6 +25,7 @@ use crate::{
     status::{Monitor, Parts},
     stream::{Inbox, Notice, Stream},
     syncs::Syncs,
+    upload::Uploader,
 };
 
 /// A failure of the store this long after the last rest has nothing to do with the one before.
@@ -40,6 +42,7 @@ pub(crate) struct Receipt {
 #[derive(Debug)]
 pub(crate) struct Space {
     local: Local,
+    uploader: Uploader,
     stream: Stream,
     syncs: Syncs,
     monitor: Monitor,
@@ -55,6 +58,7 @@ impl Space {
     pub fn new(core: &Core, id: SpaceId, joined: Joined) -> Self {
         Self {
             local: Local::new(core, id, joined),
+            uploader: Uploader::default(),
             stream: Stream::new(core, id),
             syncs: Syncs::default(),
             monitor: Monitor::default(),
@@ -101,7 +105,11 @@ impl Space {
     }
 
     pub fn status(&self, core: &Core, now: Now) -> Result<Status> {
-        self.monitor.status(core, Parts { local: &self.local, stream: &self.stream, syncs: &self.syncs }, now)
+        self.monitor.status(
+            core,
+            Parts { local: &self.local, uploader: &self.uploader, stream: &self.stream, syncs: &self.syncs },
+            now,
+        )
     }
 }
 
@@ -116,7 +124,7 @@ impl Space {
             self.guarded(core, Self::sync_on);
         }
         core.room.note_claim(self.id(), self.local.outbox().claim);
-        core.tend_backlog_reserve(self.local.is_draining(core));
+        core.tend_backlog_reserve(self.is_draining(core));
         self.local.store_verdicts(core);
         self.local.forget_confirmed(core);
         if self.local.free_remains(core) {
@@ -128,7 +136,10 @@ impl Space {
         if self.local.take_moved() {
             self.monitor.note_moved();
         }
-        self.monitor.report(core, Parts { local: &self.local, stream: &self.stream, syncs: &self.syncs });
+        self.monitor.report(
+            core,
+            Parts { local: &self.local, uploader: &self.uploader, stream: &self.stream, syncs: &self.syncs },
+        );
         self.stream.watch_node(core, &self.local, self.monitor.received(), self.syncs.are_waiting());
     }
 
@@ -145,13 +156,6 @@ impl Space {
         self.local.clear_unfinished(core)?;
         self.local.drop_receipts(core)?;
         self.advance_syncs(core)
-    }
-
-    fn offer(&mut self, core: &mut Core) -> Result<()> {
-        self.local.set_footing(self.stream.footing());
-        self.local.offer(core, self.stream.route_mut())?;
-        self.pass_news(core);
-        Ok(())
     }
 
     fn advance_syncs(&mut self, core: &mut Core) -> Result<()> {
@@ -171,16 +175,17 @@ impl Space {
 
     /// Delivers what each part has queued for those above it.
     fn pass_news(&mut self, core: &Core) {
+        self.uploader.follow(self.local.for_upload().0);
         self.stream.heed_demands(&mut self.local);
         self.syncs.expect_echoes(&mut self.local, &self.stream, core.clock.now);
         while let Some(notice) = self.stream.next_notice() {
             match notice {
                 Notice::Subscribed { token } => self.syncs.note_subscribed(token),
-                Notice::Reconnected => self.local.offers_mut().restart(),
+                Notice::Reconnected => self.restart_offers(),
                 Notice::Denied { is_final } => {
                     self.syncs.deny();
                     if is_final {
-                        self.local.end_rest();
+                        self.uploader.end_rest();
                     }
                 }
             }
@@ -300,7 +305,7 @@ impl Space {
     /// Forgets all back-off, since the network is back.
     pub fn wake(&mut self, core: &mut Core) {
         if self.stream.wake(core) {
-            self.local.offers_mut().restart();
+            self.restart_offers();
         }
     }
 
@@ -373,12 +378,6 @@ impl Space {
 
     pub fn apply_inbox(&mut self, core: &mut Core) {
         self.guarded(core, |space, core| space.stream.apply_inbox(core, &mut space.local, space.syncs.are_waiting()));
-    }
-
-    pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) {
-        self.stream.hear_verdicts(verdicts);
-        self.local.set_footing(self.stream.footing());
-        self.guarded(core, |space, core| space.local.take_verdicts(core, conn, verdicts));
     }
 
     pub fn remap(&mut self, core: &Core) {

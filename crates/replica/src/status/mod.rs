@@ -16,6 +16,7 @@ use crate::{
     outbox::Local,
     stream::Stream,
     syncs::{Supply, Syncs},
+    upload::Uploader,
 };
 
 const PROGRESS_PAUSE: Duration = Duration::from_millis(250);
@@ -44,6 +45,7 @@ struct Download {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Parts<'a> {
     pub local: &'a Local,
+    pub uploader: &'a Uploader,
     pub stream: &'a Stream,
     pub syncs: &'a Syncs,
 }
@@ -68,8 +70,8 @@ pub(crate) struct Monitor {
     received: u64,
     /// The part of `received` that answered fetches of content.
     content_bytes: u64,
-    /// What large payloads have taken. The stream and the outbox count their own.
-    payload_bytes_sent: u64,
+    /// What offers and large payloads have taken. The stream counts its own.
+    uploaded_bytes: u64,
     /// Whether counts or the digest may have changed since the last event.
     has_moved: bool,
     is_storage_full: bool,
@@ -112,8 +114,8 @@ impl Monitor {
         self.has_moved = true;
     }
 
-    pub fn count_payload_sent(&mut self, bytes: u64) {
-        self.payload_bytes_sent += bytes;
+    pub fn count_sent(&mut self, bytes: u64) {
+        self.uploaded_bytes += bytes;
     }
 
     /// Takes in what a message of the stream says of how much is to come.
@@ -163,7 +165,7 @@ impl Monitor {
             unsaved: local.outbox().unsaved.len() as u64,
             refused: local.refused().changes.len() as u64,
             bytes_received: self.received,
-            bytes_sent: stream.sent_bytes() + local.sent_bytes() + self.payload_bytes_sent,
+            bytes_sent: stream.sent_bytes() + self.uploaded_bytes,
             link,
             storage_full,
             progress: self.progress(core, local, &by_type, now),
@@ -245,14 +247,14 @@ impl Monitor {
     }
 
     /// What is in the way, besides a full disk.
-    fn obstacle(&self, core: &Core, Parts { local, stream, syncs }: Parts<'_>) -> Option<Problem> {
+    fn obstacle(&self, core: &Core, Parts { local, uploader, stream, syncs }: Parts<'_>) -> Option<Problem> {
         let failure = core.check_disk().and(local.check_loaded()).err().map(|error| error.to_string());
         if let Some(why) = self.storage_failure.clone().or(failure) {
             return Some(Problem::Storage(why));
         }
         if stream.connected(core).is_some() {
             let held = (syncs.hold_the_feed() && self.lag.withheld().is_some()).then_some(Problem::HeldForSync);
-            let full = local.offers().lacks_room_for().map(Problem::ClusterFull);
+            let full = uploader.lacks_room_for().map(Problem::ClusterFull);
             // Asking for it again brings a few bytes each time, which pass for progress.
             let lacked = stream.overdue_payload(core.clock.now).filter(|key| local.trees().pending(core, &key.ty) > 0);
             return full.or(held).or(self.lag.slowness()).or(lacked.map(|_| Problem::NotArriving));

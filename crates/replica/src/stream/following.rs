@@ -151,7 +151,7 @@ impl Following {
         self.since
     }
 
-    pub(super) fn has_matched(&self, ty: &TypeName) -> bool {
+    pub fn has_matched(&self, ty: &TypeName) -> bool {
         self.types.get(ty).is_some_and(Followed::has_matched)
     }
 

@@ -53,7 +53,7 @@ use crate::{
     Result,
     core::Core,
     links::{Debtor, Stall},
-    outbox::{Footing, Local},
+    outbox::Local,
     route::Route,
 };
 
@@ -180,16 +180,6 @@ impl Stream {
     /// Whether the subscription has yet to reach a node.
     pub fn is_seeking(&self) -> bool {
         !self.admission.is_in_question() && !self.is_subscribed()
-    }
-
-    pub fn footing(&self) -> Footing {
-        let following = self.following();
-        Footing {
-            is_seeking: self.is_seeking(),
-            is_denied: self.is_denied(),
-            is_caught_up: following.is_some_and(|following| following.covers(0)),
-            have_members_matched: following.is_some_and(|following| following.has_matched(&TypeName::members())),
-        }
     }
 }
 

@@ -10,8 +10,11 @@ use std::time::Duration;
 
 use instep_wire::Now;
 
-use super::{Outbox, Sent, Seq, Stage};
-use crate::clock::Clock;
+use super::{Sent, choosing::LOOKS, offers::Stage};
+use crate::{
+    clock::Clock,
+    outbox::{Outbox, Seq},
+};
 
 /// One failure is a node's, and the next owner gets everything at once.
 const FAILED_FLIGHTS: u32 = 2;
@@ -48,7 +51,9 @@ impl Probing {
     /// The batch that leads to the newest write, if that is to be the probe.
     pub fn take_newest(&mut self, outbox: &Outbox) -> Option<Seq> {
         let newest = outbox.unsaved.last().filter(|_| std::mem::take(&mut self.is_turn_of_newest) && self.is_on())?;
-        outbox.first_leading_to(outbox.batches.last_of(*newest))
+        // The unsaved batch that has to go first if the newest is to go.
+        let before = |last: &Seq| outbox.batches_before(*last).find(|parent| outbox.unsaved.contains(parent));
+        std::iter::successors(Some(outbox.last_of(*newest)), before).take(LOOKS).last()
     }
 
     pub fn note_sent(&mut self, sent: &Sent) {
@@ -85,14 +90,8 @@ impl Probing {
     }
 
     pub fn note_decided(&mut self) {
-        (self.failed_flights, self.next_at, self.credit) = (0, Now::ZERO, 0);
+        self.failed_flights = 0;
+        self.next_at = Now::ZERO;
+        self.credit = 0;
     }
-}
-
-#[test]
-fn probing_goes_on_when_the_outbox_is_read_afresh() {
-    let probing = Probing { failed_flights: FAILED_FLIGHTS, ..Probing::default() };
-    let mut offers = super::Offers { probing, ..super::Offers::default() };
-    offers.forget_batches();
-    assert!(offers.probing.is_on());
 }

@@ -6,12 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::TypeName;
 
-use super::Seq;
+use crate::outbox::Seq;
 
-/// The batches that wait for nothing but their turn.
 #[derive(Debug, Default)]
 pub(super) struct Turns {
-    waiting: BTreeSet<Seq>,
     /// Numbers that no longer wait are dropped when they are next met, and so are empty queues.
     queues: BTreeMap<TypeName, BTreeSet<Seq>>,
     /// Each queue's type, by when it is due on a clock that counts a type's bytes.
@@ -20,17 +18,8 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
-    pub fn has(&self, last: Seq) -> bool {
-        self.waiting.contains(&last)
-    }
-
     /// Has a batch wait among those of `ty`. It may wait among other types' too, and then takes the first turn that comes.
     pub fn add(&mut self, ty: &TypeName, last: Seq) {
-        self.waiting.insert(last);
         if let Some(queue) = self.queues.get_mut(ty) {
             queue.insert(last);
         } else {
@@ -40,15 +29,11 @@ impl Turns {
         }
     }
 
-    pub fn remove(&mut self, last: Seq) {
-        self.waiting.remove(&last);
-    }
-
     /// The batch whose turn it is and the type that it goes for, which is charged its `bytes`.
-    pub fn next(&mut self, bytes: impl Fn(Seq) -> usize) -> Option<(Seq, TypeName)> {
+    pub fn next(&mut self, is_waiting: impl Fn(Seq) -> bool, bytes: impl Fn(Seq) -> usize) -> Option<(Seq, TypeName)> {
         while let Some((due, ty)) = self.order.pop_first() {
             let queue = self.queues.get_mut(&ty)?;
-            let Some(last) = std::iter::from_fn(|| queue.pop_first()).find(|last| self.waiting.remove(last)) else {
+            let Some(last) = std::iter::from_fn(|| queue.pop_first()).find(|last| is_waiting(*last)) else {
                 self.queues.remove(&ty);
                 continue;
             };

@@ -10,8 +10,8 @@ use std::{
 
 use instep_model::OWNERS;
 
-use super::Seq;
-use crate::{core::Core, outage::Outage};
+use super::Io;
+use crate::{clock::Clock, outage::Outage, outbox::Seq};
 
 #[derive(Debug, Default)]
 pub(super) struct Aside {
@@ -43,13 +43,13 @@ impl Aside {
         lacks_room.then_some(bytes)
     }
 
-    pub fn note_turned_away(&mut self, core: &mut Core, last: Seq, bytes: u64, lacks_room: bool) {
+    pub fn note_turned_away(&mut self, io: &mut impl Io, last: Seq, bytes: u64, lacks_room: bool) {
         let tries = self.tries.entry(last).or_default();
         *tries += 1;
         if *tries >= OWNERS {
             self.tries.remove(&last);
             if self.waiting.is_empty() || self.probe.take_if(|probe| *probe == last).is_some() {
-                self.pause.pause(core);
+                io.pause(&mut self.pause);
             }
             self.waiting.insert(last, (bytes, lacks_room));
             self.by_length.insert((bytes, last));
@@ -57,8 +57,8 @@ impl Aside {
     }
 
     /// The one to offer again now.
-    pub fn take_due(&mut self, core: &mut Core) -> Option<Seq> {
-        let &smallest = self.by_length.first().filter(|_| self.probe.is_none() && core.clock.due(self.pause.until))?;
+    pub fn take_due(&mut self, clock: &mut Clock) -> Option<Seq> {
+        let &smallest = self.by_length.first().filter(|_| self.probe.is_none() && clock.due(self.pause.until))?;
         let after = |it| self.by_length.range((Excluded(it), Unbounded)).next().copied();
         let next = self.last_of_rest.and_then(after).or_else(|| after(smallest)).filter(|_| self.is_turn_of_rest);
         self.last_of_rest = next.or(self.last_of_rest);

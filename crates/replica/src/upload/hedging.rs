@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use instep_model::{NodeIndex, OWNERS};
 use instep_wire::{ConnId, Now};
 
-use super::{Offers, Sent, Stage};
-use crate::{core::Core, outage::Outage, outbox::Local, route::Route};
+use super::{Io, Sent, Uploader, parts::Parts};
+use crate::{links::Links, outage::Outage};
 
 /// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
@@ -73,24 +73,27 @@ impl Sent {
     }
 
     fn is_paused(&self) -> bool {
-        matches!(&self.stage, Stage::InParts(parts) if parts.is_paused())
+        self.parts().is_some_and(Parts::is_paused)
     }
 
     /// Whether the node has been heard since it could have answered.
-    pub(super) fn is_ignored(&self, core: &Core) -> bool {
-        core.links.open.get(&self.conn).is_some_and(|link| link.heard > self.at + core.links.lag())
+    pub(super) fn is_ignored(&self, links: &Links) -> bool {
+        links.open.get(&self.conn).is_some_and(|link| link.heard > self.at + links.lag())
     }
 
     /// Whether the node cannot have all of it yet.
-    pub(super) fn is_on_its_way(&self, core: &Core) -> bool {
-        let (link, now) = (core.links.open.get(&self.conn), core.clock.now);
+    pub(super) fn is_on_its_way(&self, links: &Links, now: Now) -> bool {
+        let link = links.open.get(&self.conn);
         self.is_paused() || link.is_some_and(|link| link.is_crossing(self.place, now) && !link.is_quiet(now))
     }
 }
 
 impl Hedging {
     pub fn restart(&mut self) {
-        (self.hedges, self.saver, self.stalls, self.redial) = Default::default();
+        self.hedges = 0;
+        self.saver = None;
+        self.stalls = 0;
+        self.redial = Outage::default();
     }
 
     /// Lets go of the connection, while there is nothing to offer.
@@ -120,20 +123,21 @@ impl Hedging {
     }
 
     pub fn note_answer(&mut self, now: Now) {
-        (self.progress_at, self.stalls) = (now, 0);
+        self.progress_at = now;
+        self.stalls = 0;
     }
 
-    pub fn note_gathered(&mut self, core: &Core, conn: ConnId, bytes: usize) {
+    pub fn note_gathered(&mut self, io: &impl Io, conn: ConnId, bytes: usize) {
         // A node gathers parts even if it cannot save, which must not bring back the offers that have left it.
         if self.saver != Some(conn) && self.hedges > 0 {
             return;
         }
-        self.note_answer(core.clock.now);
+        self.note_answer(io.now());
         self.redial = Outage::default();
-        let frame_bytes = core.links.frame_bytes();
-        let is_slow = frame_bytes < THIN_FRAME_BYTES || core.links.round_trip() > HEDGE_AFTER;
+        let frame_bytes = io.links().frame_bytes();
+        let is_slow = frame_bytes < THIN_FRAME_BYTES || io.links().round_trip() > HEDGE_AFTER;
         let is_worth_it = bytes > KEPT_FRAMES * frame_bytes || is_slow || self.has_keeper();
-        if let Some(link) = core.links.open.get(&conn).filter(|_| is_worth_it) {
+        if let Some(link) = io.links().open.get(&conn).filter(|_| is_worth_it) {
             self.keep_to(link.node);
         }
     }
@@ -153,17 +157,18 @@ impl Hedging {
     }
 
     /// Moves on from a node that cannot take changes now, unless that has happened already.
-    pub fn note_unavailable(&mut self, core: &mut Core, conn: ConnId) {
+    pub fn note_unavailable(&mut self, io: &mut impl Io, conn: ConnId) {
         if self.saver.is_none_or(|saver| saver == conn) {
             self.keeper = None;
-            self.hedge(core);
+            self.hedge(io);
         }
     }
 
     /// The same for a node that has turned away an upload. That has a pause of its own, so small writes get none.
     pub fn pass_over(&mut self, conn: ConnId, now: Now) {
         if self.saver.is_none_or(|saver| saver == conn) {
-            (self.hedges, self.saver, self.hedged_at, self.keeper) = (self.hedges + 1, None, now, None);
+            self.keeper = None;
+            self.turn_to_next(now);
         }
     }
 
@@ -175,50 +180,57 @@ impl Hedging {
         self.hedged_at = now;
     }
 
-    fn hedge(&mut self, core: &mut Core) {
-        (self.hedges, self.saver, self.hedged_at) = (self.hedges + 1, None, core.clock.now);
+    fn turn_to_next(&mut self, now: Now) {
+        self.hedges += 1;
+        self.saver = None;
+        self.hedged_at = now;
+    }
+
+    fn hedge(&mut self, io: &mut impl Io) {
+        self.turn_to_next(io.now());
         if self.hedges.is_multiple_of(OWNERS) {
-            self.redial.pause(core);
+            io.pause(&mut self.redial);
         }
     }
 
     /// How long to wait for the answer to what was `sent`, if a node is allowed `slack`.
-    fn patience(&self, core: &Core, slack: Duration, sent: &Sent) -> Duration {
-        let (lag, logging) = (core.links.lag(), CHANGE_TIME * (sent.size.changes as u32 - 1));
+    fn patience(&self, links: &Links, slack: Duration, sent: &Sent) -> Duration {
+        let (lag, logging) = (links.lag(), CHANGE_TIME * (sent.size.changes as u32 - 1));
         ((slack + logging + 2 * self.usual_wait.max(lag)) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE + 4 * lag)
     }
 
     /// Keeps or makes the connection to the keeper, and gives that up if it has failed. A silent network looks the same,
     /// so the node `witness` is dialled to tell the two apart.
-    fn seek_keeper(&mut self, core: &mut Core, witness: NodeIndex) {
+    fn seek_keeper(&mut self, io: &mut impl Io, witness: NodeIndex) {
         let Some(keeper) = &mut self.keeper else { return };
-        let now = core.clock.now;
-        let others = core.links.open.values().filter(|link| link.node != keeper.node && !link.is_quiet(now));
+        let now = io.now();
+        let others = io.links().open.values().filter(|link| link.node != keeper.node && !link.is_quiet(now));
         let other_heard_at = others.map(|link| link.heard).max();
-        let link = core.links.to(keeper.node).map(|(conn, link)| (conn, link.up, link.doubtful_at()));
+        let link = io.links().to(keeper.node).map(|(conn, link)| (conn, link.up, link.doubtful_at()));
         self.saver = link.map(|(conn, ..)| conn);
         let failed_at = match link {
             Some((conn, is_up, doubtful_at)) => {
-                core.using(conn);
+                io.using(conn);
                 keeper.dialled_at.take_if(|_| is_up);
-                (is_up && core.clock.due(doubtful_at)).then_some(doubtful_at)
+                (is_up && io.clock().due(doubtful_at)).then_some(doubtful_at)
             }
             None => keeper.dialled_at,
         };
         if failed_at.is_some_and(|failed_at| other_heard_at > Some(failed_at)) {
-            (self.keeper, self.saver) = (None, None);
-        } else if (failed_at.is_some() || link.is_none()) && core.clock.due(self.redial.until) {
+            self.keeper = None;
+            self.saver = None;
+        } else if (failed_at.is_some() || link.is_none()) && io.clock().due(self.redial.until) {
             keeper.dialled_at = keeper.dialled_at.or(other_heard_at.map(|_| now)).filter(|_| other_heard_at.is_some());
-            core.dial(if link.is_some() { witness } else { keeper.node });
-            self.redial.pause(core);
+            io.dial(if link.is_some() { witness } else { keeper.node });
+            io.pause(&mut self.redial);
         }
     }
 }
 
-impl Offers {
+impl Uploader {
     /// Notes that the node on `conn` has asked for part of a payload, as it did last at `before`.
     pub fn note_asked(&mut self, conn: ConnId, before: Now, now: Now) {
-        if let Some(oldest) = self.sent.values().find(|sent| sent.is_upload() && sent.conn == conn)
+        if let Some(oldest) = self.offers.oldest_sent(|sent| sent.is_upload() && sent.conn == conn)
             && oldest.is_prompt()
             && before <= oldest.at
         {
@@ -227,128 +239,139 @@ impl Offers {
     }
 
     /// Takes back what waits on a connection that is gone, a node that is slow, or a verdict that never came.
-    pub(super) fn take_back_overdue(&mut self, core: &mut Core, route: &Route) {
+    pub(super) fn take_back_overdue(&mut self, io: &mut impl Io) {
         for conn in self.hedging.conns.clone() {
-            if core.using(conn).is_none() {
+            if io.using(conn).is_none() {
                 self.hedging.conns.remove(&conn);
-                self.take_back(core, |sent| sent.conn == conn);
+                self.take_back(io, |sent| sent.conn == conn);
             }
         }
-        if !self.take_back_from_slow(core) && !self.hedging.has_keeper() {
-            self.take_back_from_mute(core, route.owner(self.hedging.hedges));
+        if !self.take_back_from_slow(io) && !self.hedging.has_keeper() {
+            self.take_back_from_mute(io);
         }
-        self.take_back_from_silent(core);
-        self.take_back_lingering(core);
-        if self.sent.is_empty() {
+        self.take_back_from_silent(io);
+        self.take_back_lingering(io);
+        if self.offers.all_sent().len() == 0 {
             self.hedging.conns.clear();
-            self.orphaned.retain(|_, (_, latest)| core.clock.now <= *latest + super::verdicts::ORPHANED_AFTER);
-        } else if core.clock.due(self.hedging.audited_at + FORGOTTEN_AFTER / 3) {
-            let (now, patience) = (core.clock.now, FORGOTTEN_AFTER + 4 * core.links.lag());
-            let uploaded =
-                |sent: &Sent| core.links.open.get(&sent.conn).filter(|_| sent.is_upload()).map(|it| it.uploaded);
-            self.take_back(core, |sent| {
-                // A socket can take more of a payload than the link carries in that time.
-                let moving_at = sent.progress.moving_at.max(uploaded(sent).unwrap_or_default());
-                sent.at.max(moving_at) + patience < now && !sent.is_on_its_way(core)
-            });
-            (self.hedging.audited_at, self.hedging.conns) = (now, self.sent.values().map(|sent| sent.conn).collect());
+        } else if io.clock().due(self.hedging.audited_at + FORGOTTEN_AFTER / 3) {
+            self.take_back_forgotten(io);
         }
     }
 
+    fn take_back_forgotten(&mut self, io: &impl Io) {
+        let (links, now) = (io.links(), io.now());
+        let patience = FORGOTTEN_AFTER + 4 * links.lag();
+        self.take_back(io, |sent| {
+            // A socket can take more of a payload than the link carries in that time.
+            let uploaded = links.open.get(&sent.conn).filter(|_| sent.is_upload()).map(|link| link.uploaded);
+            let moving_at = sent.progress.moving_at.max(uploaded.unwrap_or_default());
+            sent.at.max(moving_at) + patience < now && !sent.is_on_its_way(links, now)
+        });
+        self.hedging.audited_at = now;
+        self.hedging.conns = self.offers.all_sent().map(|(_, sent)| sent.conn).collect();
+    }
+
     /// Takes back all but the uploads if there has been no answer for too long, and says whether it did.
-    fn take_back_from_slow(&mut self, core: &mut Core) -> bool {
-        let Some(oldest) = self.sent.values().find(|sent| !sent.is_upload()) else { return false };
+    fn take_back_from_slow(&mut self, io: &mut impl Io) -> bool {
+        let Some(oldest) = self.offers.oldest_sent(|sent| !sent.is_upload()) else { return false };
         let hedging = &mut self.hedging;
-        if oldest.is_on_its_way(core) {
-            hedging.progress_at = core.clock.now;
+        if oldest.is_on_its_way(io.links(), io.now()) {
+            hedging.progress_at = io.now();
         }
-        let deadline = hedging.progress_at + hedging.patience(core, HEDGE_AFTER, oldest);
-        let has_spoken = core.links.open.get(&oldest.conn).is_some_and(|link| link.heard >= deadline);
-        let is_slow = core.clock.due(deadline) && (has_spoken || !hedging.has_keeper());
+        let deadline = hedging.progress_at + hedging.patience(io.links(), HEDGE_AFTER, oldest);
+        let has_spoken = io.links().open.get(&oldest.conn).is_some_and(|link| link.heard >= deadline);
+        let is_slow = io.clock().due(deadline) && (has_spoken || !hedging.has_keeper());
         if is_slow {
-            (hedging.stalls, hedging.keeper) = (hedging.stalls + 1, None);
-            hedging.hedge(core);
-            self.take_back(core, |sent| !sent.is_upload());
+            hedging.stalls += 1;
+            hedging.keeper = None;
+            hedging.hedge(io);
+            self.take_back(io, |sent| !sent.is_upload());
         }
         is_slow
     }
 
-    /// Takes back what a node should have answered by now, if it has said nothing at all. No upload is lost by that. New
-    /// offers are going to the node `current`.
-    fn take_back_from_mute(&mut self, core: &mut Core, current: NodeIndex) {
-        let (links, may_move) = (&core.links.open, !self.hedging.has_moved_uploads);
-        let is_unasked = |sent: &Sent| links.get(&sent.conn).is_some_and(|link| link.uploaded <= sent.at);
-        let is_owed = |sent: &Sent| sent.is_prompt() && (!sent.is_upload() || may_move && is_unasked(sent));
-        let Some(oldest) = self.sent.values().find(|sent| is_owed(sent)) else { return };
-        let Some(link) = links.get(&oldest.conn) else { return };
-        let (conn, node) = (oldest.conn, link.node);
+    /// Takes back what a node should have answered by now, if it has said nothing at all. No upload is lost by that.
+    fn take_back_from_mute(&mut self, io: &mut impl Io) {
+        let (links, may_move) = (io.links(), !self.hedging.has_moved_uploads);
+        let is_owed = |sent: &Sent, links: &Links| {
+            let is_unasked = || links.open.get(&sent.conn).is_some_and(|link| link.uploaded <= sent.at);
+            sent.is_prompt() && (!sent.is_upload() || may_move && is_unasked())
+        };
+        let Some(oldest) = self.offers.oldest_sent(|sent| is_owed(sent, links)) else { return };
+        let Some(link) = links.open.get(&oldest.conn) else { return };
+        let (conn, takes_new_offers) = (oldest.conn, link.node == io.owner(self.hedging.hedges));
         let slack = MUTE_AFTER + if oldest.is_upload() { self.hedging.asking_wait } else { Duration::ZERO };
         let is_short =
             self.hedging.answered.is_some_and(|(of, place)| of == conn && oldest.place < place + SHORT_BYTES);
         let since = oldest.at.max(link.heard).max(if is_short { Now::ZERO } else { link.due_at(oldest.place) });
-        if core.clock.due(since + self.hedging.patience(core, slack, oldest)) {
-            let uploads = self.uploads.load.batches;
+        let deadline = since + self.hedging.patience(links, slack, oldest);
+        if io.clock().due(deadline) {
+            let (links, uploads) = (io.links(), self.offers.places().uploads());
             self.hedging.stalls += 1;
-            self.take_back(core, |sent| sent.conn == conn && (is_owed(sent) || sent.is_paused()));
-            self.hedging.has_moved_uploads |= self.uploads.load.batches < uploads;
-            if node == current {
-                self.hedging.hedge(core);
+            self.take_back(io, |sent| sent.conn == conn && (is_owed(sent, links) || sent.is_paused()));
+            self.hedging.has_moved_uploads |= self.offers.places().uploads() < uploads;
+            if takes_new_offers {
+                self.hedging.hedge(io);
             }
         }
     }
 
     /// Takes back what waits at a node that has missed a heartbeat. Another owner may lack what has been uploaded, so the
     /// longer an upload has run, the longer it waits.
-    fn take_back_from_silent(&mut self, core: &mut Core) {
+    fn take_back_from_silent(&mut self, io: &mut impl Io) {
         for conn in self.hedging.conns.clone() {
-            let Some(link) = core.links.open.get(&conn).filter(|link| core.clock.due(link.doubtful_at())) else {
+            let Some(link) = io.links().open.get(&conn) else { continue };
+            let (doubtful_at, heard) = (link.doubtful_at(), link.heard);
+            if !io.clock().due(doubtful_at) {
                 continue;
-            };
-            let give_up_at = |sent: &Sent| link.doubtful_at() + link.heard.saturating_sub(sent.at) / 2;
-            let uploads = self.sent.values().filter(|sent| sent.conn == conn && sent.is_upload());
-            let now = core.clock.now;
-            uploads.map(give_up_at).filter(|at| *at > now).for_each(|at| core.clock.wake(at));
-            self.take_back(core, |sent| sent.conn == conn && (!sent.is_upload() || now >= give_up_at(sent)));
+            }
+            let give_up_at = |sent: &Sent| doubtful_at + heard.saturating_sub(sent.at) / 2;
+            for (_, sent) in self.offers.all_sent().filter(|(_, sent)| sent.conn == conn && sent.is_upload()) {
+                io.clock().due(give_up_at(sent));
+            }
+            let now = io.now();
+            self.take_back(io, |sent| sent.conn == conn && (!sent.is_upload() || now >= give_up_at(sent)));
         }
     }
-}
 
-impl Local {
     /// The connection to offer on, if its node is heard.
-    pub(super) fn saver(&mut self, core: &mut Core, route: &mut Route) -> Option<ConnId> {
-        let (is_seeking, now, hedging) = (self.footing.is_seeking, core.clock.now, &mut self.offers.hedging);
+    pub(super) fn saver(&mut self, io: &mut impl Io, is_seeking_node: bool, has_unsaved: bool) -> Option<ConnId> {
+        let (now, hedging) = (io.now(), &mut self.hedging);
         let keeper = hedging.keeper.as_ref().map(|keeper| keeper.node);
-        hedging.seek_keeper(core, route.owner(usize::from(keeper == Some(route.owner(0)))));
+        let witness = io.owner(usize::from(keeper == Some(io.owner(0))));
+        hedging.seek_keeper(io, witness);
         if let Some(keeper) = &hedging.keeper {
-            return core.links.heard_from(keeper.node, now);
+            return io.links().heard_from(keeper.node, now);
         }
-        let home_is_heard = core.links.heard_from(route.owner(0), now).is_some();
+        let home_is_heard = io.links().heard_from(io.owner(0), now).is_some();
         // Probes are further apart than that, and would all go to the same node.
-        let may_return = home_is_heard && !self.offers.probing.is_on();
+        let may_return = home_is_heard && !self.probing.is_on();
         if hedging.hedges > 0 && may_return && hedging.stalls == 0 && now > hedging.hedged_at + HEDGE_LINGER {
-            (hedging.hedges, hedging.saver) = (0, None);
+            hedging.hedges = 0;
+            hedging.saver = None;
         }
         // While no node can be reached, the subscription's attempts are the only ones. But writes do not wait for it: it may
         // be going to a relay, or to the one owner that has failed.
-        if is_seeking {
-            let mut owners = [0, 1].into_iter().map(|ahead| route.owner((hedging.hedges + ahead) % 2));
-            hedging.saver = owners.find_map(|node| core.links.heard_from(node, now));
-            if hedging.saver.is_none() && !self.outbox.unsaved.is_empty() {
-                route.dial_two_owners(core);
+        if is_seeking_node {
+            let owners = [0, 1].map(|ahead| io.owner((hedging.hedges + ahead) % 2));
+            hedging.saver = owners.into_iter().find_map(|node| io.links().heard_from(node, now));
+            if hedging.saver.is_none() && has_unsaved {
+                io.dial_two_owners();
             }
-            return hedging.saver.filter(|_| core.clock.due(hedging.redial.until));
+            return hedging.saver.filter(|_| io.clock().due(hedging.redial.until));
         }
-        if hedging.saver.is_some_and(|conn| core.using(conn).is_none()) {
-            hedging.hedge(core);
+        if hedging.saver.is_some_and(|conn| io.using(conn).is_none()) {
+            hedging.hedge(io);
         }
-        if hedging.saver.is_none() && core.clock.due(hedging.redial.until) {
-            hedging.saver = core.dial(route.owner(hedging.hedges));
+        if hedging.saver.is_none() && io.clock().due(hedging.redial.until) {
+            hedging.saver = io.dial(io.owner(hedging.hedges));
         }
         let conn = hedging.saver?;
-        let is_up = core.using(conn)?;
-        if core.clock.due(core.links.open[&conn].doubtful_at()) {
-            hedging.hedge(core);
-            core.clock.again();
+        let is_up = io.using(conn)?;
+        let doubtful_at = io.links().open[&conn].doubtful_at();
+        if io.clock().due(doubtful_at) {
+            hedging.hedge(io);
+            io.clock().again();
             return None;
         }
         is_up.then_some(conn)

@@ -9,13 +9,11 @@ use instep_model::{ChangeId, TreeId, TypeName};
 use instep_store::Stub;
 use instep_wire::Now;
 
-use super::Seq;
+use super::{Discard, Local, Notice, Outbox, Seq};
 use crate::{
     Error, Event, Result, SaveState, State,
     core::Core,
     meta::{self, Table},
-    outbox::Local,
-    outbox::{Discard, Outbox},
 };
 
 /// How many verdicts one commit stores.
@@ -33,7 +31,7 @@ pub(super) struct Unstored {
 impl Local {
     /// Stores a slice of the new verdicts, in a commit of its own: a disk that is full must not hold up saving.
     pub fn store_verdicts(&mut self, core: &mut Core) {
-        let Unstored { seqs, paused_until } = &self.offers.unstored;
+        let Unstored { seqs, paused_until } = &self.outbox.unstored;
         // They would take about as much as the heads, without which no change leaves. One with a large payload cannot wait:
         // if that is damaged after a restart, only its verdict keeps it from being refused.
         let lacks_room = core.room.is_short_for_backlog() && self.outbox.payloads.is_empty();
@@ -41,23 +39,23 @@ impl Local {
             return;
         }
         match self.store_verdict_slice(core) {
-            Ok(()) if self.offers.unstored.seqs.is_empty() => {}
+            Ok(()) if self.outbox.unstored.seqs.is_empty() => {}
             Ok(()) => core.clock.again(),
             Err(error) => {
                 tracing::warn!(%error, "cannot store yet that changes are saved");
-                self.offers.unstored.paused_until = core.clock.now + PAUSE;
-                core.clock.wake(self.offers.unstored.paused_until);
+                self.outbox.unstored.paused_until = core.clock.now + PAUSE;
+                core.clock.wake(self.outbox.unstored.paused_until);
             }
         }
     }
 
     /// Stores all of them that the disk takes, for a clean shutdown.
     pub fn store_all_verdicts(&mut self, core: &mut Core) {
-        while !self.offers.unstored.seqs.is_empty() && self.store_verdict_slice(core).is_ok() {}
+        while !self.outbox.unstored.seqs.is_empty() && self.store_verdict_slice(core).is_ok() {}
     }
 
     fn store_verdict_slice(&mut self, core: &mut Core) -> Result<()> {
-        let (seqs, outbox) = (&mut self.offers.unstored.seqs, &self.outbox);
+        let (seqs, outbox) = (&self.outbox.unstored.seqs, &self.outbox);
         let rest = seqs.len().saturating_sub(SLICE);
         let saved = seqs[rest..].iter().filter(|seq| !outbox.unsaved.contains(seq));
         let saved = Vec::from_iter(saved.filter_map(|seq| Some((seq.to_be_bytes(), outbox.changes.get(seq)?.id))));
@@ -67,18 +65,18 @@ impl Local {
                 saved.iter().try_for_each(|(seq, id)| Table::Verdicts.put(&mut core.store, self.id, seq, id))
             })?;
         }
-        seqs.truncate(rest);
+        self.outbox.unstored.seqs.truncate(rest);
         Ok(())
     }
 
     /// Marks what is saved of an outbox that has just been read, by the store and by the `earlier` one in memory.
-    pub(in crate::outbox) fn load_verdicts(&mut self, core: &Core, earlier: &Outbox) -> Result<()> {
+    pub(super) fn load_verdicts(&mut self, core: &Core, earlier: &Outbox) -> Result<()> {
         // A commit that has failed has brought these back. Being shown says nothing of the rest of a batch.
         let (mut retired, batches) = (std::mem::take(&mut self.retired), &self.outbox.batches);
         retired.retain(|&(seq, _, was_saved)| was_saved || batches.get(batches.last_of(seq)).is_none());
         let known = earlier.changes.iter().filter(|(seq, _)| !earlier.unsaved.contains(seq));
         for (seq, id) in known.map(|(seq, it)| (*seq, it.id)).chain(retired.into_iter().map(|(seq, id, _)| (seq, id))) {
-            self.recall_verdict(seq, id).then(|| self.offers.unstored.seqs.push(seq));
+            self.recall_verdict(seq, id).then(|| self.outbox.unstored.seqs.push(seq));
         }
         for entry in Table::Verdicts.scan(&core.store, self.id) {
             let (name, value) = entry?;
@@ -93,13 +91,12 @@ impl Local {
         let is_queued = self.outbox.changes.get(&seq).is_some_and(|queued| queued.id == id);
         if is_queued {
             self.outbox.unsaved.remove(&seq);
-            // The cluster may have been restored since.
-            self.offers.doubted.insert(seq);
+            self.outbox.notify(Notice::SavedEarlier(seq));
             // A batch's verdict is known by its last change, so the others would never get one of their own.
             for mate in Vec::from_iter(self.outbox.members(seq)) {
                 if self.outbox.unsaved.remove(&mate) {
-                    self.offers.doubted.insert(mate);
-                    self.offers.unstored.seqs.push(mate);
+                    self.outbox.notify(Notice::SavedEarlier(mate));
+                    self.outbox.unstored.seqs.push(mate);
                 }
             }
         }

@@ -1,0 +1,181 @@
+//! Joins a space's uploader to its links, its subscription and its store.
+
+use bytes::Bytes;
+use instep_model::{ChangeId, Members, NodeIndex, SpaceId, TypeName};
+use instep_wire::{BatchName, ConnId, Now, PayloadKey, RequestId, Standing, Verdict};
+
+use super::Space;
+use crate::{
+    Result,
+    clock::Clock,
+    core::Core,
+    links::Links,
+    outage::Outage,
+    outbox::{Outbox, Seq, read_encoded},
+    route::Route,
+    status::Monitor,
+    upload::{Facts, Io, Outcome, Uploader},
+};
+
+struct SpaceIo<'a> {
+    core: &'a mut Core,
+    space: SpaceId,
+    route: &'a mut Route,
+    members: &'a Members,
+    monitor: &'a mut Monitor,
+}
+
+impl Io for SpaceIo<'_> {
+    fn space(&self) -> SpaceId {
+        self.space
+    }
+
+    fn now(&self) -> Now {
+        self.core.clock.now
+    }
+
+    fn clock(&mut self) -> &mut Clock {
+        &mut self.core.clock
+    }
+
+    fn pause(&mut self, outage: &mut Outage) {
+        outage.pause(self.core);
+    }
+
+    fn links(&self) -> &Links {
+        &self.core.links
+    }
+
+    fn links_mut(&mut self) -> &mut Links {
+        &mut self.core.links
+    }
+
+    fn owner(&self, ahead: usize) -> NodeIndex {
+        self.route.owner(ahead)
+    }
+
+    fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
+        self.core.dial(node)
+    }
+
+    fn dial_two_owners(&mut self) {
+        self.route.dial_two_owners(self.core);
+    }
+
+    fn using(&mut self, conn: ConnId) -> Option<bool> {
+        self.core.using(conn)
+    }
+
+    fn send(&mut self, conn: ConnId, frame: Bytes) {
+        self.monitor.count_sent(frame.len() as u64);
+        self.core.send_frame(conn, frame);
+    }
+
+    fn record(&self, seq: Seq) -> Result<Vec<u8>> {
+        read_encoded(&self.core.store, self.space, seq)
+    }
+
+    fn standing(&self) -> Standing {
+        Standing::of(self.members, &self.core.config.key.id())
+    }
+}
+
+/// # Offering
+impl Space {
+    pub fn uploader(&self) -> &Uploader {
+        &self.uploader
+    }
+
+    fn uploading<'a>(&'a mut self, core: &'a mut Core) -> (&'a mut Uploader, SpaceIo<'a>, &'a mut Outbox) {
+        let space = self.id();
+        let (outbox, members) = self.local.for_upload();
+        let io = SpaceIo { core, space, route: self.stream.route_mut(), members, monitor: &mut self.monitor };
+        (&mut self.uploader, io, outbox)
+    }
+
+    fn upload_facts(&self, core: &Core) -> Facts {
+        let (following, is_denied) = (self.stream.following(), self.stream.is_denied());
+        let have_members_matched = following.is_some_and(|following| following.has_matched(&TypeName::members()));
+        Facts {
+            is_seeking_node: self.stream.is_seeking(),
+            is_caught_up: following.is_some_and(|following| following.covers(0)),
+            is_denied,
+            membership_agreed: self.local.outbox().lost_member_edits().next().is_none()
+                && (is_denied || have_members_matched && self.local.trees().has_members(core)),
+            durable: core.store.synced(),
+            is_disk_stuck: core.check_disk().is_err(),
+        }
+    }
+
+    /// Offers a frame of what is durable and not yet on its way, unless earlier verdicts have yet to be acted on.
+    pub(super) fn offer(&mut self, core: &mut Core) -> Result<()> {
+        if self.local.act_on_verdicts(core)? {
+            let facts = self.upload_facts(core);
+            let (uploader, mut io, outbox) = self.uploading(core);
+            uploader.offer(&mut io, outbox, facts)?;
+        }
+        self.pass_news(core);
+        Ok(())
+    }
+
+    pub(super) fn restart_offers(&mut self) {
+        self.uploader.restart(self.local.for_upload().0);
+    }
+
+    pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) {
+        self.stream.hear_verdicts(verdicts);
+        self.guarded(core, |space, core| {
+            let facts = space.upload_facts(core);
+            let mut answers = Uploader::begin_verdicts(space.local.for_upload().0, conn, facts, verdicts);
+            for &(id, verdict) in verdicts {
+                let Some((seq, _)) = space.local.outbox().find(&id) else {
+                    if verdict == Verdict::Saved {
+                        space.local.pardon(core, id)?;
+                    }
+                    continue;
+                };
+                let (uploader, mut io, outbox) = space.uploading(core);
+                match uploader.take_verdict(&mut io, outbox, &mut answers, outbox.last_of(seq), verdict)? {
+                    Outcome::Open => {}
+                    Outcome::Saved(last) => outbox.confirm(last),
+                    Outcome::SavedAgain(seqs) => space.local.note_saved_again(seqs),
+                    Outcome::Refused(seqs, reason) => space.local.refuse(core, seqs, reason)?,
+                }
+            }
+            space.local.mark_confirmed(core);
+            let (uploader, mut io, outbox) = space.uploading(core);
+            uploader.end_verdicts(&mut io, outbox, answers);
+            Ok(())
+        });
+    }
+
+    /// Takes in how much of a batch a node has: so many changes, and so many bytes of the next.
+    pub fn take_gathered(&mut self, core: &mut Core, conn: ConnId, batch: BatchName, reach: (u32, u32)) {
+        let (uploader, mut io, outbox) = self.uploading(core);
+        uploader.take_gathered(&mut io, outbox, conn, batch, reach);
+    }
+
+    /// See [`Uploader::take_recalled`].
+    pub fn take_recalled(&mut self, request: RequestId, now: Now) {
+        self.uploader.take_recalled(self.local.for_upload().0, request, now);
+    }
+
+    /// See [`Uploader::note_asked`].
+    pub fn note_asked(&mut self, conn: ConnId, before: Now, now: Now) {
+        self.uploader.note_asked(conn, before, now);
+    }
+
+    /// See [`Uploader::note_whole`].
+    pub fn note_whole(&mut self, core: &Core, key: &PayloadKey, conn: ConnId) {
+        self.uploader.note_whole(&core.links, self.local.outbox(), key, conn, core.clock.now);
+    }
+
+    /// Whether queued changes wait only for room to leave: they are saved or being refused, or a node has turned some down
+    /// for a reason that the feed has yet to bring.
+    pub(super) fn is_draining(&self, core: &Core) -> bool {
+        let outbox = self.local.outbox();
+        let has_answers = outbox.changes.len() > outbox.unsaved.len() || self.uploader.is_resting();
+        self.local.is_refusing()
+            || core.links.is_up() && (has_answers || self.stream.is_denied() && !outbox.changes.is_empty())
+    }
+}
