@@ -100,7 +100,9 @@ impl Node {
             if output.is_some() || self.saver.has_stopped() {
                 return output;
             }
-            self.saver.take_notices().for_each(|notice| self.feed.hear(notice, now));
+            for notice in self.saver.take_notices() {
+                self.feed.hear(notice, now);
+            }
             match self.ports.poll(&mut self.feed, now) {
                 Some(Action::Send(conn, frame)) => return Some(Output::Send { conn, frame: frame.into() }),
                 Some(Action::Job(job)) => return Some(Output::Job(job)),
@@ -117,7 +119,9 @@ impl Node {
     /// Lets the feed visit the saver now. [`Node::poll`] does that only once there is no frame to make, so a driver that stops
     /// polling sooner has to call this, as the serving thread does between its slices.
     pub fn visit(&mut self, now: Now) {
-        self.saver.take_notices().for_each(|notice| self.feed.hear(notice, now));
+        for notice in self.saver.take_notices() {
+            self.feed.hear(notice, now);
+        }
         if self.feed.wants_visit() && !self.saver.has_stopped() {
             self.saver.host(&mut self.feed, now);
         }

@@ -241,7 +241,8 @@ impl Pass {
             && let Reading::Job(ticket) = &self.reading
             && let Some((units, unread)) = ticket.take()
         {
-            (self.ready, self.reading) = (units.into(), Reading::Idle(unread));
+            self.ready = units.into();
+            self.reading = Reading::Idle(unread);
         }
         if let Reading::Idle(unread) = &mut self.reading
             && !unread.is_empty()
@@ -374,7 +375,8 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
             let record = records.next().and_then(Result::ok);
             let (offset, end) = (range.start, record.as_ref().map_or(range.end, |record| record.end.min(range.end)));
             let (span, follows) = (Span { log: log.clone(), range: offset..end }, std::mem::take(&mut is_in_batch));
-            (range.start, bytes) = (end, bytes + end - offset);
+            range.start = end;
+            bytes = bytes + end - offset;
             let change = match record.map(|record| record.entry) {
                 Some(Entry::Change(logged, body)) => record_of(&logged, body).ok().map(|record| (logged, record)),
                 Some(Entry::Note(_)) => continue,
@@ -394,7 +396,8 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
             is_in_batch = ties.to_next;
             match units.last_mut().filter(|_| follows && ties.to_previous) {
                 Some(Unit { span, changes: Some(batch) }) if batch.space == space => {
-                    (span.range.end, batch.cut.to_next) = (end, is_in_batch);
+                    span.range.end = end;
+                    batch.cut.to_next = is_in_batch;
                     batch.records.push(record);
                 }
                 _ => units.push(Unit { span, changes: Some(Changes { space, records: vec![record], cut: ties }) }),

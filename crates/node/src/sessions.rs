@@ -69,7 +69,9 @@ impl Barriers {
             let visible = log.visible_to(space);
             while let Some((round, _)) = barrier.saving.pop_front_if(|(_, end)| *end <= visible) {
                 news |= barrier.passed < barrier.wanted;
-                (barrier.passed, barrier.passed_at, barrier.waiting_since) = (round, now, now);
+                barrier.passed = round;
+                barrier.passed_at = now;
+                barrier.waiting_since = now;
             }
             let patience = || if replication.has_quorum(ledger, &place, now) { STALE } else { QUORUM_WAIT };
             let waited = now.saturating_sub(barrier.waiting_since);
@@ -156,7 +158,8 @@ impl Source for Served<'_> {
             let barrier = self.barriers.spaces.entry(space).or_default();
             barrier.wanted = round;
             if self.barriers.awaited.insert(space) {
-                (barrier.waiting_since, barrier.hopeless) = (self.now, false);
+                barrier.waiting_since = self.now;
+                barrier.hopeless = false;
             }
         }
         round

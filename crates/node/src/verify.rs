@@ -128,7 +128,8 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         report.notes.push(note.into());
     }
     if let Some(offset) = first_unsound {
-        (ledger.payloads_held, ledger.payloads_lacked) = (ledger.payloads_held.min(offset), (0, 0));
+        ledger.payloads_held = ledger.payloads_held.min(offset);
+        ledger.payloads_lacked = (0, 0);
         file.save(&ledger).map_err(Error::Ledger)?;
     }
     if is_damaged {

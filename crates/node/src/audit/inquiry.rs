@@ -87,7 +87,8 @@ impl Inquiry {
                     let TreeRef::Id(tree) = item.tree else { return None };
                     self.trees.push((tree, item.open(tree).ok()?.1?));
                 }
-                (self.round, self.until) = (None, now + ROUND_WAIT);
+                self.round = None;
+                self.until = now + ROUND_WAIT;
             }
             _ => return None,
         }
@@ -125,7 +126,8 @@ impl Inquiry {
             if self.trees.is_empty() {
                 self.compare(log, ready)?;
             } else if !self.may_lack_last_tree(log) {
-                (_, self.fetch) = (self.trees.pop(), None);
+                self.trees.pop();
+                self.fetch = None;
             } else if self.has_passed_round(ledger, replication) {
                 self.ask_for_history(log, ready)?;
             } else {

@@ -118,7 +118,9 @@ impl Giving {
                 ready.close(earlier);
             }
             gift.heard = now;
-            pieces.chain(gift.done.clone()).for_each(|frame| ready.send_frame(conn, frame));
+            for frame in pieces.chain(gift.done.clone()) {
+                ready.send_frame(conn, frame);
+            }
         } else {
             ready.close(conn);
         }
@@ -145,12 +147,16 @@ impl Giving {
     /// Sees each change that enters the index.
     pub fn note<'a>(&mut self, changes: impl Iterator<Item = &'a Logged> + Clone) {
         for export in self.gifts.values_mut().filter_map(|gift| gift.export.as_mut()) {
-            changes.clone().for_each(|logged| export.note(logged));
+            for logged in changes.clone() {
+                export.note(logged);
+            }
         }
     }
 
     pub fn closed(&mut self, conn: ConnId) {
-        self.gifts.values_mut().for_each(|gift| _ = gift.conn.take_if(|it| *it == conn));
+        for gift in self.gifts.values_mut() {
+            gift.conn.take_if(|it| *it == conn);
+        }
     }
 
     /// Ends all copies, since the index or the map is no longer what they have been read from.
@@ -263,7 +269,8 @@ impl Gift {
                 cuts.iter().map(|(space, cut)| (*space, replication.links().covered_by_copy(ledger, *space, *cut)));
             let done = Message::Copy(Note::Done(covers.collect())).frame();
             ready.send_frame(conn, done.clone());
-            (self.export, self.done) = (None, Some(done));
+            self.export = None;
+            self.done = Some(done);
         }
         Ok(())
     }

@@ -111,7 +111,9 @@ impl Offering {
         if !self.asked.iter().chain(export.spaces()).all(|space| current.contains(space)) {
             return Offers::Broken;
         }
-        self.asked.drain(..).for_each(|space| export.add_heads_of(&log.store, space));
+        for space in self.asked.drain(..) {
+            export.add_heads_of(&log.store, space);
+        }
         if self.offered.as_ref() == Some(&current) {
             return Offers::Unchanged;
         }

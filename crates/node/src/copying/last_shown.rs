@@ -52,7 +52,8 @@ impl LastShown {
         let new = Ahead { latest, writing: None, written: None, proof: Proof::NotBegun };
         let ahead = self.spaces.entry(latest.space).or_insert(new);
         self.has_changed |= ahead.writing.is_none_or(|writing| writing.digest != latest.digest);
-        (ahead.latest, ahead.proof) = (latest, Proof::NotBegun);
+        ahead.latest = latest;
+        ahead.proof = Proof::NotBegun;
     }
 
     pub fn forget(&mut self, space: &SpaceId) {
@@ -85,11 +86,15 @@ impl LastShown {
         // A digest that cannot be written is still reported, since being late would be no better than going back.
         if let Some(outcome) = self.write.as_ref().and_then(Ticket::take) {
             outcome.unwrap_or_else(|error| tracing::debug!(%error, "cannot write the digests that are ahead"));
-            self.spaces.values_mut().for_each(|ahead| ahead.written = ahead.writing);
+            for ahead in self.spaces.values_mut() {
+                ahead.written = ahead.writing;
+            }
             self.write = None;
         }
         if self.write.is_none() && std::mem::take(&mut self.has_changed) {
-            self.spaces.values_mut().for_each(|ahead| ahead.writing = Some(ahead.latest));
+            for ahead in self.spaces.values_mut() {
+                ahead.writing = Some(ahead.latest);
+            }
             let (job, ticket) = self.files.write(self.spaces.values().map(|ahead| ahead.latest));
             ready.start(job);
             self.write = Some(ticket);

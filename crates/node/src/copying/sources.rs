@@ -50,7 +50,8 @@ impl Sources {
     /// A copy has ended early. It `is_refused` if asking the same peer again would be of no use.
     pub fn failed(&mut self, space: SpaceId, peer: NodeIndex, is_refused: bool, now: Now) {
         let Some(wanted) = self.0.get_mut(&space) else { return };
-        (wanted.attempts, wanted.idle_since) = (wanted.attempts + 1, Some(now));
+        wanted.attempts += 1;
+        wanted.idle_since = Some(now);
         wanted.listers.insert(peer, is_refused);
     }
 

@@ -122,7 +122,8 @@ impl Taking {
         let Some(transfer) = self.transfers.get_mut(&number).filter(is_awaited) else {
             return ready.close(conn);
         };
-        (transfer.conn, transfer.heard) = (Some(conn), now);
+        transfer.conn = Some(conn);
+        transfer.heard = now;
         let (name, stage) = ((ledger.boot(), number), ledger.layout.stage());
         if let Some(since) = self.heads_first.since(number) {
             return ready.send(conn, &Message::Copy(Note::WantHeads(WantHeads { name, stage, since })));
@@ -178,7 +179,8 @@ impl Taking {
             bytes = transfer.received_bytes,
             "a copy was cut off; going on with it"
         );
-        (transfer.dialled_at_bytes, transfer.heard) = (transfer.received_bytes, now);
+        transfer.dialled_at_bytes = transfer.received_bytes;
+        transfer.heard = now;
         replication.dial_for(ledger, ready, transfer.source, Dial::Copy(number));
     }
 
@@ -196,7 +198,9 @@ impl Taking {
 
     fn end(&mut self, log: &Log, ready: &mut Ready, number: u64, now: Now) {
         let Some(mut transfer) = self.transfers.remove(&number) else { return };
-        transfer.spaces.iter().for_each(|space| _ = self.shown.remove(space));
+        for space in transfer.spaces.iter() {
+            self.shown.remove(space);
+        }
         self.heads_first.ended(number, now);
         log.store.forget_import(number);
         transfer.hang_up(ready);
@@ -208,7 +212,9 @@ impl Taking {
         while let Some(&number) = self.transfers.keys().next() {
             self.end(log, ready, number, now);
         }
-        (self.sources, self.streamed, self.heads_first) = Default::default();
+        self.sources = Default::default();
+        self.streamed = Default::default();
+        self.heads_first = Default::default();
     }
 
     /// Moves every copy on, and begins those that are due.
@@ -231,7 +237,9 @@ impl Taking {
                     self.shown.insert(shown.space);
                     Some(shown)
                 };
-                reported.into_iter().for_each(|shown| self.last_shown.keep(shown));
+                if let Some(shown) = reported {
+                    self.last_shown.keep(shown);
+                }
             };
             let outcome = transfer.advance(log, ready, &self.files, beat, &mut show);
             let is_silent = transfer.covers.is_none() && now >= transfer.heard + SILENCE;
@@ -241,7 +249,9 @@ impl Taking {
                 Ok(()) => silent.extend(is_silent.then_some((number, transfer.conn))),
             }
         }
-        failed.into_iter().for_each(|(number, failure)| self.fail(log, ready, number, failure, now));
+        for (number, failure) in failed {
+            self.fail(log, ready, number, failure, now);
+        }
         for (number, conn) in silent {
             if let Some(conn) = conn {
                 ready.close(conn);
@@ -253,7 +263,9 @@ impl Taking {
         if beat {
             // Those of a node that has fallen behind again were not reported when they came.
             let reported = self.heads_first.spaces().filter_map(|space| self.heads_first.shown(space));
-            reported.for_each(|shown| self.last_shown.keep(shown));
+            for shown in reported {
+                self.last_shown.keep(shown);
+            }
         }
         let is_coming = |space| self.shown.contains(&space) || self.heads_first.shown(space).is_some();
         self.last_shown.advance(log, ledger, ready, replication, beat, is_coming);
@@ -268,7 +280,9 @@ impl Taking {
         }
         if !plan.streams.is_empty() {
             tracing::warn!(spaces = plan.streams.len(), "no owner can give a copy; reading their logs instead");
-            plan.streams.iter().for_each(|space| self.sources.remove(space));
+            for space in plan.streams.iter() {
+                self.sources.remove(space);
+            }
             replication.stop_withholding(log, ledger, ready, &plan.streams, now);
             self.streamed.extend(plan.streams);
         }
@@ -334,7 +348,8 @@ impl Taking {
         for transfer in self.transfers.values_mut().filter(|it| it.proceeds_since.is_none() && !it.spaces.is_empty()) {
             let count = counts.entry(transfer.class).or_default();
             if let Some(conn) = transfer.conn.filter(|_| *count < PROCEEDING) {
-                (transfer.proceeds_since, *count) = (Some(now), *count + 1);
+                transfer.proceeds_since = Some(now);
+                *count += 1;
                 ready.send(conn, &Message::Copy(Note::Proceed));
             }
         }
@@ -385,8 +400,12 @@ impl Taking {
         ready.start(installed.cleanup);
         note_copy(log, ledger, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
         replication.stop_withholding(log, ledger, ready, &spaces, now);
-        spaces.iter().for_each(|space| self.sources.remove(space));
-        spaces.iter().for_each(|space| self.last_shown.forget(space));
+        for space in spaces.iter() {
+            self.sources.remove(space);
+        }
+        for space in spaces.iter() {
+            self.last_shown.forget(space);
+        }
         self.end(log, ready, number, now);
         ready.busy = true;
         Some(spaces)

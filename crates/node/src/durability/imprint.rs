@@ -78,10 +78,13 @@ impl Imprint {
     /// Takes out of a ledger that is behind all that may be untrue of the log.
     pub fn correct(self, ledger: &mut Ledger) {
         if !self.is_of_a_boot_of(ledger) {
-            (ledger.boots, ledger.saved) = Default::default();
+            ledger.boots = Default::default();
+            ledger.saved = Default::default();
         }
         // The log may have records of a later stage, so the node must not go on as one that has seen each begin.
-        (ledger.confirmed, ledger.sealed_at, ledger.dropped) = (false, 0, self.dropped);
+        ledger.confirmed = false;
+        ledger.sealed_at = 0;
+        ledger.dropped = self.dropped;
         ledger.start_over();
     }
 }

@@ -83,7 +83,8 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         ledger.lossy = true;
         ledger.owed = ledger.peers().collect();
         // A backup taken file by file may lack payloads that its ledger counts on.
-        (ledger.payloads_held, ledger.payloads_lacked) = Default::default();
+        ledger.payloads_held = Default::default();
+        ledger.payloads_lacked = Default::default();
         ledger.pledges.notes.clear();
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
@@ -186,7 +187,9 @@ fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew
     })? {
         // Once the index is past the spaces that have moved away, nothing else shows the handover that they are here.
         if left.len() > noted {
-            left.iter().for_each(|space| ledger.keep_leftovers(*space, log.end()));
+            for space in left.iter() {
+                ledger.keep_leftovers(*space, log.end());
+            }
             ledger.synced = log.synced();
             ledger_file.save(ledger).map_err(Error::Ledger)?;
             noted = left.len();

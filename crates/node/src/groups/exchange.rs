@@ -42,7 +42,9 @@ impl Exchange {
     }
 
     pub fn leave_stage(&mut self) {
-        self.heard.values_mut().for_each(|heard| heard.is_at_stage = false);
+        for heard in self.heard.values_mut() {
+            heard.is_at_stage = false;
+        }
     }
 
     pub fn lose_link(&mut self, (peer, lane): LaneOf) {

@@ -65,16 +65,17 @@ impl Isolation {
     ) {
         let is_large = |record: &Record| matches!(record.change.payload, Payload::Large { .. });
         for upload in offered.batches().filter(|batch| batch.iter().any(is_large)).map(super::last_id) {
-            self.feel(ledger, replication, space, now)
-                .into_iter()
-                .for_each(|spell| spell.note_turned_away(upload, now));
+            if let Some(spell) = self.feel(ledger, replication, space, now) {
+                spell.note_turned_away(upload, now);
+            }
         }
     }
 
     /// The spell that the node is in, if it is alone.
     fn feel(&mut self, ledger: &Ledger, replication: &Replication, space: SpaceId, now: Now) -> Option<&mut Spell> {
         let spell = is_alone(ledger, replication, space, now).then(|| self.0.entry(space).or_default())?;
-        (spell.since, spell.felt_at) = (spell.since.or(Some(now)), now);
+        spell.since = spell.since.or(Some(now));
+        spell.felt_at = now;
         Some(spell)
     }
 

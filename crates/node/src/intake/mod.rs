@@ -248,7 +248,8 @@ impl Intake {
                     })
             {
                 budget = budget.saturating_sub(offered.records.len());
-                (self.admitted, self.last_served) = (self.admitted + offered.records.len(), space);
+                self.admitted += offered.records.len();
+                self.last_served = space;
                 self.total.waiting_bytes -= cost;
                 self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
                 match Clearance::of(replication, ledger, space).filter(|_| round <= passed) {
@@ -279,7 +280,9 @@ impl Intake {
         }
         self.answers.turn_away(std::mem::take(&mut self.uploads.failed), Rebuff::Unavailable);
         let dropped = std::mem::take(&mut self.uploads.dropped);
-        dropped.iter().filter(|key| !self.uploads.has(key)).for_each(|key| payloads.release(key));
+        for key in dropped.iter().filter(|key| !self.uploads.has(key)) {
+            payloads.release(key);
+        }
     }
 
     fn has_waited_in_vain(

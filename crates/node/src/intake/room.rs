@@ -122,13 +122,19 @@ impl Intake {
         let has_none = |link| batch.room.get(&link).is_some_and(|room| room.is_enough == Some(false));
         if is_enough {
             let here = awaited.into_iter().filter(|key| !has_sent_holds && self.uploads.is_here(key));
-            here.for_each(|key| ready.send(link, &Message::Hold(key)));
+            for key in here {
+                ready.send(link, &Message::Hold(key));
+            }
             self.uploads.ask_for_more(payloads, name);
         } else if replication.sinks(ledger.me(), &place).all(|shipper| has_none(shipper.conn)) {
-            batch.unheld().for_each(|key| payloads.fetcher.end_claim(key));
+            for key in batch.unheld() {
+                payloads.fetcher.end_claim(key);
+            }
             self.answers.turn_away(Vec::from_iter(self.uploads.remove(name)), Rebuff::NoRoom);
         } else {
-            awaited.iter().for_each(|key| self.not_held(ledger, replication, link, key, now));
+            for key in awaited.iter() {
+                self.not_held(ledger, replication, link, key, now);
+            }
         }
     }
 }

@@ -40,10 +40,9 @@ impl Intake {
         key: &PayloadKey,
         now: Now,
     ) {
-        self.uploads
-            .note_asked(key, now)
-            .into_iter()
-            .for_each(|name| self.ask_for_room(ledger, ready, replication, name, now));
+        for name in self.uploads.note_asked(key, now) {
+            self.ask_for_room(ledger, ready, replication, name, now);
+        }
         for shipper in replication.sinks(ledger.me(), &ledger.place(key.space)) {
             if self.uploads.fits(key, shipper.conn) == Some(true) {
                 ready.send(shipper.conn, &Message::Hold(key.clone()));
@@ -136,7 +135,9 @@ impl Intake {
             self.paused || self.isolation.is_lasting(ledger, replication, space, Some(last), now)
         });
         self.answers.turn_away(stranded, Rebuff::Unavailable);
-        self.uploads.unbegun().into_iter().for_each(|name| self.ask_for_room(ledger, ready, replication, name, now));
+        for name in self.uploads.unbegun() {
+            self.ask_for_room(ledger, ready, replication, name, now);
+        }
         let is_overdue =
             |key: &PayloadKey, asked| now >= asked + HOLD_AGAIN || is_alone(ledger, replication, key.space, now);
         let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));

@@ -106,7 +106,9 @@ impl Uploads {
         if let Some(parked) = self.parked.get(&name) {
             // The device has waited in vain, perhaps while a slower one was asked for the same payloads.
             let own = parked.awaited.iter().filter(|key| self.payloads.get(key).is_some_and(|it| it.batches.len() > 1));
-            own.for_each(|key| store.fetcher.turn_to_if_faster(key, conn, now));
+            for key in own {
+                store.fetcher.turn_to_if_faster(key, conn, now);
+            }
             return Ok(());
         } else if !store.has_room_for(&payloads) {
             return Err(Rebuff::NoRoom);
@@ -125,7 +127,8 @@ impl Uploads {
             return Err(Rebuff::Unavailable);
         }
         for taken in [own, &mut self.total] {
-            (taken.payloads, taken.bytes) = (taken.payloads + load.payloads, taken.bytes + load.bytes);
+            taken.payloads += load.payloads;
+            taken.bytes += load.bytes;
         }
         store.fetcher.note_device(conn);
         payloads.reverse();
@@ -240,14 +243,17 @@ impl Uploads {
 
     pub fn closed(&mut self, conn: ConnId) {
         let own = self.parked.range((conn, ChangeId([0; 32]))..=(conn, ChangeId([u8::MAX; 32])));
-        own.map(|(name, _)| *name).collect::<Vec<_>>().into_iter().for_each(|name| drop(self.remove(name)));
+        for name in own.map(|(name, _)| *name).collect::<Vec<_>>() {
+            self.remove(name);
+        }
         self.loads.remove(&conn);
     }
 
     pub fn remove(&mut self, name: Name) -> Option<Parked> {
         let batch = self.parked.remove(&name)?;
         for taken in self.loads.get_mut(&batch.conn).into_iter().chain([&mut self.total]) {
-            (taken.payloads, taken.bytes) = (taken.payloads - batch.load.payloads, taken.bytes - batch.load.bytes);
+            taken.payloads -= batch.load.payloads;
+            taken.bytes -= batch.load.bytes;
         }
         for key in &batch.awaited {
             let Some(upload) = self.payloads.get_mut(key) else { continue };

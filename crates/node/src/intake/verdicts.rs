@@ -46,7 +46,9 @@ impl Intake {
         let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
             let Some(cleared) = Clearance::of(replication, ledger, *space) else {
-                queue.drain(..).for_each(|decided| decided.withdraw(&mut self.answers, *space));
+                for decided in queue.drain(..) {
+                    decided.withdraw(&mut self.answers, *space);
+                }
                 return false;
             };
             let visible = log.visible_to(*space);
@@ -87,7 +89,9 @@ impl Intake {
     pub fn withdraw(&mut self, chosen: impl Fn(SpaceId) -> bool) {
         let withdrawn: Vec<_> = self.decided.extract_if(.., |space, _| chosen(*space)).collect();
         for (space, queue) in withdrawn {
-            queue.into_iter().for_each(|decided| decided.withdraw(&mut self.answers, space));
+            for decided in queue {
+                decided.withdraw(&mut self.answers, space);
+            }
         }
     }
 }

@@ -263,7 +263,9 @@ impl Losses {
 
     /// Notes that these `nodes` have run in a past of which no record is kept. `start` stands for its empty starts.
     pub fn note_unknown_past(&mut self, nodes: impl Iterator<Item = NodeIndex>, start: LossId) {
-        nodes.for_each(|node| self.note_birth(node, None));
+        for node in nodes {
+            self.note_birth(node, None);
+        }
         self.empty_starts.insert(start);
     }
 
@@ -356,7 +358,9 @@ impl Losses {
 
     /// Takes in what a peer knows of births and closures.
     pub fn merge(&mut self, theirs: &Self) {
-        theirs.births.iter().for_each(|(node, birth)| self.note_birth(*node, *birth));
+        for (node, birth) in theirs.births.iter() {
+            self.note_birth(*node, *birth);
+        }
         self.empty_starts = self.empty_starts.union(&theirs.empty_starts).copied().take(EMPTY_STARTS).collect();
         self.open(theirs.opened.iter().copied());
         if self.close(&theirs.closure) {
@@ -377,7 +381,9 @@ impl Losses {
         match self.own.filter(|own| self.is_opened(own.id)) {
             Some(own) => {
                 self.missed = missed;
-                missed.into_iter().for_each(|missed| self.lose(own.id.beside(&missed.0.to_le_bytes()), true));
+                if let Some(missed) = missed {
+                    self.lose(own.id.beside(&missed.0.to_le_bytes()), true);
+                }
             }
             None => self.missed = missed.or(self.missed),
         }
@@ -395,7 +401,9 @@ impl Losses {
     }
 
     fn end_closure(&mut self) {
-        (self.closure, self.callers, self.receipts) = Default::default();
+        self.closure = Default::default();
+        self.callers = Default::default();
+        self.receipts = Default::default();
     }
 
     /// Returns false if all of it has been opened.

@@ -253,7 +253,8 @@ impl Follower {
         // A peer that has started again may not answer for a long time.
         self.pong.take_if(|_| self.marks.latest().is_some_and(|latest| latest.boot != boot));
         link.inbox.push_back(Arrival::Ship(Ship { runs: VecDeque::new(), upto: start, log_end: None }));
-        (self.peer_end, self.wants_ping) = (start, true);
+        self.peer_end = start;
+        self.wants_ping = true;
     }
 
     /// Queues a `Ship` or a `Pong`. Returns false if the peer has broken the protocol.
@@ -344,7 +345,8 @@ impl Follower {
                     link.is_whole = pong.is_whole_for(ledger.me()) && self.withheld.is_empty();
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     self.pongs.answered(pong.number, now);
-                    (self.pong, link.answered) = (Some(pong), true);
+                    self.pong = Some(pong);
+                    link.answered = true;
                     continue;
                 }
             };
@@ -372,7 +374,9 @@ impl Follower {
             }
             self.marks.push(log.end(), position);
             self.whole = link.is_whole.then_some(position).or(self.whole);
-            log_end.into_iter().for_each(|offset| self.bounds.push(log.end(), Position { offset, ..position }));
+            if let Some(offset) = log_end {
+                self.bounds.push(log.end(), Position { offset, ..position });
+            }
             link.due.push_back((log.end(), Due::Ack(position)));
         }
         if let Some(stall) = link.stall.as_mut().filter(|stall| !stall.asked) {
@@ -416,7 +420,9 @@ impl Follower {
                 Due::Read(pong) => done.reads.push(Read { lane: (self.peer, self.lane), pong: *pong }),
             }
         }
-        durable.filter(|_| self.withheld.is_empty()).into_iter().for_each(|it| ledger.advance_cursor(self.lane, it));
+        if let Some(it) = durable.filter(|_| self.withheld.is_empty()) {
+            ledger.advance_cursor(self.lane, it);
+        }
         let again = link.acked.as_ref().filter(|(_, told)| told != barred).map(|(upto, _)| *upto);
         if let Some(upto) = durable.map(|position| position.offset).or(again) {
             link.acked = Some((upto, barred.to_vec()));

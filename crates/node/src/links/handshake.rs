@@ -25,7 +25,9 @@ impl Links {
     pub(super) fn dial(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {
         let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now);
         let due: Vec<_> = due.map(|(lane, follower)| (*lane, follower.dial_at = now + DIAL_WAIT).0).collect();
-        due.into_iter().for_each(|lane| self.dial_for(ledger, ready, lane.0, Dial::Stream(lane)));
+        for lane in due {
+            self.dial_for(ledger, ready, lane.0, Dial::Stream(lane));
+        }
     }
 
     pub fn dial_for(&mut self, ledger: &Ledger, ready: &mut Ready, peer: NodeIndex, purpose: Dial) {

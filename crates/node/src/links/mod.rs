@@ -211,7 +211,9 @@ impl Links {
         let links = following.map(|link| (link.conn, link.heard));
         let links = links.chain(self.shippers.values().map(|shipper| (shipper.conn, shipper.heard)));
         let silent: Vec<_> = links.filter(|(_, heard)| now >= *heard + self.rhythm.silence()).collect();
-        silent.into_iter().for_each(|(conn, _)| self.close(ready, conn, now));
+        for (conn, _) in silent {
+            self.close(ready, conn, now);
+        }
         self.end_doubts(ready, now);
         self.dial(ledger, ready, now);
     }

@@ -29,7 +29,9 @@ impl Parts {
     pub fn serve(&mut self, ready: &mut Ready, conn: ConnId, files: &Files) {
         if let Some(frames) = self.job.as_ref().and_then(Ticket::take) {
             self.job = None;
-            frames.into_iter().for_each(|frame| ready.send_frame(conn, frame));
+            for frame in frames {
+                ready.send_frame(conn, frame);
+            }
         }
         if self.job.is_none() && !self.wanted.is_empty() {
             let (wanted, files) =

@@ -81,7 +81,8 @@ impl ReadBack {
     /// The next part, once it has been read.
     pub fn take(&mut self) -> Result<Option<Part>> {
         if let Some((parts, places)) = self.job.as_ref().and_then(Ticket::take) {
-            (self.job, self.places) = (None, places);
+            self.job = None;
+            self.places = places;
             self.ready = parts?;
         }
         Ok(self.ready.pop_front())
@@ -103,7 +104,8 @@ fn frame(
         while is_in_batch || next < range.end && batches.bytes < BATCH_BYTES {
             let Record { end, entry, .. } =
                 records.next().ok_or(Error::Invalid("the log has no record where a peer left off"))??;
-            (next, is_in_batch) = (end, entry.is_in_batch());
+            next = end;
+            is_in_batch = entry.is_in_batch();
             match entry {
                 Entry::Change(logged, body) if is_needed(&logged) => {
                     batches.push(&logged, &record_of(&logged, body)?, logged.tag == BACKFILLED.0);

@@ -331,7 +331,8 @@ impl Shipper {
         if !self.load.batches.is_empty() {
             self.ship(log, ledger, ready, now);
         }
-        (self.next, self.load) = (covers.end, Load::default());
+        self.next = covers.end;
+        self.load = Load::default();
         self.send(ready, frame, bytes, now);
         let read = covers.end - covers.start;
         if bytes as u64 <= read / 4 && read >= BATCH_BYTES as u64 {
@@ -353,7 +354,9 @@ impl Shipper {
             }
         }
         ready.counters.shipped_bytes += bytes as u64;
-        (self.told, self.spoke, self.shipped_at) = (self.next, now, now);
+        self.told = self.next;
+        self.spoke = now;
+        self.shipped_at = now;
         if bytes > 0 {
             self.acks.asked(self.next, now);
         }

@@ -104,7 +104,9 @@ impl Links {
         let following = self.followers.range(lanes()).filter_map(|(_, it)| it.link.as_ref());
         let following = following.filter(|it| it.boot.is_some_and(&is_chosen)).map(|it| it.conn);
         let shipping = self.shippers.range(lanes()).filter(|(_, it)| is_chosen(it.need.boot)).map(|(_, it)| it.conn);
-        Vec::from_iter(following.chain(shipping)).into_iter().for_each(|conn| self.close(ready, conn, now));
+        for conn in Vec::from_iter(following.chain(shipping)) {
+            self.close(ready, conn, now);
+        }
     }
 
     /// Takes the boot in a `Follow`.
@@ -123,7 +125,9 @@ impl Links {
     /// Whoever answers the `Follow` that is about to go out has outlived the claimants so far, or runs beside them.
     pub(super) fn asks_address(&mut self, (peer, lane): LaneOf) {
         let claimants = self.identities.entry(peer).or_default().claimants.iter_mut();
-        claimants.for_each(|(_, is_tested)| *is_tested |= lane == Lane::Kept);
+        for (_, is_tested) in claimants {
+            *is_tested |= lane == Lane::Kept;
+        }
     }
 
     /// Takes the boot in a `Welcome`. One lane decides, since the answers on two may overtake each other.
@@ -139,7 +143,9 @@ impl Links {
             }
         }
         self.close_links_of(ready, peer, |other| other != boot, now);
-        self.shippers.values_mut().filter(|it| it.need.follower == peer).for_each(|it| it.trust = Trust::Counted);
+        for it in self.shippers.values_mut().filter(|it| it.need.follower == peer) {
+            it.trust = Trust::Counted;
+        }
         self.changes.is_any = true;
     }
 
@@ -156,7 +162,9 @@ impl Links {
         }
         let is_superseded = |it: &&super::Shipper| it.trust == Trust::Counted && superseded.contains(&it.need.follower);
         let conns: Vec<_> = self.shippers.values().filter(is_superseded).map(|it| it.conn).collect();
-        conns.into_iter().for_each(|conn| self.close(ready, conn, now));
+        for conn in conns {
+            self.close(ready, conn, now);
+        }
     }
 
     /// Whether a second process with the peer's key has lately been seen.

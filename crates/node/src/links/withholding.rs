@@ -37,7 +37,9 @@ impl Links {
         let floors = ledger.floors.entry(lane).or_default();
         if floors.others.is_none() {
             floors.others = Some(inventory.end);
-            inventory.spaces.iter().for_each(|(space, _)| _ = floors.spaces.entry(*space).or_default());
+            for (space, _) in inventory.spaces.iter() {
+                floors.spaces.entry(*space).or_default();
+            }
         }
     }
 
@@ -57,7 +59,9 @@ impl Links {
             let withheld = self.withheld_on(ledger, lane);
             let Some(follower) = self.followers.get(&lane).filter(|it| it.withheld != withheld) else { continue };
             let asked = follower.link.as_ref().filter(|link| !link.awaits_inventory).map(|link| link.conn);
-            asked.into_iter().for_each(|conn| self.close(ready, conn, now));
+            if let Some(conn) = asked {
+                self.close(ready, conn, now);
+            }
             self.followers.entry(lane).and_modify(|follower| follower.start_again(log, ledger, withheld, now));
         }
         self.changes.is_any = true;

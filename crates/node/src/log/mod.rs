@@ -374,7 +374,9 @@ impl Log {
 
     /// Makes a copy of spaces that the node has nothing of part of the log and the index. After an error, stop.
     pub fn install(&mut self, copy: Built, spaces: &[SpaceId]) -> Result<Installed> {
-        spaces.iter().for_each(|space| _ = self.members.remove(space));
+        for space in spaces.iter() {
+            self.members.remove(space);
+        }
         self.blocking_steps += 1;
         self.store.install(copy)
     }
@@ -449,7 +451,9 @@ impl Log {
             let mut saved = Members::new(space, self.admin);
             self.read_saved_edits(space, |change| saved.apply(change))?;
             let mut logged = saved.clone();
-            self.unsaved_edits(space).for_each(|change| logged.apply(change));
+            for change in self.unsaved_edits(space) {
+                logged.apply(change);
+            }
             self.members.insert(space, Membership { saved, logged });
         }
         let members = &self.members[&space];

@@ -60,10 +60,13 @@ impl Log {
     /// Forgets all that is not in the index.
     pub fn begin_replay(&mut self, saved: Offset) -> Result<Replay> {
         let spaces: Vec<_> = self.unsaved.keys().copied().collect();
-        spaces.into_iter().for_each(|space| self.discard(space));
+        for space in spaces {
+            self.discard(space);
+        }
         self.members.clear();
         self.lately.clear();
-        (self.tail, self.tail_bytes) = Default::default();
+        self.tail = Default::default();
+        self.tail_bytes = Default::default();
         Ok(Replay { next: indexed(&self.store)?, saved, copied: BTreeMap::new() })
     }
 
@@ -75,7 +78,8 @@ impl Log {
     ) -> Result<bool, Error> {
         let mut extent = self.store.extent_from(replay.next);
         while let Some(known) = extent.take_if(|it| it.start <= replay.next && self.store.has_installed(it)) {
-            (replay.next, extent) = (known.end, self.store.extent_from(known.end));
+            replay.next = known.end;
+            extent = self.store.extent_from(known.end);
         }
         // A part lies wholly inside a copy, or wholly outside.
         let is_copied = extent.as_ref().is_some_and(|extent| extent.start <= replay.next);

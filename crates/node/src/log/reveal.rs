@@ -66,7 +66,9 @@ impl Log {
         (indexing.and_then(|()| self.store.put_meta(INDEXED, &indexed)))
             .and_then(|()| self.store.commit())
             .inspect_err(|_| self.store.rollback())?;
-        counts.iter().for_each(|&(space, count)| self.drop_indexed(space, count));
+        for &(space, count) in counts.iter() {
+            self.drop_indexed(space, count);
+        }
         Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more: saved.iter().any(|it| *it > share) })
     }
 
@@ -129,7 +131,9 @@ fn index(store: &mut Store, steps: &[Step<'_>], recorder: &mut Recorder) -> Resu
         if at % WARMED_TREES == 0 {
             store.warm_indexing(changes(at, steps.len().min(at + WARMED_TREES)));
         }
-        prior.into_iter().for_each(|prior| store.recall(logged, prior));
+        if let Some(prior) = prior {
+            store.recall(logged, prior);
+        }
         let is_continued = steps.get(at + 1).is_some_and(|(next, _)| next.continues(logged));
         if recorder.showing(store, logged) || !is_continued {
             store.index_changes(changes(std::mem::replace(&mut first, at + 1), at + 1))?;

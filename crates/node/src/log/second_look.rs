@@ -110,7 +110,8 @@ impl SecondLook {
             return Some(urgency);
         }
         self.suspects.push_front((rest, urgency));
-        (self.failing, self.next_round) = (Some(failing), now + ROUND_GAP);
+        self.failing = Some(failing);
+        self.next_round = now + ROUND_GAP;
         None
     }
 

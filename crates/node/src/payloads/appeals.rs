@@ -146,6 +146,8 @@ impl Appeals {
 
     /// Has a space's devices asked once more, since a payload has not come from one that had it.
     pub fn repeat(&mut self, space: SpaceId) {
-        self.appeals.range_mut((space, ConnId(0))..=(space, ConnId(u64::MAX))).for_each(|(_, it)| it.losses = None);
+        for (_, it) in self.appeals.range_mut((space, ConnId(0))..=(space, ConnId(u64::MAX))) {
+            it.losses = None;
+        }
     }
 }

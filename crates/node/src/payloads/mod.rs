@@ -192,7 +192,9 @@ impl Payloads {
         if !self.is_newly_missing(ledger, &key, start) {
             return;
         }
-        self.stocktaking.iter_mut().for_each(|it| it.note_absent(start));
+        if let Some(it) = &mut self.stocktaking {
+            it.note_absent(start);
+        }
         self.lacks.set(key.space, start, Finding::Owed);
         if self.missing.len() < MISSING || self.fetcher.is_wanted(&key) && self.missing.len() < 2 * MISSING {
             self.fetch(ledger, replication, key, start, now);
@@ -228,7 +230,9 @@ impl Payloads {
             let is_uploading = self.fetcher.is_wanted(&key) && !self.holds.contains_key(&key);
             let first = ask_holders(&mut self.fetcher, ledger, replication, &key, false);
             // Another owner has logged the change, so the device need not send its payload a second time.
-            first.filter(|_| is_uploading).into_iter().for_each(|conn| self.fetcher.turn_to(&key, conn));
+            if let Some(conn) = first.filter(|_| is_uploading) {
+                self.fetcher.turn_to(&key, conn);
+            }
         }
         let (starts, bringers, search) = (BTreeSet::new(), BTreeSet::new(), Search::after(finding));
         let missing =
@@ -331,10 +335,14 @@ impl Payloads {
 
     /// Asks again for what is missing, since there is a new link.
     pub fn relink(&mut self, ledger: &Ledger, replication: &Replication, now: Now) {
-        self.missing.keys().for_each(|key| _ = ask_holders(&mut self.fetcher, ledger, replication, key, false));
+        for key in self.missing.keys() {
+            ask_holders(&mut self.fetcher, ledger, replication, key, false);
+        }
         self.untried.append(&mut self.stuck);
         // What was found without this holder may have been too little for an excuse.
-        self.missing.values_mut().for_each(|missing| missing.search_at = now);
+        for missing in self.missing.values_mut() {
+            missing.search_at = now;
+        }
     }
 
     /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
@@ -342,7 +350,9 @@ impl Payloads {
         let is_kept = |space| ledger.place(space).is_holder(ledger.me());
         self.lacks.start_over(is_kept);
         self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
-        self.missing.values_mut().for_each(|it| (it.search, it.search_at) = (Search::default(), now));
+        for it in self.missing.values_mut() {
+            (it.search, it.search_at) = (Search::default(), now);
+        }
         self.untried.append(&mut self.excused);
     }
 
@@ -367,7 +377,9 @@ impl Payloads {
     }
 
     pub fn fetched(&mut self, ledger: &Ledger, ready: &mut Ready, replication: &Replication, key: &PayloadKey) {
-        self.missing.remove(key).into_iter().flat_map(|it| it.starts).for_each(|it| self.lacks.remove(key.space, it));
+        for it in self.missing.remove(key).into_iter().flat_map(|it| it.starts) {
+            self.lacks.remove(key.space, it);
+        }
         self.witness.forget(key);
         self.failures.note_stored(key);
         Self::tell_of_arrival(ledger, ready, replication, key);
@@ -400,11 +412,9 @@ impl Payloads {
         }
         if is_full || matches!(setback, Setback::NoRoom) {
             self.orphans.is_room_wanted = true;
-            self.holds
-                .remove(key)
-                .into_iter()
-                .flatten()
-                .for_each(|it| ready.send(it, &Message::NoRoomFor(key.clone())));
+            for it in self.holds.remove(key).into_iter().flatten() {
+                ready.send(it, &Message::NoRoomFor(key.clone()));
+            }
         }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
             if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
@@ -441,7 +451,9 @@ impl Payloads {
         for (key, start) in self.roll.advance(log, ledger, ready, &self.files) {
             self.need(ledger, replication, key, start, now);
         }
-        self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()).into_iter().for_each(|it| it.end(ready));
+        if let Some(it) = self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()) {
+            it.end(ready);
+        }
         self.roll.write(log, now);
         self.note_losses(ledger, ready, false);
         for _ in 0..TAKEN_UP {
@@ -486,7 +498,9 @@ impl Payloads {
                 it.bringers.is_empty() && it.starts.iter().all(|start| self.is_third_copy(ledger, (key.space, *start)))
             };
             let thirds = Vec::from_iter(self.missing.iter().filter(is_third).map(|(key, _)| key.clone()));
-            thirds.iter().for_each(|key| self.put_aside(key, true));
+            for key in thirds.iter() {
+                self.put_aside(key, true);
+            }
         }
         for _ in 0..TAKEN_UP {
             let next = [&mut self.stuck, &mut self.excused].map(|it| it.pop_front_if(|_| has_room(&self.missing)));
@@ -503,7 +517,9 @@ impl Payloads {
         // A fetch that has no room, or nobody to ask, meets no further setbacks. One of a lost payload meets few.
         let is_idle = |key: &&PayloadKey| self.fetcher.is_idle(key) || self.witness.testifies(key, &ledger.layout);
         let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
-        idle.iter().for_each(|key| self.search(ledger, ready, replication, key, now));
+        for key in idle.iter() {
+            self.search(ledger, ready, replication, key, now);
+        }
 
         self.note_losses(ledger, ready, true);
         self.failures.forget_old(now);
@@ -511,7 +527,8 @@ impl Payloads {
         ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
         if self.newly_lost > 0 && now >= self.warn_at {
             tracing::error!(count = self.newly_lost, "no node has these large payloads; asking the devices for them");
-            (self.newly_lost, self.warn_at) = (0, now + WARN_EVERY);
+            self.newly_lost = 0;
+            self.warn_at = now + WARN_EVERY;
         }
     }
 
@@ -569,6 +586,8 @@ fn ask_holders(
     // Payloads are spread over the sources by their hashes.
     let first = usize::from(key.hash.0[0]) % conns.len().max(1);
     conns.rotate_left(first);
-    conns.iter().for_each(|conn| _ = fetcher.want(key, *conn, is_urgent));
+    for conn in conns.iter() {
+        fetcher.want(key, *conn, is_urgent);
+    }
     conns.first().copied()
 }

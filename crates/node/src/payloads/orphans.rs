@@ -62,7 +62,9 @@ pub(crate) struct Orphans {
 impl Orphans {
     /// Takes a co-owner's word on which of the suspects it `uses`.
     pub fn answered(&mut self, link: ConnId, question: Now, uses: &[PayloadKey]) {
-        uses.iter().for_each(|key| _ = self.suspects.remove(key));
+        for key in uses.iter() {
+            self.suspects.remove(key);
+        }
         if let Step::Asking { unanswered, until, .. } = &mut self.step
             && *until == question
         {
@@ -216,7 +218,9 @@ impl Payloads {
             tracing::info!(count = suspects.len(), "uploads whose batch never came will give way to others");
             self.orphans.pause = Duration::ZERO;
         }
-        suspects.iter().for_each(|key| self.fetcher.disown(key));
+        for key in suspects.iter() {
+            self.fetcher.disown(key);
+        }
         Step::Idle
     }
 }

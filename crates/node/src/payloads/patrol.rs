@@ -47,7 +47,8 @@ impl Patrol {
     ) -> Vec<Named> {
         if let Some(look) = &self.look {
             let Some(absent) = look.absent.take() else { return Vec::new() };
-            (self.from, self.look) = (look.next.unwrap_or(0), None);
+            self.from = look.next.unwrap_or(0);
+            self.look = None;
             return absent;
         }
         if now < self.step_at {

@@ -184,7 +184,8 @@ impl Roll {
         match self.page(log, ledger, from, ENTRIES) {
             // The log still tells what the roll does not.
             None => {
-                (self.call, self.is_called_again) = (None, false);
+                self.call = None;
+                self.is_called_again = false;
                 self.scan_from(0);
             }
             Some(page) if page.is_empty() && from == 0 => (self.call, self.is_called_again) = (None, false),

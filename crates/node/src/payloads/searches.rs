@@ -41,7 +41,9 @@ impl Payloads {
         let place = ledger.place(key.space);
         let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, replication.links().link_to(peer)?))));
         missing.search.begin_round(holders(&place, |node| links.iter().any(|(peer, _)| *peer == node)));
-        links.iter().for_each(|(_, conn)| ready.send(*conn, &Message::WhetherHeld(key.clone())));
+        for (_, conn) in links.iter() {
+            ready.send(*conn, &Message::WhetherHeld(key.clone()));
+        }
         self.end_round(ledger, ready, replication, key, now);
     }
 
@@ -150,7 +152,9 @@ impl Payloads {
             self.witness.forget(key);
             forget_lost_payloads(ledger, ready, key.space);
         }
-        missing.starts.iter().for_each(|start| self.lacks.set(key.space, *start, finding));
+        for start in missing.starts.iter() {
+            self.lacks.set(key.space, *start, finding);
+        }
         missing.search_at = now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };
         let can_come = !lacks_room
             && missing.search.is_held_by_any(holders(&place, |it| replication.links().link_to(it).is_some()));

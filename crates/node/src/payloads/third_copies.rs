@@ -165,7 +165,8 @@ impl Payloads {
         pass.asked = held.filter_map(|(key, start)| links_of(&key).map(|links| (key, (start, links)))).collect();
         pass.unanswered = pass.asked.values().flat_map(|(_, links)| links.iter().copied()).collect();
         pass.links.extend(&pass.unanswered);
-        (pass.next, pass.question) = (page.next, now);
+        pass.next = page.next;
+        pass.question = now;
         for link in &pass.unanswered {
             let keys = pass.asked.iter().filter(|(_, (_, links))| links.contains(link)).map(|(key, _)| key.clone());
             ready.send(*link, &Message::WhetherKept { question: pass.question, keys: keys.collect() });

@@ -63,7 +63,8 @@ impl Pace {
         let is_thin =
             std::mem::take(&mut self.changes) < FULL_ROUND_CHANGES && self.is_streaming(now) && now < self.thin_until;
         let gap = if is_thin { THIN_GAP } else { GAP };
-        (self.began, self.next) = (now, gap + if self.is_streaming(now) { floor(now, gap) } else { now });
+        self.began = now;
+        self.next = gap + if self.is_streaming(now) { floor(now, gap) } else { now };
     }
 
     pub fn next_round(&self) -> Now {

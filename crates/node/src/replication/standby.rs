@@ -101,7 +101,8 @@ impl Replication {
             match watch.awaited {
                 Awaited::Pong(round, patience) if self.passed_round(ledger, &place) >= round => {
                     spared.insert(watch.space, watch.spare);
-                    (watch.awaited, watch.until) = (Awaited::Ack(log.end()), now + patience);
+                    watch.awaited = Awaited::Ack(log.end());
+                    watch.until = now + patience;
                     return true;
                 }
                 Awaited::Ack(end) if self.frontier(ledger.me(), end, &place) >= end => {}

@@ -2,7 +2,7 @@
 //!
 //! Its backup may have their only copy, but nobody dials it, and its key may have leaked. So it calls the cluster's nodes,
 //! and shows a signed map that had it. They tell it what is closed, and take nothing from it until an operator trusts it.
-//! That it has called, is trusted and has finished are stored facts among the [`Losses`], so only the links are kept here.
+//! That it has called, is trusted and has finished are stored facts among the [`Losses`](crate::ledger::Losses), so only the links are kept here.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -132,7 +132,9 @@ impl Former {
         has_any_log: bool,
         now: Now,
     ) -> Vec<ConnId> {
-        self.calls.iter_mut().for_each(|(conn, call)| call.parts.serve(ready, *conn, files));
+        for (conn, call) in &mut self.calls {
+            call.parts.serve(ready, *conn, files);
+        }
         let losses = &ledger.losses;
         if now < self.ask_at {
             return Vec::new();
@@ -145,7 +147,9 @@ impl Former {
             let offer = Offer { loss: offered_loss(ledger, has_any_log), is_late: losses.missed.is_some() };
             let (closure, is_done) = (losses.closure().clone(), !losses.is_handing_over);
             let frame = Message::Former(Box::new(Note::Ask { map, offer, closure, is_done })).frame();
-            self.calls.keys().for_each(|conn| ready.send_frame(*conn, frame.clone()));
+            for conn in self.calls.keys() {
+                ready.send_frame(*conn, frame.clone());
+            }
         }
         // A peer of the layout tells this node of any later map by itself, and would not take it for a former one.
         let is_wanted = |node: &NodeInfo| ledger.is_removed() || ledger.layout.index_of(&node.id).is_none();

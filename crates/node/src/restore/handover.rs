@@ -168,7 +168,8 @@ impl Handover {
             }
             None | Some(None) => {}
             Some(Some(outcome)) => {
-                (self.reading, ready.busy) = (None, true);
+                self.reading = None;
+                ready.busy = true;
                 if is_damage(&outcome) {
                     log.suspect(part, Urgency::AtOnce);
                 }
@@ -200,7 +201,8 @@ impl Handover {
             }
             Some(None) => {}
             Some(Some(outcome)) => {
-                (self.reading, ready.busy) = (None, true);
+                self.reading = None;
+                ready.busy = true;
                 // Damage is no error there. As for the salvage, nothing is to be had after one.
                 let (mut parcels, next) = outcome.unwrap_or((Vec::new(), old.end));
                 parcels.retain(|Parcel { batch, .. }| is_due(ledger, batch.space) && !salvages(ledger, batch.space));
@@ -211,7 +213,8 @@ impl Handover {
 
     fn take_read(&mut self, (parcels, next): Read, now: Now) {
         let unsaved = |parcel| Unsaved { parcel, asked: None, due: now, pause: PAUSES.start };
-        (self.unsaved, self.next) = (parcels.into_iter().map(unsaved).collect(), next);
+        self.unsaved = parcels.into_iter().map(unsaved).collect();
+        self.next = next;
     }
 
     /// Offers the parcels that are due, on the `link` that there is to each owner.
@@ -255,7 +258,8 @@ impl Handover {
             }
         } else {
             let unsaved = &mut self.unsaved[at];
-            (unsaved.asked, unsaved.due) = (None, now + unsaved.pause);
+            unsaved.asked = None;
+            unsaved.due = now + unsaved.pause;
             unsaved.pause = PAUSES.end.min(2 * unsaved.pause);
         }
     }

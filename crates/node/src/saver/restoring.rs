@@ -152,7 +152,9 @@ impl Saver {
             };
             records.iter().all(is_logged) && !records.iter().any(|record| log.is_unsaved(space, &record.change))
         } else {
-            lacking.into_iter().for_each(|key| self.payloads.hold(ledger, ready, conn, key));
+            for key in lacking {
+                self.payloads.hold(ledger, ready, conn, key);
+            }
             false
         };
         let has_added = log.end() > log_end;

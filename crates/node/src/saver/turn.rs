@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use instep_disk::{GONE, Job};
+use instep_disk::GONE;
 use instep_feed::Notice;
 use instep_payload::Output as Fetch;
 use instep_wire::{ConnId, Now, PayloadKey};
@@ -21,7 +21,7 @@ use crate::{
     },
     groups::Backlog,
     links::{HEARTBEAT, LINKS_UP},
-    log::{Revealed, damage},
+    log::Revealed,
     map::Lane,
     payloads::Claims,
     protocol::Message,
@@ -39,8 +39,8 @@ pub(super) struct Timers {
     /// When the last turn was. An input can move the clock past a timer without causing a turn.
     pub turned_at: Now,
     /// When the node last looked at a write that it waits for.
-    looked_at: Now,
-    is_set_apart_due: bool,
+    pub looked_at: Now,
+    pub is_set_apart_due: bool,
 
     beat_at: Now,
     checkpoint_at: Now,
@@ -205,41 +205,7 @@ impl Saver {
         self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
     }
 
-    /// All that the node does while its outputs wait for a write. It takes inputs, but no turn, so little more piles up.
-    pub(super) fn await_write(&mut self) {
-        self.timers.looked_at = self.now;
-        self.collect_writes();
-        self.watch_disk();
-        if !self.ready.is_held() || self.is_stuck() && self.can_host() {
-            self.tell(Notice::Visit);
-        }
-    }
-
-    fn collect_writes(&mut self) {
-        if let Err(error) = self.persister.collect(&mut self.log.store, &mut self.ready) {
-            self.ready.fatal = Some(error);
-        }
-    }
-
-    /// The job for the write that the outputs wait for, if that has yet to begin.
-    pub(super) fn begin_write(&mut self) -> Option<Job> {
-        let job =
-            self.persister.begin(&mut self.ledger, &self.log, &mut self.ready).or_else(|| self.leave_damaged_log())?;
-        Some(self.disk_watch.time_log(job, self.now))
-    }
-
-    /// Has a damaged log set apart, which ends the node. On a full disk that fails, and is tried again on the next beat.
-    fn leave_damaged_log(&mut self) -> Option<Job> {
-        if self.ready.is_held() || !std::mem::take(&mut self.timers.is_set_apart_due) {
-            return None;
-        }
-        self.ledger.saved = self.ledger.saved.max(self.log.all_visible_to());
-        let (job, ticket) = Job::new("set the log apart", damage::set_apart(&self.log.store, &self.ledger));
-        self.persister.await_set_apart(ticket, &mut self.ready);
-        Some(job)
-    }
-
-    fn watch_disk(&mut self) {
+    pub(super) fn watch_disk(&mut self) {
         let (before, now) = (self.disk_watch.health(), self.now);
         match self.disk_watch.look(now) {
             Ok(Health::Hung) if before != Health::Hung => {

@@ -95,7 +95,8 @@ impl Scrub {
                 }
                 payloads.look_for(ledger, ready, &key, start);
             }
-            (_, self.next_chunk) = (self.unchecked.pop_front(), 0);
+            self.unchecked.pop_front();
+            self.next_chunk = 0;
         }
         if !chunks.is_empty() {
             let files = payloads.files.clone();

@@ -77,7 +77,8 @@ impl Sweeps {
                     if is_scrub {
                         payloads = self.scrubbed(log, swept, now);
                     } else if failure.is_none() {
-                        (self.covered, self.cover_from) = (swept.covered, swept.resume);
+                        self.covered = swept.covered;
+                        self.cover_from = swept.resume;
                         log.store.note_parity(swept.covered).unwrap_or_else(|_| log.store.rollback());
                     }
                     failure
@@ -133,14 +134,18 @@ impl Sweeps {
         payloads.retain(|offset| *offset >= self.reported);
         if let Some(first) = damaged.first() {
             log.suspect(first.start..next, Urgency::CanWait);
-            (self.scrub_from, self.reported) = (first.start, self.reported.max(first.start));
+            self.scrub_from = first.start;
+            self.reported = self.reported.max(first.start);
             payloads.retain(|offset| *offset < first.start);
             return payloads;
         }
         let before = self.scrub_from / NOTED_BYTES;
-        (self.scrub_from, self.reported) = (resume, next);
+        self.scrub_from = resume;
+        self.reported = next;
         if is_at_end {
-            (self.scrub_from, self.reported, self.scrub_at) = (0, 0, now + REST);
+            self.scrub_from = 0;
+            self.reported = 0;
+            self.scrub_at = now + REST;
         }
         if self.scrub_from / NOTED_BYTES != before {
             let store = &mut log.store;
