@@ -1,15 +1,17 @@
-//! Pins the bytes of a format, so that a test fails when they change by accident.
+//! Pins the bytes of a format, and the order of a crate's modules, so that a test fails when they change by accident.
 //!
 //! The samples are made from the types themselves, so no variant or field can be forgotten. The crate is for tests, and
 //! depends on no other of instep's.
 
 mod invent;
+mod sources;
 
 use std::{collections::BTreeSet, fmt::Debug, fs};
 
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::invent::Inventor;
+pub use crate::sources::Sources;
 
 /// The samples of some types, as text.
 #[derive(Default)]

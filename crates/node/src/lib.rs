@@ -8,9 +8,18 @@
 //! and collects the acknowledgement, `replication` says when that counts, and `saver` makes it visible to `sessions`.
 //! `docs/replication.md` has the protocol.
 //!
-//! Each module is one part, and uses only those before it: `map`, `ledger`, `status`, `protocol`, `driver`, `ready`,
-//! `share`, `log`, `durability`, `links`, `groups`, `losses`, `replication`, `payloads`, `intake`, `sessions`, `copying`,
-//! `salvage`, `audit`, `scrub`, `restore`, `transition`, `saver`, `node`, `verify`, `sent_facts`.
+//! Each module is one part, and uses only those before it in this table, which a test reads.
+//!
+//! | Modules | Layer |
+//! |---|---|
+//! | `map`, `ledger`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
+//! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
+//! | `log`, `durability` | The disk. |
+//! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
+//! | `payloads`, `intake`, `sessions` | Work for devices. |
+//! | `copying`, `salvage`, `audit`, `scrub`, `restore`, `transition` | Work in the background. |
+//! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
+//! | `verify`, `sent_facts` | Checks from outside. |
 
 mod audit;
 mod copying;

@@ -62,7 +62,7 @@ pub(crate) struct Orphans {
 impl Orphans {
     /// Takes a co-owner's word on which of the suspects it `uses`.
     pub fn answered(&mut self, link: ConnId, question: Now, uses: &[PayloadKey]) {
-        for key in uses.iter() {
+        for key in uses {
             self.suspects.remove(key);
         }
         if let Step::Asking { unanswered, until, .. } = &mut self.step
@@ -218,7 +218,7 @@ impl Payloads {
             tracing::info!(count = suspects.len(), "uploads whose batch never came will give way to others");
             self.orphans.pause = Duration::ZERO;
         }
-        for key in suspects.iter() {
+        for key in &suspects {
             self.fetcher.disown(key);
         }
         Step::Idle

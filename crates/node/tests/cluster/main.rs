@@ -12,6 +12,7 @@ mod going_on;
 mod health;
 mod holes;
 mod large;
+mod layers;
 mod load;
 mod maps;
 mod misreads;
