@@ -23,4 +23,7 @@ lie under the heads of skipped objects, so nothing shows them. The device now st
 
 The new check found a second way there. When P came back, E left the list as soon as the node said that it had P, one commit before the heads that cover P. It now leaves with those heads.
 
+A third way was an edit that was on the list already, for a revocation, when the restore lost its parent. A retry then showed it beside its ancestor. So while heads may go back, the question also covers the
+parents of listed changes. A missing parent is asked about whenever its tree's heads move, so that the record of it does not outlast its return.
+
 **Tests.** `orphans::…` in the simulator, with a planted bug each. Every seed now checks that no head follows another.

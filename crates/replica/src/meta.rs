@@ -46,7 +46,7 @@ pub(crate) enum Table {
     Discarded = b'd',
     /// Only 0.8.0 wrote these, and nothing reads them: the id of such a change, and no value.
     DiscardedApart = b'e',
-    /// The ids of a change that the cluster has lost and of a refused one that follows it, and no value.
+    /// The id of a change that the cluster has lost, and that a refused one follows; its tree.
     LostParents = b'z',
     /// A tree id and a hash; the key of that large payload, whose change was discarded, until it is removed.
     Dropped = b'g',

@@ -1,28 +1,72 @@
-//! Queued changes whose parents a restore has lost.
+//! Changes of this device whose parents a restore has lost.
 //!
 //! Only the lost parent shows what such a change follows, so laying it over the node's heads could set it beside its own
-//! ancestor. It goes to the refused list with the heads that lose its parent, and stays there until that turns up.
+//! ancestor. It goes to the refused list with the heads that lose its parent, unless it is there already, and no retry
+//! takes it off before that parent turns up.
 
-use instep_model::{ChangeId, TreeId};
+use std::collections::BTreeSet;
 
-use super::{Reason, Seq};
+use instep_model::{ChangeId, SpaceId, TreeId};
+use instep_store::device::Store;
+
+use super::{Local, Reason, RefusedList, Seq};
 use crate::{
     Result,
     core::Core,
-    meta::{Table, undamaged},
-    outbox::Local,
+    meta::{self, Table},
 };
 
-/// A queued change, and a parent of it that is neither queued nor known to be held.
+/// A change, and a parent of it that only the cluster can have.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Descent {
     pub child: ChangeId,
     pub parent: ChangeId,
 }
 
-impl Descent {
-    fn name(self) -> Vec<u8> {
-        [self.parent.0, self.child.0].concat()
+/// The parents that a node has been seen to lack, and that none has shown since.
+#[derive(Debug, Default)]
+pub(super) struct MissingParents {
+    by_id: foldhash::HashMap<ChangeId, TreeId>,
+    by_tree: BTreeSet<(TreeId, ChangeId)>,
+}
+
+impl MissingParents {
+    pub fn load(store: &Store, space: SpaceId) -> Result<Self> {
+        let mut missing = Self::default();
+        for entry in Table::LostParents.scan(store, space) {
+            let (name, value) = entry?;
+            if let (Ok(id), Ok(tree)) = (name.try_into().map(ChangeId), meta::decode(&value)) {
+                missing.by_id.insert(id, tree);
+                missing.by_tree.insert((tree, id));
+            }
+        }
+        Ok(missing)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
+    pub fn has(&self, id: &ChangeId) -> bool {
+        self.by_id.contains_key(id)
+    }
+
+    /// Those of the trees from `first` on, in order.
+    pub fn from(&self, first: TreeId) -> impl Iterator<Item = (TreeId, ChangeId)> {
+        self.by_tree.range((first, ChangeId([0; 32]))..).copied()
+    }
+
+    fn add(&mut self, store: &mut Store, space: SpaceId, tree: TreeId, id: ChangeId) -> Result<()> {
+        self.by_id.insert(id, tree);
+        self.by_tree.insert((tree, id));
+        Table::LostParents.put(store, space, &id.0, &tree)
+    }
+
+    /// Takes in that the cluster has a change.
+    pub fn remove(&mut self, store: &mut Store, space: SpaceId, id: ChangeId) -> Result<()> {
+        let Some(tree) = self.by_id.remove(&id) else { return Ok(()) };
+        self.by_tree.remove(&(tree, id));
+        Table::LostParents.remove(store, space, &id.0)
     }
 }
 
@@ -31,47 +75,40 @@ impl super::Outbox {
     pub fn has_detached(&self, tree: TreeId) -> bool {
         self.trees.get(&tree).is_some_and(|edited| edited.detached > 0)
     }
-
-    /// Where those changes follow others that only the cluster can have.
-    pub fn loose_ends(&self, tree: TreeId) -> impl Iterator<Item = Descent> {
-        let detached = self.of_tree(tree).filter(|(_, queued)| !queued.overlaid);
-        let descents =
-            detached.flat_map(|(_, it)| it.parents.iter().map(|parent| Descent { child: it.id, parent: *parent }));
-        descents.filter(move |it| it.parent != tree.as_change() && self.find(&it.parent).is_none())
-    }
 }
 
 impl Local {
-    /// Lists the changes whose parents a node has just been seen to lack, unless those have been rescued meanwhile.
-    pub fn list_orphans(&mut self, core: &mut Core, lost: &[Descent]) -> Result<()> {
+    /// Where a tree's refused changes, and the queued ones that do not extend its content, follow what only the cluster can have.
+    pub fn loose_ends(&self, core: &Core, tree: TreeId) -> Vec<Descent> {
+        let detached = self.outbox.of_tree(tree).filter(|(_, queued)| !queued.overlaid);
+        let queued = detached.map(|(_, queued)| (queued.id, queued.parents.clone()));
+        // One that cannot be read cannot be retried either.
+        let listed = self.refused.of_tree(tree).filter_map(|id| RefusedList::read(&core.store, self.id, id).ok());
+        let is_here = |id: &ChangeId| {
+            *id == tree.as_change() || self.outbox.find(id).is_some() || self.refused.changes.contains_key(id)
+        };
+        let mut ends = Vec::new();
+        for (child, parents) in queued.chain(listed.map(|record| (record.change.id(), record.change.parents.clone()))) {
+            ends.extend(parents.iter().filter(|parent| !is_here(parent)).map(|&parent| Descent { child, parent }));
+        }
+        ends
+    }
+
+    /// Takes in the parents of a tree that a node has just been seen to lack, but for those that have been rescued meanwhile.
+    pub fn list_orphans(&mut self, core: &mut Core, tree: TreeId, lost: &[Descent]) -> Result<()> {
         let mut orphans = Vec::new();
         for descent in lost.iter().filter(|it| self.outbox.find(&it.parent).is_none()) {
-            Table::LostParents.put(&mut core.store, self.id, &descent.name(), &())?;
-            self.refused.note_lost(core.config.map.era(), descent.parent);
+            self.refused.missing.add(&mut core.store, self.id, tree, descent.parent)?;
             orphans.extend(self.outbox.find(&descent.child).map(|(seq, _)| seq));
         }
         if orphans.is_empty() { Ok(()) } else { self.refuse(core, orphans, Reason::ParentLost) }
     }
 
-    /// Whether a queued change was listed for a parent that is still missing.
-    pub(super) fn is_orphan(&self, core: &Core, seq: Seq) -> Result<bool> {
-        let queued = &self.outbox.changes[&seq];
-        for &parent in queued.parents.iter().filter(|parent| self.outbox.find(parent).is_none()) {
-            let key = Table::LostParents.key(self.id, &Descent { child: queued.id, parent }.name());
-            if undamaged(core.store.meta(&key))?.flatten().is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Takes in that the cluster has a change that it had lost.
-    pub(super) fn note_parent_found(&self, core: &mut Core, parent: ChangeId) -> Result<()> {
-        let names = Table::LostParents.scan_from(&core.store, self.id, &parent.0).map(|entry| Ok(entry?.0));
-        let is_its_own = |name: &Result<Vec<u8>>| name.as_ref().map_or(true, |name| name.starts_with(&parent.0));
-        for name in names.take_while(is_its_own).collect::<Result<Vec<_>>>()? {
-            Table::LostParents.remove(&mut core.store, self.id, &name)?;
-        }
-        Ok(())
+    /// Whether a parent of a queued change is still missing.
+    pub(super) fn is_orphan(&self, seq: Seq) -> bool {
+        self.outbox.changes[&seq]
+            .parents
+            .iter()
+            .any(|id| self.refused.missing.has(id) && self.outbox.find(id).is_none())
     }
 }

@@ -14,7 +14,7 @@ use instep_rules::OpenOffers;
 use instep_store::device::Store;
 use instep_wire::{PayloadKey, Record};
 
-use super::{Discard, Lane, Marks, Outbox, Seq, decode_record, read_record, refusing::Doomed};
+use super::{Discard, Lane, Marks, Outbox, Seq, decode_record, orphans::MissingParents, read_record, refusing::Doomed};
 use crate::{
     Commit, Error, Event, Refusal, Refused, Result,
     core::Core,
@@ -146,6 +146,7 @@ pub(crate) struct RefusedList {
     /// The changes that wait for a lost parent, and their parents.
     orphans: BTreeMap<(TreeId, ChangeId), Heads>,
     lost_parents: BTreeSet<ChangeId>,
+    pub(super) missing: MissingParents,
     /// Those parents that a node has been seen to have, by era. Not all were lost, so each is a reason for one offer only.
     found_parents: BTreeSet<(u64, ChangeId)>,
     /// The changes that have been offered again because they had turned up. Each gets one such offer.
@@ -161,7 +162,8 @@ impl RefusedList {
             let is_foreign = record.change.author != me && place.is_none_or(|place| Lane::of(place.seq) == Lane::Local);
             (if is_foreign { Ruling { reason: Reason::Foreign, ..ruling } } else { ruling }, record, place)
         };
-        let (mut list, mut unnumbered) = (Self::default(), Vec::new());
+        let mut list = Self { missing: MissingParents::load(store, space)?, ..Self::default() };
+        let mut unnumbered = Vec::new();
         for entry in Table::Refused.scan(store, space) {
             match Self::decode(&entry?.1, space).map(or_foreign) {
                 Ok((ruling, record, Some(place))) => {
@@ -248,18 +250,24 @@ impl RefusedList {
     }
 
     pub fn has_tree(&self, tree: TreeId) -> bool {
-        self.by_tree.range((tree, ChangeId([0; 32]))..).next().is_some_and(|(first, _)| *first == tree)
+        self.next_tree(tree) == Some(tree)
+    }
+
+    /// The first tree from `first` on that has listed changes.
+    pub fn next_tree(&self, first: TreeId) -> Option<TreeId> {
+        self.by_tree.range((first, ChangeId([0; 32]))..).next().map(|(tree, _)| *tree)
     }
 
     pub fn has_doubts(&self) -> bool {
-        !self.unchecked.is_empty() || !self.orphans.is_empty()
+        !self.unchecked.is_empty() || !self.orphans.is_empty() || !self.missing.is_empty()
     }
 
     /// The first tree from `first` on that may have changes in doubt.
     pub fn next_in_doubt(&self, first: TreeId) -> Option<TreeId> {
         let from = (first, ChangeId([0; 32]))..;
         let orphan = self.orphans.range(from.clone()).next().map(|(key, _)| key);
-        self.unchecked.range(from).next().into_iter().chain(orphan).map(|(tree, _)| *tree).min()
+        let listed = self.unchecked.range(from).next().into_iter().chain(orphan).map(|(tree, _)| *tree);
+        listed.chain(self.missing.from(first).next().map(|(tree, _)| tree)).min()
     }
 
     /// A tree's listed changes and lost parents that a node may have for all that is known.
@@ -272,18 +280,18 @@ impl RefusedList {
                 && !self.orphans.contains_key(&(tree, *id))
                 && !self.found_parents.contains(&(era, *id))
         });
-        self.unchecked.range(of_tree).map(|(_, id)| *id).chain(lost)
+        let missing = self.missing.from(tree).take_while(move |(of, _)| *of == tree && self.has_tree(tree));
+        self.unchecked.range(of_tree).map(|(_, id)| *id).chain(lost).chain(missing.map(|(_, id)| id))
     }
 
-    /// Has the nodes asked about a parent again, although one has been seen to have it in this era.
-    pub(super) fn note_lost(&mut self, era: u64, parent: ChangeId) {
-        self.found_parents.remove(&(era, parent));
+    /// A tree's listed changes.
+    pub(super) fn of_tree(&self, tree: TreeId) -> impl Iterator<Item = ChangeId> {
+        self.by_tree.range((tree, ChangeId([0; 32]))..=(tree, ChangeId([u8::MAX; 32]))).map(|(_, id)| *id)
     }
 
     /// A tree's only first change, if that is listed.
     pub fn creation_of(&self, tree: TreeId) -> Option<ChangeId> {
-        let listed = self.by_tree.range((tree, ChangeId([0; 32]))..=(tree, ChangeId([u8::MAX; 32])));
-        listed.map(|(_, id)| *id).find(|id| self.changes[id].is_first)
+        self.of_tree(tree).find(|id| self.changes[id].is_first)
     }
 
     pub fn decode(value: &[u8], space: SpaceId) -> Result<(Ruling, Record, Option<Place>)> {
@@ -372,16 +380,20 @@ impl Local {
         }
         let is_listed = changes.contains_key(&id);
         let is_found = is_saved && lost_parents.contains(&id) && found_parents.insert((core.config.map.era(), id));
-        if is_found || is_saved && is_listed { self.pardon(core, id) } else { Ok(()) }
+        if is_found || is_saved && (is_listed || self.refused.missing.has(&id)) {
+            self.pardon(core, id)
+        } else {
+            Ok(())
+        }
     }
 
     /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.
     pub fn pardon(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
+        self.refused.missing.remove(&mut core.store, self.id, id)?;
         self.take_turned_up(core, id)?;
         if !self.refused.lost_parents.contains(&id) {
             return Ok(());
         }
-        self.note_parent_found(core, id)?;
         // Batches tie trees together, so all go back. Those that still lack a parent are set aside again.
         self.refused.lost_parents.clear();
         let orphans = self.refused.orphans.keys().map(|(_, id)| self.refused.changes[id].place.last);

@@ -59,7 +59,7 @@ impl Local {
         let (mut orphaned, mut bare, mut lost) = (Vec::new(), Vec::new(), Vec::new());
         for seq in taken {
             orphaned.extend(self.follows_refused(core, seq)?.then_some(seq));
-            lost.extend(self.is_orphan(core, seq)?.then_some(seq));
+            lost.extend(self.is_orphan(seq).then_some(seq));
             bare.extend(self.outbox.changes[&seq].large.iter().filter(|key| core.files.lacks(key)).map(|_| seq));
         }
         self.refuse(core, bare, Reason::PayloadLost)?;

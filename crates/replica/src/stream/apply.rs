@@ -10,6 +10,7 @@ use instep_wire::{ToDevice, Told, TreeRef};
 use super::{
     Following, Phase, Position, Stream, brief,
     cover::Cover,
+    doubts::Setback,
     following::Fault,
     inbox::{Arrival, SIGNATURE_COST},
     phase::Subscription,
@@ -139,16 +140,22 @@ fn apply(
         following.note_moving(matches!(message, ToDevice::Feed { is_passing: true, .. }));
     }
     let cover = cover.get_or_insert_with(|| Cover::of(following.types().get(&ty), message));
-    let may_set_back = following.may_set_back(core, local.trees(), position, &ty, source);
-    let has_doubts = may_set_back || may_have_own_changes(local, &ty) && !ty.is_members();
+    let setback = following.setback(core, local.trees(), position, &ty, source);
+    let has_doubts = match setback {
+        Setback::None => may_have_own_changes(local, &ty) && !ty.is_members(),
+        Setback::OfHeads => may_have_own_changes(local, &ty) || !local.refused().changes.is_empty(),
+        Setback::OfContent => true,
+    };
     let mut batch = Batch { local, following, ty: &ty, source, cover };
     while slice.lasts() {
         if has_doubts && source != Source::Content && steps.len() > 0 {
-            if may_set_back && let Some(found) = foreseen.as_mut_slice().first_mut().and_then(Option::take) {
+            if setback == Setback::OfContent
+                && let Some(found) = foreseen.as_mut_slice().first_mut().and_then(Option::take)
+            {
                 core.store.prime(found);
             }
             let Subscription { line, inbox, .. } = &mut batch.following.subscription;
-            if !inbox.places.clear_doubts(core, (batch.local, line), &ty, steps.as_slice(), may_set_back)? {
+            if !inbox.places.clear_doubts(core, (batch.local, line), &ty, steps.as_slice(), setback)? {
                 return Ok(Applied::Some);
             }
         }
@@ -196,7 +203,8 @@ impl Batch<'_> {
     fn install_heads(&mut self, core: &mut Core, run: &HeadsRun) -> Result<bool> {
         let (outbox, refused) = (self.local.outbox(), self.local.refused());
         let has_changes = |(tree, _): &(_, _)| outbox.trees.contains_key(tree) || refused.has_tree(*tree);
-        if may_have_own_changes(self.local, self.ty) && run.trees().iter().any(has_changes) {
+        let may_have_changes = outbox.types.contains_key(self.ty) || !refused.changes.is_empty();
+        if may_have_changes && run.trees().iter().any(has_changes) {
             return Ok(false);
         }
         self.move_heads(core, Move::Run(run))

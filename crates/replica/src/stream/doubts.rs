@@ -30,6 +30,16 @@ const TREES_AHEAD: usize = 1024;
 /// A tree's queued changes are saved parents first, so few are asked about beyond those that turn out to be covered.
 const FEW_QUEUED: usize = 16;
 
+/// What a restore may have set back in a type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Setback {
+    None,
+    /// Its heads, and so what refused changes follow.
+    OfHeads,
+    /// Held content too.
+    OfContent,
+}
+
 /// What the node has been asked about the batch that is being applied. A change that it lacks may come later, so the
 /// answers say nothing of later batches.
 #[derive(Debug, Default)]
@@ -48,7 +58,7 @@ struct Finding {
     /// The queued changes that they do not.
     uncovered: Vec<ChangeId>,
     is_held_lost: bool,
-    /// The queued changes whose parents the node lacks.
+    /// The queued and refused changes whose parents the node lacks.
     orphans: Vec<Descent>,
     /// The parents that were lost, and that the new heads cover.
     found: Vec<ChangeId>,
@@ -66,20 +76,21 @@ impl Places {
         (local, line): (&mut Local, &mut Line),
         ty: &TypeName,
         steps: &[Step],
-        may_set_back: bool,
+        setback: Setback,
     ) -> Result<bool> {
-        let Some((stub, heads)) = doubtful_move(core, local, ty, &steps[0], may_set_back)? else { return Ok(true) };
-        let finding = self.weigh(core, local, ty, &stub, &heads, may_set_back);
+        let Some((stub, heads)) = doubtful_move(core, local, ty, &steps[0], setback)? else { return Ok(true) };
+        let finding = self.weigh(core, local, ty, &stub, &heads, setback);
         if !finding.unplaced.is_empty() {
-            self.ask(core, (local, line), ty, steps, may_set_back)?;
+            self.ask(core, (local, line), ty, steps, setback)?;
             return Ok(false);
         }
+        let tree = stub.id;
         if finding.is_held_lost {
             local.bring_back(core, ty, stub)?;
         }
         local.note_uncovered(&finding.uncovered);
         local.note_shown(finding.covered);
-        local.list_orphans(core, &finding.orphans)?;
+        local.list_orphans(core, tree, &finding.orphans)?;
         finding.found.into_iter().try_for_each(|parent| local.check_refusal(core, parent, true))?;
         Ok(true)
     }
@@ -91,9 +102,10 @@ impl Places {
         ty: &TypeName,
         stub: &Stub,
         heads: &Heads,
-        may_set_back: bool,
+        setback: Setback,
     ) -> Finding {
         let (mut finding, outbox) = (Finding::default(), local.outbox());
+        let may_set_back = setback == Setback::OfContent;
         let refused =
             local.refused().in_doubt(stub.id, core.config.map.era()).filter(|id| !self.answered.contains_key(id));
         finding.unplaced.extend(refused.take(LOCATED_CHANGES));
@@ -118,6 +130,18 @@ impl Places {
         let is_in_doubt = has_buried || heads.difference(&stub.known).any(|head| outbox.find(&head).is_none());
         let queued = outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
         let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
+        let has_detached = queued.peek().is_some() && outbox.has_detached(stub.id);
+        if has_detached || setback != Setback::None && local.refused().has_tree(stub.id) {
+            // The old heads covered all that those changes follow, so none of that is lost unless one of them is.
+            let lacked = stub.known.difference(heads).filter(|old| place_of(*old, &mut finding).is_none()).count();
+            if (lacked > 0 || stub.known.is_empty()) && finding.unplaced.is_empty() {
+                for descent in local.loose_ends(core, stub.id).into_iter().filter(|it| !heads.has(&it.parent)) {
+                    if place_of(descent.parent, &mut finding).is_none() {
+                        finding.orphans.push(descent);
+                    }
+                }
+            }
+        }
         if held.is_empty() && queued.peek().is_none() {
             return finding;
         }
@@ -130,17 +154,6 @@ impl Places {
             finding.covered.extend(is_covered.then_some(id));
             is_covered
         };
-        if outbox.has_detached(stub.id) {
-            // The old heads covered all that the queued changes follow, so none of that is lost unless one of them is.
-            let lacked = stub.known.difference(heads).filter(|old| place_of(*old, &mut finding).is_none()).count();
-            if (lacked > 0 || stub.known.is_empty()) && finding.unplaced.is_empty() {
-                for descent in outbox.loose_ends(stub.id).filter(|it| !heads.has(&it.parent)) {
-                    if place_of(descent.parent, &mut finding).is_none() {
-                        finding.orphans.push(descent);
-                    }
-                }
-            }
-        }
         let mut looks = FEW_QUEUED;
         while let Some(id) = queued.next().filter(|_| looks > 0) {
             if is_covered(id, &mut finding) {
@@ -183,13 +196,13 @@ impl Places {
         (local, line): (&Local, &mut Line),
         ty: &TypeName,
         steps: &[Step],
-        may_set_back: bool,
+        setback: Setback,
     ) -> Result<()> {
         let mut wanted = BTreeSet::new();
-        let moves = steps.iter().filter_map(|step| doubtful_move(core, local, ty, step, may_set_back).transpose());
+        let moves = steps.iter().filter_map(|step| doubtful_move(core, local, ty, step, setback).transpose());
         for next in moves.take(TREES_AHEAD) {
             let (stub, heads) = next?;
-            let unplaced = self.weigh(core, local, ty, &stub, &heads, may_set_back).unplaced;
+            let unplaced = self.weigh(core, local, ty, &stub, &heads, setback).unplaced;
             wanted.extend(unplaced.into_iter().map(|id| (stub.id, id)));
         }
         for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {
@@ -222,7 +235,7 @@ fn doubtful_move(
     local: &Local,
     ty: &TypeName,
     step: &Step,
-    may_set_back: bool,
+    setback: Setback,
 ) -> Result<Option<(Stub, Heads)>> {
     let Step::Ready { tree, told: told @ (Told::Heads(_) | Told::Difference(_)), .. } = step else {
         return Ok(None);
@@ -231,10 +244,12 @@ fn doubtful_move(
         let mut first = TreeId::default();
         first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
         let queued = local.outbox().types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
-        let refused = local.refused().next_in_doubt(first);
+        let listed = local.refused().next_tree(first).filter(|_| setback != Setback::None);
+        let refused = local.refused().next_in_doubt(first).into_iter().chain(listed);
         queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
     };
-    let stub = if may_set_back || has_changes() { local.trees().look_up(core, ty, *tree)? } else { None };
+    let stub =
+        if setback == Setback::OfContent || has_changes() { local.trees().look_up(core, ty, *tree)? } else { None };
     // The first heads of a tree that is only in the outbox or on the refused list can follow its changes too.
     let stub = stub.or_else(|| match *tree {
         TreeRef::Id(id) if local.outbox().trees.contains_key(&id) || local.refused().has_tree(id) => {

@@ -9,6 +9,7 @@ use super::{
     Position,
     claims::Claims,
     compare::Comparing,
+    doubts::Setback,
     fill::{self, Asking, Filler, Guesses, Pulled},
     phase::{Opening, Subscription, followed},
     requests::{Asked, Request, Requests},
@@ -180,25 +181,30 @@ impl Following {
         }
     }
 
-    /// Whether new heads from `source` may fail to cover a type's held content.
+    /// What new heads from `source` may fail to cover of what the old ones did.
     ///
     /// A restored node takes a later cursor for the end of its backup, and gives cursors of its own before the comparison
     /// is over. So in a new era, as after a sample, only a digest shows that the feed goes on from a state that the device
     /// has had. 0.7.0 began no era after a restore, so the same goes for a folder that has none stored.
-    pub(super) fn may_set_back(
+    pub(super) fn setback(
         &self,
         core: &Core,
         trees: &Trees,
         position: &Position,
         ty: &TypeName,
         source: Source,
-    ) -> bool {
-        if !trees.keeps_any(ty) || ty.is_members() {
-            return false;
-        }
+    ) -> Setback {
         let followed = self.types.get(ty).filter(|followed| !followed.has_matched());
         let is_unproven = self.subscription.has_sent_samples() || !position.has_proven(core.config.map.era());
-        source == Source::Comparison || followed.is_some_and(|it| it.comparing.has_state() || is_unproven)
+        let may_go_back =
+            source == Source::Comparison || followed.is_some_and(|it| it.comparing.has_state() || is_unproven);
+        if !may_go_back || ty.is_members() {
+            Setback::None
+        } else if trees.keeps_any(ty) {
+            Setback::OfContent
+        } else {
+            Setback::OfHeads
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Unsaved edits whose parents a restore has lost. The world checks that no head is ever shown beside its descendant.
 
-use instep_model::{ChangeId, Heads, TreeId};
+use instep_model::{ChangeId, Heads, Role, TreeId};
 use instep_replica::Target;
 use instep_sim::{Crash, Options, Tablet, World, secs};
 
@@ -70,4 +70,45 @@ fn a_retry_leaves_it_listed_while_the_parent_is_missing_also_after_a_restart() {
     world.check_device(*crew);
     assert_eq!(world.status(*crew).refused, 2);
     story.bring_the_parent_back();
+}
+
+#[test]
+fn nor_does_a_retry_show_an_edit_that_was_refused_before_its_parent_was_lost() {
+    for is_back_first in [false, true] {
+        let (mut world, space, _) = cluster(Options::small(0));
+        let (office, crew) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        let order = world.create(office, "order").object;
+        world.settle();
+        let (backup, kept) = (world.back_up_cluster(), world.heads(crew, order));
+        world.edit(office, order);
+        world.settle();
+        world.isolate(crew);
+        let edit = world.edit(crew, order);
+        world.select(crew, &[]);
+        world.grant(&[crew], Some(Role::Reader));
+        world.run_for(secs(2));
+        world.heal();
+        world.wait_until("it is refused", secs(30), |world| world.status(crew).refused == 1);
+        let granted = world.grant(&[crew], Some(Role::Writer));
+        world.wait_saved(granted);
+        // The parent is no head any more, and the device has asked about its edit since it was listed.
+        world.edit(office, order);
+        world.settle();
+        world.crash(office, Crash::Kill);
+        world.restore_cluster(&backup);
+        world.wait_until("the heads go back", secs(60), |world| world.heads(crew, order) == kept);
+
+        let retry = |world: &mut World| world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
+        if !is_back_first {
+            retry(&mut world);
+            world.check_device(crew);
+            assert_eq!(world.status(crew).refused, 1);
+        }
+        world.start(office);
+        world.wait_until("the parent is back", secs(60), |world| world.heads(crew, order) != kept);
+        world.run_for(secs(5));
+        retry(&mut world);
+        world.wait_saved(edit);
+        world.settle();
+    }
 }
