@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// Names the grants and revocations that decide one device's role. Each edit of that role, even back to what it was, gives
 /// another. One bit is left for the offer that bears it: see [`Standing::bringing_back`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Standing([u8; 4]);
 
 const BRINGS_BACK: u8 = 1;

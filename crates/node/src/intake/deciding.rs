@@ -1,5 +1,7 @@
 //! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
 
+use std::collections::BTreeMap;
+
 use instep_model::{Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
@@ -102,6 +104,23 @@ impl Intake {
         if !later.is_empty() {
             let decided = Decided { conn, after: log.end(), second_copies, rulings: later };
             self.decided.entry(space).or_default().push_back(decided);
+        }
+    }
+
+    /// Hands back the batches that wait for their large payloads, if their senders' roles have been edited since. They would
+    /// otherwise be judged again only after their last bytes.
+    pub fn outdate_uploads(&mut self, log: &mut Log) {
+        let mut verdicts = BTreeMap::new();
+        for (name, space, seen) in self.uploads.standings() {
+            let (conn, _) = name;
+            let verdict = verdicts.entry((conn, space, seen)).or_insert_with(|| self.outdating(log, conn, space, seen));
+            if let Some(verdict @ Verdict::Outdated(_)) = *verdict
+                && let Some(parked) = self.uploads.remove(name)
+            {
+                let rulings = vec![Ruling::on(&parked.records, verdict)];
+                let decided = Decided { conn, after: log.end(), second_copies: Vec::new(), rulings };
+                self.decided.entry(space).or_default().push_back(decided);
+            }
         }
     }
 

@@ -161,6 +161,11 @@ impl Uploads {
         }
     }
 
+    /// The batches that were offered under a standing, each with its space and that standing.
+    pub fn standings(&self) -> Vec<(Name, SpaceId, Standing)> {
+        self.parked.iter().filter_map(|(name, batch)| Some((*name, batch.space, batch.standing?))).collect()
+    }
+
     pub fn has(&self, key: &PayloadKey) -> bool {
         self.payloads.contains_key(key)
     }

@@ -343,6 +343,7 @@ impl Saver {
         let Self { log, ledger, ready, replication, intake, timers, .. } = self;
         timers.is_set_apart_due =
             log.set_apart_by.is_some_and(|latest| now >= latest || replication.may_stop(ledger, now));
+        intake.outdate_uploads(log);
         intake.keep_time(ledger, ready, replication, &self.payloads, now);
         replication.note_disk(timers.is_disk_failing(), now);
         if timers.is_disk_failing() {

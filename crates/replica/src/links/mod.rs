@@ -184,8 +184,6 @@ pub(crate) struct Links {
     overdue: BTreeMap<ConnId, Connection>,
     /// The last of them that has got through.
     pub late: Option<ConnId>,
-    /// The last connection that ended as soon as it was up, on a link that is not thin. A node whose disk hangs does that.
-    pub shut_out: Option<ConnId>,
     /// How often a connection has come up or gone.
     pub changes: u64,
     /// The last node that was given up or passed over, and why, unless a dial has worked since.
@@ -486,9 +484,6 @@ impl Net<'_> {
             }
             link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
             if link.up && link.lane.is_none() {
-                if self.clock.now < link.heard && !self.links.is_thin() {
-                    self.links.shut_out = Some(conn);
-                }
                 self.links.openings.note_cut(conn, self.clock.now);
                 self.links.beginnings.keep(link.fragments, link.heard >= link.dialled_at + LASTING);
             }

@@ -175,10 +175,10 @@ impl Uploader {
     }
 
     fn take_back_one(&mut self, io: &impl Io, last: Seq) {
-        if let Some(sent) = self.offers.take_sent(last)
-            && (sent.is_ignored(io.links()) || io.links().shut_out == Some(sent.conn))
-        {
-            self.probing.note_failed(&sent);
+        match self.offers.take_sent(last) {
+            Some(sent) if sent.is_ignored(io.links()) => self.probing.note_failed(&sent),
+            Some(sent) => self.probing.note_lost(&sent),
+            None => {}
         }
         self.offers.set(last, OfferState::Unanswered);
     }

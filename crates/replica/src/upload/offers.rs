@@ -216,6 +216,10 @@ impl Offers {
         Some(last)
     }
 
+    pub fn is_any_in_turn(&self) -> bool {
+        self.in_turn > 0
+    }
+
     pub fn is_any_resting(&self) -> bool {
         !self.resting.is_empty()
     }

@@ -3,12 +3,12 @@
 //! Once two flights of offers in a row have come to nothing, one batch goes at a time, with a growing pause. Only a real
 //! offer shows that saving works again: a node may well answer while its co-owners' disks are full.
 //!
-//! Only a node's word counts, or the lack of a verdict from one that is heard or that closes a new connection at once. What a
-//! link loses says nothing of the cluster.
+//! A node's word counts, and so does the lack of a verdict from one that is heard. What a link loses says nothing of the
+//! cluster, but a node that closes each connection looks the same. So losses count once they add up with no verdict between.
 
 use std::time::Duration;
 
-use instep_wire::Now;
+use instep_wire::{Now, ShortName};
 
 use super::{Sent, choosing::LOOKS, offers::Stage};
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 
 /// One failure is a node's, and the next owner gets everything at once.
 const FAILED_FLIGHTS: u32 = 2;
+/// So many bytes of offers may be lost since the last verdict before that counts as failing.
+const LOST_BYTES: usize = 32 << 10;
 /// The pause is this part of the outage, so that a round of the three owners adds at most a quarter to it.
 const OUTAGE_SHARE: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -28,6 +30,7 @@ const BYTES_PER_S: f64 = 8192.0;
 pub(super) struct Probing {
     failed_flights: u32,
     failing_since: Now,
+    lost_bytes: usize,
     /// When the last batch left, and the last of those that were on their way at the last failure.
     sent_at: Now,
     failed_through: Option<Now>,
@@ -81,6 +84,19 @@ impl Probing {
         }
     }
 
+    /// Notes that a batch has had no verdict from a node that is gone or silent.
+    pub fn note_lost(&mut self, sent: &Sent) {
+        self.lost_bytes += match sent.stage {
+            Stage::Offered if !sent.is_upload() => sent.size.bytes,
+            Stage::Recalled(_) => size_of::<ShortName>(),
+            // A node keeps parts, and offers of large payloads have a pace of their own.
+            Stage::Offered | Stage::InParts(_) => return,
+        };
+        if self.lost_bytes > LOST_BYTES {
+            self.note_failed(sent);
+        }
+    }
+
     /// A probe that lacks a parent must not keep the others back. But a node that cannot save says that too, so it lets
     /// only twice its own size follow. A batch that left with a failed one is just its child.
     pub fn note_parent_missing(&mut self, sent: &Sent) {
@@ -91,6 +107,7 @@ impl Probing {
 
     pub fn note_decided(&mut self) {
         self.failed_flights = 0;
+        self.lost_bytes = 0;
         self.next_at = Now::ZERO;
         self.credit = 0;
     }

@@ -114,8 +114,11 @@ impl Uploader {
 
     /// Asks the node what it has of the batches whose verdicts never came, unless it is as quick to send them again.
     fn ask_after_unanswered(&mut self, io: &mut impl Io, outbox: &mut Outbox, round: &Round) {
+        // Their names would add up too, so while probing one goes at a time, and only if no other can be the probe.
+        let has_probe = self.offers.small_batches() > 0 || self.offers.is_any_in_turn();
+        let most = if self.probing.is_on() { usize::from(!has_probe) } else { OFFER_CHANGES };
         let mut lasts = Vec::new();
-        for _ in 0..OFFER_CHANGES {
+        for _ in 0..most {
             let Some(last) = self.offers.take_unanswered() else { break };
             if outbox.commit_of(last).is_none() {
                 continue;

@@ -164,3 +164,24 @@ fn a_revoked_device_with_a_full_disk_waits_quietly() {
     let status = world.status(writer);
     assert!(status.unsaved == 0 && status.refused > 50, "{status:?}");
 }
+
+#[test]
+fn the_uploads_that_a_device_has_offered_end_when_it_loses_its_role() {
+    for role in [None, Some(Role::Reader)] {
+        let (mut world, space, _) = cluster(Options::large(1));
+        let tablet = world.join(space, &["photo"]);
+        world.sync(tablet);
+        world.set_link(tablet, crate::link(8.0, 20));
+        let photos = [(); 15].map(|()| world.try_create(tablet, "photo", Some(2_000_000)).unwrap().change);
+        world.wait_until("the upload begins", secs(10), |world| world.traffic(tablet).bytes_up > 500_000);
+        let revocation = world.grant(&[tablet], role);
+        world.wait_saved(revocation);
+        let before = world.traffic(tablet).bytes_up;
+        world.wait_until("the photos are decided", secs(90), |world| world.status(tablet).unsaved == 0);
+        world.run_for(secs(5));
+        let sent = world.traffic(tablet).bytes_up - before;
+        assert!(sent < 2_000_000, "it has sent {sent} bytes since");
+        assert!(photos.iter().all(|photo| world.is_refused_for_certain(*photo)));
+        world.settle();
+    }
+}

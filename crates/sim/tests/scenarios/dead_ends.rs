@@ -652,3 +652,27 @@ fn a_change_that_lacks_its_parent_does_not_set_a_backlog_going_to_a_cluster_that
         world.settle();
     }
 }
+
+/// On such a link a connection that ends at once may be the link's fault, so no node's word shows that it cannot save.
+#[test]
+fn a_backlog_is_not_offered_at_each_dial_to_a_hung_node_on_a_thin_or_long_link() {
+    for (megabits, round_trip_ms, changes, bytes) in
+        [(1.0, 60, 12, 1000), (20.0, 450, 12, 2000), (20.0, 450, 2000, 100)]
+    {
+        let (mut world, space, [hung, ..]) = cluster(Options::large(1));
+        let tablet = world.join(space, &["order"]);
+        world.set_link(tablet, link(megabits, round_trip_ms));
+        world.reach_only(tablet, hung);
+        fill(&mut world, tablet, "order", 20, Some(10_000));
+        world.set_disk_stalled(hung, true);
+        // By now it closes each connection as it comes.
+        world.run_for(secs(20));
+        for _ in 0..changes {
+            world.try_create(tablet, "order", Some(bytes)).unwrap();
+        }
+        world.run_for(secs(30));
+        let traffic = traffic_of_a_minute(&mut world, tablet);
+        assert!(traffic < 50_000, "{traffic} bytes in a minute, with {changes} changes on {megabits} Mbit/s");
+        world.settle();
+    }
+}

@@ -137,14 +137,20 @@ fn salvage_is_held_up(wiped_one_dies: bool) {
 fn nothing_is_salvaged_of_an_unsaved_batch_that_is_damaged_anywhere() {
     for harmed in 0..4 {
         let (mut world, space, [a, b, c], writer) = fragile(2);
-        world.reach_only(writer, a);
-        world.sync(writer);
+        // The first may have turned to another owner by the time of the second write.
+        let writers = [writer, world.join(space, &["order"])];
+        for writer in writers {
+            world.reach_only(writer, a);
+            world.sync(writer);
+        }
         [b, c].into_iter().for_each(|node| world.set_disk_stalled(node, true));
-        let batch = write_batch(&mut world, writer);
+        let batch = write_batch(&mut world, writers[0]);
         world.run_for(ms(300));
-        world.create(writer, "order");
+        world.create(writers[1], "order");
         world.run_for(ms(300));
-        world.isolate(writer);
+        for writer in writers {
+            world.isolate(writer);
+        }
         for node in [b, c] {
             world.crash_for(node, Crash::WorstPowerLoss, ms(500));
             world.set_disk_stalled(node, false);

@@ -36,13 +36,6 @@ fn seeds_that_once_failed_keep_every_promise() {
     run_log_seed(36_978, false);
 }
 
-/// An open bug that has no scenario yet: `journal/bugs/backlog-is-offered-to-a-hung-node-at-each-dial.md`.
-#[test]
-#[should_panic(expected = "bytes while it waited")]
-fn a_tablet_that_reaches_only_a_hung_node_waits_quietly() {
-    run_seed(56_431, false);
-}
-
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 100..110 {
