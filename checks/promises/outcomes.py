@@ -58,6 +58,8 @@ def no_write_is_dropped(history: History) -> Iterator[str]:
             yield f"valid work was refused: {write}"
         elif change in final and change in history.changes:
             yield f"refused for good, yet in the cluster: {write}"
+        elif write.who in history.regranted and change in history.changes:
+            yield f"in the cluster, yet still listed as refused after a new grant: {write}"
         elif write.asked["payload"] and (write.who, change) not in readable:
             yield f"refused, and not readable: {write}"
 

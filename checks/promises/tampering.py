@@ -93,6 +93,8 @@ def _lies(history: History) -> Iterator[Lie]:
     )
     emptied, final = last("refused", refused.who), [change | {"in_doubt": False} for change in refused.answer]
     yield outcomes.no_write_is_dropped, "a final refusal is saved", emptied, replace(emptied, answer=final)
+    doubted = [change | {"in_doubt": True} for change in refused.answer]
+    yield outcomes.no_write_is_dropped, "a saved change stays listed", emptied, replace(emptied, answer=doubted)
     seen = next(
         before
         for before, entry in pairwise(entry for entry, _ in views.calls(history, "office"))
