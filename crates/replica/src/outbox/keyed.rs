@@ -94,9 +94,14 @@ impl Local {
         let tagged = || self.tagged_with(core, ty, key, new.object);
         let first = match self.created_with(core, &name)? {
             Some((old, earlier)) if old.is_repeated_by(earlier, &new, key) => {
-                // If this folder is from a copy, the refused write may have been discarded and made again since.
-                let again = if self.refused.changes.contains_key(&old.change) { tagged()? } else { None };
-                again.or(Some((old.object, old.change)))
+                let is_refused = self.refused.changes.contains_key(&old.change);
+                // If this folder is from a copy, the same write may be saved with other changes: made before, or since.
+                let saved = match is_refused || self.is_discarded(core, old.change)? {
+                    true => self.saved_first(core, ty, old.object)?.map_or_else(tagged, |first| Ok(Some(first)))?,
+                    false => Some((old.object, old.change)),
+                };
+                // A discarded write is made again, if that gives the same object.
+                saved.or((is_refused || old.object != new.object).then_some((old.object, old.change)))
             }
             // It may have been corrected, too.
             Some((old, _)) if self.refused.changes.contains_key(&old.change) => {
@@ -162,7 +167,7 @@ impl Local {
         if self.refused.changes.contains_key(&created.change) {
             return Ok(Some((created, earlier)));
         }
-        let is_dropped = core.store.meta(&Table::Discarded.key(self.id, &created.change.0))?.is_some();
+        let is_dropped = self.is_discarded(core, created.change)?;
         match self.locate(core, created.object) {
             Ok(_) => Ok(Some((created, earlier))),
             Err(Error::NotFound(_)) => Ok(None),
@@ -170,6 +175,16 @@ impl Local {
             Err(Error::NotHeld(_)) if is_dropped => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    fn is_discarded(&self, core: &Core, change: ChangeId) -> Result<bool> {
+        Ok(core.store.meta(&Table::Discarded.key(self.id, &change.0))?.is_some())
+    }
+
+    /// An object that has come from the cluster, and its first change, if that is held.
+    fn saved_first(&self, core: &Core, ty: &TypeName, object: TreeId) -> Result<Option<(TreeId, ChangeId)>> {
+        let Some(stub) = undamaged(core.store.stub(self.id, ty, object))?.flatten() else { return Ok(None) };
+        Ok(self.first_change(core, ty, object, Some(&stub))?.map(|first| (object, first)))
     }
 
     /// Notes the tag of an own object that comes from the cluster, and not from the outbox.

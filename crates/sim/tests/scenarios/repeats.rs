@@ -1,7 +1,7 @@
 //! Keyed writes that are repeated from restored folders, among other devices' edits.
 
 use instep_disk::SimDisk;
-use instep_model::{TreeId, parse_patch};
+use instep_model::{Role, TreeId, parse_patch};
 use instep_replica::{Error, Keyed, Target};
 use instep_sim::{Crash, KeyedWrite, Options, Tablet, World, ms};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -240,4 +240,29 @@ fn nor_does_it_win_over_a_concurrent_edit_that_only_its_repeat_follows() {
         let value = world.replica(crew).object(space, original.object).unwrap().value;
         assert_eq!(value == parse_patch(zeros.as_bytes()).unwrap(), rival > original.change);
     }
+}
+
+#[test]
+fn a_key_whose_repeat_was_refused_gives_the_saved_original() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let crew = world.join(space, &TYPES);
+    world.sync(crew);
+    let (backup, write) = (world.disk(crew).snapshot(), world.plan_keyed(vec![(create("note"), None)]));
+    let Ok(Keyed::New(original)) = world.write_keyed(crew, &write) else { panic!("the key is new") };
+    world.sync(crew);
+    restore(&mut world, crew, &backup);
+    let demotion = world.grant(&[crew], Some(Role::Reader));
+    world.wait_saved(demotion);
+    let Ok(Keyed::New(repeat)) = world.write_keyed(crew, &write) else { panic!("the key is forgotten") };
+    world.reconnect(crew);
+    world.wait_until("the repeat is refused", ms(60_000), |world| world.status(crew).refused == 1);
+    world.sync(crew);
+
+    let gives_original = |world: &mut World| {
+        let given = world.write_keyed(crew, &write);
+        assert!(matches!(&given, Ok(Keyed::Repeated(first)) if *first == original[0]), "{given:?}");
+    };
+    gives_original(&mut world);
+    world.call(crew, |replica, _| replica.discard_refused(space, repeat[0].change)).unwrap();
+    gives_original(&mut world);
 }
