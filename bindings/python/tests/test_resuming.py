@@ -1,5 +1,6 @@
 """What an app needs to go on after it was cut off, and leaving."""
 
+import json
 from datetime import timedelta
 
 import pytest
@@ -38,3 +39,14 @@ def test_a_cursor_of_changed_objects_outlives_a_restart(site: Site) -> None:
     site.devices[0].shutdown()
     [item] = site.join(folder, None, offline=True).changed(page.next).items
     assert (item.id, item.deleted, item.gone) == (orders[1], True, False)
+
+
+def test_a_row_that_is_put_again_undoes_no_edit(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), None, offline=True)
+    order = space.put_named("work_order", "WO-7", instep.patch({"state": "open", "due": 1}))
+    assert order.id == space.named_id("work_order", "WO-7")
+    space.change(order.id, instep.patch({"state": "done"}))
+    space.put_named("work_order", "WO-7", instep.patch({"state": "open", "due": 2}))
+    assert json.loads(space.get(order.id).json) == {"state": "done", "due": 2}
+    with pytest.raises(instep.Invalid):
+        space.put_named("work_order", "WO-7", instep.Content.BYTES(b"{}"))

@@ -577,6 +577,10 @@ pub struct BatchWrite {
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Type>)]
     pub ty: Option<String>,
+    /// Put `patch`, a JSON object, under this name. Each write of the batch then has a name, and the same type.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 256)]
+    pub name: Option<String>,
     /// Change this object, on top of its held heads.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Id>)]

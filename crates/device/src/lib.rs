@@ -35,6 +35,7 @@ mod events;
 mod fetch;
 mod folder;
 mod key;
+mod named;
 #[doc(hidden)]
 pub mod output_file;
 mod space;

@@ -34,7 +34,7 @@ pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selecti
 /// A space that a device has joined. Cheap to clone.
 #[derive(Clone)]
 pub struct Space {
-    driver: Arc<Driver>,
+    pub(crate) driver: Arc<Driver>,
     id: SpaceId,
 }
 

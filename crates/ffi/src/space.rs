@@ -62,6 +62,20 @@ impl Space {
         Ok(written?.into())
     }
 
+    /// Starts or updates the object with this type and name, which has the same id on every device. `row` is a
+    /// JSON object. Only the fields that differ from the earlier puts are written, so putting a row again undoes no edit.
+    pub fn put_named(&self, type_name: &str, name: &str, row: Content) -> Result<Written> {
+        let Content::Json { text } = row else {
+            return Err(instep_device::Error::Invalid("what is put under a name must be a JSON object".into()).into());
+        };
+        Ok(self.0.put_named(type_name, name, &text)?.into())
+    }
+
+    /// The id of the object with this type and name, whether or not it exists.
+    pub fn named_id(&self, type_name: &str, name: &str) -> Result<String> {
+        Ok(self.0.named_id(type_name, name)?.to_string())
+    }
+
     /// Changes an object, on top of `parents` or else of the heads that the device holds.
     #[uniffi::method(default(parents = None))]
     pub fn change(&self, id: String, content: Content, parents: Option<Vec<String>>) -> Result<Written> {

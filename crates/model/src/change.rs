@@ -43,6 +43,9 @@ pub enum InvalidChange {
     /// The root is a parent of something other than a first change by the root's author.
     #[error("only the object's author can write directly on its root, and with no other parent")]
     NotFirstChange,
+    /// It has an object's name, but is no first change.
+    #[error("only a first change has its object's name")]
+    MisplacedName,
     /// The root does not hash to the change's tree id.
     #[error("the root belongs to another object")]
     WrongRoot,
@@ -144,7 +147,15 @@ impl Body {
 
     /// What it has in common with its twins, if it is part of a keyed write.
     pub fn operation(&self) -> Option<Operation> {
-        self.mark.as_ref().map(|&Mark::Operation(id)| Operation { id, time_ms: self.time_ms })
+        match self.mark.as_ref()? {
+            Mark::Operation(id) | Mark::Put(id) => Some(Operation { id: *id, time_ms: self.time_ms }),
+            Mark::Name(_) => None,
+        }
+    }
+
+    /// Whether it is a first change of a named object.
+    pub fn has_name(&self) -> bool {
+        matches!(self.mark, Some(Mark::Name(_)))
     }
 
     /// The root of the tree that it erases, if it is a purge.
@@ -173,6 +184,8 @@ impl Body {
             Err(InvalidChange::ParentCount)
         } else if self.parents.len() > 1 && self.parents.has(&tree.as_change()) {
             Err(InvalidChange::NotFirstChange)
+        } else if self.has_name() && !self.parents.has(&tree.as_change()) {
+            Err(InvalidChange::MisplacedName)
         } else if len > if self.kind == Kind::Patch { limits::PATCH_BYTES } else { limits::PAYLOAD_BYTES } {
             Err(InvalidChange::TooLarge)
         } else if inline != (len <= limits::INLINE_PAYLOAD_BYTES as u64) || (self.kind == Kind::Tombstone && len > 0) {
@@ -302,7 +315,7 @@ impl Change {
     pub fn check_root(&self, root: &Root) -> Result<(), InvalidChange> {
         if root.id() != self.tree {
             Err(InvalidChange::WrongRoot)
-        } else if self.is_first() && root.author != self.author {
+        } else if self.is_first() && !root.may_be_started_by(self) {
             Err(InvalidChange::NotFirstChange)
         } else {
             Ok(())

@@ -157,6 +157,7 @@ pub(crate) enum Domain {
     Placement = 11,
     Operation = 20,
     Value = 21,
+    Name = 22,
     Erased = 32,
 }
 

@@ -9,7 +9,7 @@ use std::{fmt, num::NonZeroU64};
 use serde::{Serialize, Serializer};
 
 use crate::{
-    ChangeId, Heads,
+    ChangeId, Heads, Name,
     codec::{Malformed, Reader, put_varint},
     ids::Domain,
 };
@@ -44,30 +44,46 @@ pub struct Operation {
 pub enum Mark {
     /// Of a tree's changes with this id, only the first in replay order has an effect. The others are *repeats*.
     Operation(OperationId),
+    /// A first change of the object with this name. All of those are replayed before any other change.
+    Name(Name),
+    /// A later put of a named object. It has twins as an [`Mark::Operation`] does.
+    Put(OperationId),
 }
 
 impl Mark {
     const OPERATION: u8 = 1;
+    const NAME: u8 = 2;
+    const PUT: u8 = 3;
 
     /// Which kind of mark it is, from 1 to 63.
     pub(crate) fn form(&self) -> u8 {
         match self {
             Self::Operation(_) => Self::OPERATION,
+            Self::Name(_) => Self::NAME,
+            Self::Put(_) => Self::PUT,
         }
     }
 
     /// Appends all but its form.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Operation(id) => put_varint(out, id.0.get()),
+            Self::Operation(id) | Self::Put(id) => put_varint(out, id.0.get()),
+            Self::Name(name) => {
+                put_varint(out, name.as_str().len() as u64);
+                out.extend_from_slice(name.as_str().as_bytes());
+            }
         }
     }
 
     pub(crate) fn decode(form: u8, input: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let operation = |number| NonZeroU64::new(number).map(OperationId).ok_or(Malformed("an operation id of zero"));
         match form {
-            Self::OPERATION => {
-                let id = NonZeroU64::new(input.varint()?).ok_or(Malformed("an operation id of zero"))?;
-                Ok(Self::Operation(OperationId(id)))
+            Self::OPERATION => operation(input.varint()?).map(Self::Operation),
+            Self::PUT => operation(input.varint()?).map(Self::Put),
+            Self::NAME => {
+                let len = input.count(1)?;
+                let name = str::from_utf8(input.slice(len)?).ok().and_then(|text| text.parse().ok());
+                name.map(Self::Name).ok_or(Malformed("not an object's name"))
             }
             _ => Err(Malformed("unknown kind of change")),
         }

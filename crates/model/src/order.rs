@@ -2,6 +2,8 @@
 //!
 //! Of [twins](crate::Mark::Operation), the oldest is the original, and has its turn like any change. The others wait for it,
 //! and so does all that follows them. So a repeat moves no other change, and whatever follows any twin wins over the write.
+//!
+//! All first changes of a named object come before any other, so one that arrives late undoes no edit.
 
 use std::{
     cmp::Reverse,
@@ -19,6 +21,8 @@ pub struct Replayable<'a> {
     pub parents: &'a Heads,
     /// See [`crate::Body::operation`].
     pub operation: Option<Operation>,
+    /// See [`crate::Body::has_name`].
+    pub has_name: bool,
 }
 
 /// The order of distinct `changes`, as indexes into that list. Parents outside it count as already replayed, by changes
@@ -125,7 +129,7 @@ impl<'a> Ready<'a> {
 
 impl Queue for Ready<'_> {
     fn add(&mut self, at: usize) {
-        let Replayable { id, operation, .. } = self.changes[at];
+        let Replayable { id, operation, has_name, .. } = self.changes[at];
         match operation.and_then(|it| Some((it.time_ms, self.twins.get_mut(&it.id)?))) {
             Some((_, twins)) if twins.is_made => self.free.push(Reverse((Turn::AtOnce, id, at))),
             Some((time_ms, twins)) if twins.oldest.at != at => {
@@ -133,6 +137,7 @@ impl Queue for Ready<'_> {
                 twins.waiting.push(age);
                 self.waiting.insert(age);
             }
+            None if has_name => self.free.push(Reverse((Turn::AtOnce, id, at))),
             _ => self.free.push(Reverse((Turn::ById, id, at))),
         }
     }

@@ -31,3 +31,15 @@ pub fn merge_patch(value: &mut Json, patch: Json) {
     }
     *value = Json::Object(fields);
 }
+
+/// The least merge patch that makes `new` of `old`, unless they are equal. No field of `new` may be null.
+pub fn patch_between(old: &Json, new: &Json) -> Option<Json> {
+    let (Json::Object(old), Json::Object(new)) = (old, new) else { return (old != new).then(|| new.clone()) };
+    let removed = old.keys().filter(|name| !new.contains_key(*name)).map(|name| (name.clone(), Json::Null));
+    let changed = new.iter().filter_map(|(name, part)| {
+        let patch = old.get(name).map_or_else(|| Some(part.clone()), |old| patch_between(old, part));
+        Some((name.clone(), patch?))
+    });
+    let fields = std::collections::BTreeMap::from_iter(removed.chain(changed));
+    (!fields.is_empty()).then_some(Json::Object(fields))
+}

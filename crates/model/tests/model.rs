@@ -181,7 +181,7 @@ proptest! {
         let parents = |at: usize| picks[at].iter().filter_map(|pick| pick.checked_rem(at)).map(id).collect::<Heads>();
         let mut changes: Vec<_> = (0..picks.len()).map(|at| (id(at), parents(at))).collect();
         let order = |changes: &[(ChangeId, Heads)]| -> Vec<_> {
-            let replayable = changes.iter().map(|(id, parents)| Replayable { id: *id, parents, operation: None });
+            let replayable = changes.iter().map(|(id, parents)| Replayable { id: *id, parents, operation: None, has_name: false });
             replay_order(replayable, &Default::default()).into_iter().map(|at| changes[at].clone()).collect()
         };
         let replayed = order(&changes);
@@ -231,4 +231,41 @@ fn ids_order_as_their_bytes_do() {
         |(at, byte): (usize, u8)| instep_model::TreeId(std::array::from_fn(|place| if place == at { byte } else { 1 }));
     let ids: Vec<_> = (0..32).flat_map(|at| [(at, 0), (at, 255)]).map(id).collect();
     ids.iter().for_each(|a| ids.iter().for_each(|b| assert_eq!(a.cmp(b), a.0.cmp(&b.0))));
+}
+
+/// Objects with few names, so that two of them overlap. No field is null.
+fn row() -> impl Strategy<Value = instep_model::Json> {
+    use instep_model::Json;
+    let leaf = prop::sample::select(vec!["1", "1.0", "2", "[null]", "{}"]).prop_map(|text| text.parse().unwrap());
+    leaf.prop_recursive(3, 16, 3, |part| prop::collection::btree_map("[abc]", part, 0..4).prop_map(Json::Object))
+}
+
+proptest! {
+    #[test]
+    fn the_patch_between_two_rows_makes_one_of_the_other_and_has_no_field_that_they_share(old in row(), new in row()) {
+        let (patch, mut value) = (instep_model::patch_between(&old, &new), old.clone());
+        prop_assert_eq!(patch.is_none(), old == new);
+        if let Some(patch) = patch {
+            for name in patch.as_object().into_iter().flat_map(|fields| fields.keys()) {
+                prop_assert_ne!(old.get(&**name), new.get(&**name));
+            }
+            instep_model::merge_patch(&mut value, patch);
+        }
+        prop_assert_eq!(value, new);
+    }
+}
+
+#[test]
+fn any_writer_starts_a_named_object_but_only_with_its_name() {
+    use instep_model::{InvalidChange, Mark, Unsigned};
+    let named = |name: &str| Root::named(root().space, root().ty, &name.parse().unwrap());
+    let sign = |root: &Root, parent, name: Option<&str>| {
+        let (mark, payload) = (name.map(|name| Mark::Name(name.parse().unwrap())), Payload::Inline("{}".into()));
+        Unsigned { tree: root.id(), parents: Heads::one(parent), time_ms: 0, kind: Kind::Patch, mark, payload }
+            .sign(&key(1))
+    };
+    let starts = |root: Root, name| sign(&root, root.id().as_change(), name).unwrap().check_root(&root).is_ok();
+    assert!(starts(named("a"), Some("a")));
+    assert!(!starts(named("a"), Some("b")) && !starts(named("a"), None) && !starts(root(), Some("a")));
+    assert_eq!(sign(&named("a"), id(1), Some("a")), Err(InvalidChange::MisplacedName));
 }

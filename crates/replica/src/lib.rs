@@ -63,7 +63,7 @@ pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Snapshot};
 pub use replica::Replica;
 pub use stage::{
-    Content, Edit, PayloadReader, Stager, Target, Written,
+    Content, Edit, PayloadReader, Put, Puts, Stager, Target, Written,
     write_key::{Staged, WriteKey},
 };
 pub use stream::{HEADS_JOB, PREPARE_JOB};

@@ -128,6 +128,10 @@ pub struct ChangeInfo {
     pub operation: Option<OperationId>,
     /// False while it is in the outbox and no node has reported it saved.
     pub saved: bool,
+    /// What it says of the write that made it.
+    #[serde(skip)]
+    #[doc(hidden)]
+    pub mark: Option<instep_model::Mark>,
     /// The payload, if it is small and the page has room for it. Otherwise read it apart.
     #[serde(skip)]
     pub inline: Option<Bytes>,

@@ -14,6 +14,7 @@ mod fetches;
 mod keyed;
 mod logs;
 mod machine;
+mod named;
 mod network;
 mod operator;
 mod overlaps;

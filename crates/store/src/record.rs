@@ -256,10 +256,10 @@ impl Entry {
         let input = &mut Reader::new(body);
         let Address { ties, tag, space, ty, tree, nonce, heads, .. } = Address::read(input)?;
         let (ty, Link { previous, id, author, parents }) = (type_name(ty)?, Link::read(input, origin)?);
-        let root = nonce.map(|nonce| Root { space, ty: ty.clone(), author, nonce });
         let heads = heads.map(|heads| if heads.is_empty() { Heads::one(id) } else { heads }).unwrap_or_default();
         let tip = Tip { last: Some(offset), heads, ..Tip::default() };
         let body = Body::decode_tail(input, author, parents)?;
+        let root = nonce.map(|nonce| Root::of_first(space, ty.clone(), nonce, &body));
         let has_large_payload = matches!(body.payload, Payload::Large { .. });
         let is_extension = body.kind == Kind::Extension;
         let logged =

@@ -22,7 +22,7 @@ pub struct Record {
 impl Record {
     /// The root that a first change brings. It hashes to the tree's id if the record was decoded for this `space`.
     pub fn root(&self, space: SpaceId) -> Option<Root> {
-        Some(Root { space, ty: self.ty.clone(), author: self.change.author, nonce: self.nonce? })
+        Some(Root::of_first(space, self.ty.clone(), self.nonce?, &self.change))
     }
 
     /// The name of the change's payload, if it is large.
@@ -54,10 +54,15 @@ impl Record {
         let name = str::from_utf8(input.slice(usize::from(flags >> 1))?).ok();
         let ty = name.and_then(|name| TypeName::stored(name).ok()).ok_or(Malformed("not a type name"))?;
         let (nonce, tree, body) = if flags & 1 == 1 {
-            let root =
-                Root { space, ty: ty.clone(), nonce: input.array()?, author: instep_model::DeviceId(input.array()?) };
+            let (nonce, author) = (input.array()?, instep_model::DeviceId(input.array()?));
+            let mut body = Body::decode_tail(input, author, Heads::default())?;
+            let root = Root::of_first(space, ty.clone(), nonce, &body);
+            if root.nonce != nonce || !root.may_be_started_by(&body) {
+                return Err(Malformed("a first change of another root"));
+            }
             let tree = root.id();
-            (Some(root.nonce), tree, Body::decode_tail(input, root.author, Heads::one(tree.as_change()))?)
+            body.parents = Heads::one(tree.as_change());
+            (Some(nonce), tree, body)
         } else {
             (None, TreeId(input.array()?), Body::decode(input)?)
         };

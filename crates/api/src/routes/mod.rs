@@ -3,6 +3,7 @@
 mod changed;
 mod contents;
 mod events;
+mod named;
 mod parameters;
 mod reads;
 mod spaces;
@@ -56,6 +57,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(writes::create_object, reads::list_objects))
         .routes(routes!(reads::get_object, writes::delete_object))
         .routes(routes!(writes::change_object, reads::list_changes))
+        .routes(routes!(named::put_named, named::get_named))
         .routes(routes!(reads::get_payload))
         .routes(routes!(writes::wait_saved))
         .routes(routes!(writes::pin, writes::unpin))

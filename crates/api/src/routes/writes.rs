@@ -32,7 +32,7 @@ pub struct Binary(#[expect(dead_code, reason = "it only describes bodies")] Vec<
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Wait {
+pub struct Wait {
     /// `saved` waits until two nodes have the change.
     #[param(pattern = "^saved$")]
     wait: Option<String>,
@@ -54,10 +54,10 @@ impl FromRequestParts<Api> for UntilSaved {
     }
 }
 
-type Answer = Result<(StatusCode, Json<Written>)>;
+pub type Answer = Result<(StatusCode, Json<Written>)>;
 
 impl UntilSaved {
-    async fn answer(self, space: &Joined, written: device::Written) -> Answer {
+    pub async fn answer(self, space: &Joined, written: device::Written) -> Answer {
         let unsaved = Written { id: written.id, change: written.change, saved: false };
         let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(unsaved))) };
         match space.wait_in_slices(timeout, move |space, left| space.wait_saved(&written, left)).await {
@@ -237,12 +237,17 @@ pub async fn write_batch(
         let numbered = |(index, write)| {
             batch_write(write).map_err(|error| error.error.because(format!("writes[{index}]: {error}")))
         };
-        let writes = writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>()?;
-        let written = match key {
-            Some(key) => space.batch_keyed(&key, writes)?.into_iter(),
-            None => space.batch(writes)?.into_iter(),
+        let checked = |writes: Vec<_>| writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>();
+        let written = match (key, writes.iter().any(|write| write.name.is_some())) {
+            (Some(_), true) => return Err(Code::Invalid.because("writes with a `name` need no `key`, and take none")),
+            (None, true) => super::named::put_all(&space, writes)?,
+            (Some(key), false) => space.batch_keyed(&key, checked(writes)?)?,
+            (None, false) => space.batch(checked(writes)?)?,
         };
-        let writes = written.map(|written| Written { id: written.id, change: written.change, saved: false }).collect();
+        let writes = written
+            .into_iter()
+            .map(|written| Written { id: written.id, change: written.change, saved: false })
+            .collect();
         Ok(Json(BatchWritten { writes }))
     };
     space.call(write).await

@@ -11,7 +11,10 @@ use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, builder::NonEmptyStringValueParser};
 use indicatif::ProgressBar;
 use instep_api::{Code, bodies::Written};
-use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
+use instep_model::{
+    Name,
+    limits::{PATCH_BYTES, PAYLOAD_BYTES},
+};
 use instep_net::Stopwatch;
 use serde::de::IgnoredAny;
 use ureq::http::Method;
@@ -52,6 +55,10 @@ pub struct Put {
     /// Make the command safe to repeat: with the same key, type and payload, it gives the same object
     #[arg(long, conflicts_with = "object", value_parser = NonEmptyStringValueParser::new())]
     key: Option<String>,
+    /// Start or update the object with this name, which is the same on every device. Only the fields that differ from
+    /// the earlier puts are written
+    #[arg(long, conflicts_with_all = ["object", "key", "kind"])]
+    name: Option<Name>,
     /// How to read the payload [default: json for a .json file, or a JSON object with no extension; else bytes.
     /// Text for an object that has only JSON is not taken for bytes]
     #[arg(long = "as", value_name = "KIND")]
@@ -114,12 +121,15 @@ impl Waiting {
 impl Action for Put {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let object = self.object.as_deref().map(|object| space.object(object)).transpose()?;
-        let request = match object {
-            Some(object) => space.request(Method::POST, &format!("/objects/{object}/changes")),
-            None => space.request(Method::POST, "/objects"),
+        let request = match (object, self.ty.as_deref().zip(self.name.as_ref())) {
+            (Some(object), _) => space.request(Method::POST, &format!("/objects/{object}/changes")),
+            (None, Some((ty, name))) => {
+                space.request(Method::PUT, &format!("/named/{}/{}", segment(ty), segment(name.as_str())))
+            }
+            (None, None) => space.request(Method::POST, "/objects").query_if("type", self.ty),
         };
         let parents = object.zip(self.parents).map(|(object, list)| space.heads(object, &list)).transpose()?;
-        let request = request.query_if("type", self.ty).query_if("key", self.key).query_if("parents", parents);
+        let request = request.query_if("key", self.key).query_if("parents", parents);
         let name = self.file.display();
         let input = open_input(&self.file)?;
         let file = seekable(input, space).with_context(|| format!("cannot copy {name} into the device's folder"))?;
@@ -131,7 +141,7 @@ impl Action for Put {
         }
         signals::tidy(CUT_OFF);
         let guess = || guess_kind(&self.file, &file, object.map(|object| (space, object)));
-        let written = match self.kind.map_or_else(guess, Ok)? {
+        let written = match self.name.map(|_| Kind::Json).or(self.kind).map_or_else(guess, Ok)? {
             Kind::Json => {
                 let text = json_text(&file).with_context(|| format!("cannot read {name}"))?;
                 let is_bad = text.len() as u64 > PATCH_BYTES || serde_json::from_slice::<IgnoredAny>(&text).is_err();
@@ -149,6 +159,13 @@ impl Action for Put {
         };
         self.waiting.report(space, written, format)
     }
+}
+
+/// Text as one segment of a path.
+fn segment(text: &str) -> String {
+    text.bytes()
+        .map(|byte| if byte.is_ascii_alphanumeric() { char::from(byte).into() } else { format!("%{byte:02X}") })
+        .collect()
 }
 
 /// The input as a whole file of known length. A pipe is read to its end first, so that a write never waits for

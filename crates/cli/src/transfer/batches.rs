@@ -71,13 +71,15 @@ impl<'a> Batches<'a> {
         Ok(())
     }
 
-    /// A folder's import finds out for itself what an earlier one has made. Records have no names, so their batches get
+    /// A folder's import finds out for itself what an earlier one has made. Batches of records without names get
     /// keys: if the host dies, the next is sent the same batch, and stores it only if it has not got it.
     fn send(&mut self, request: Request) -> Result<()> {
         let Some(skipped) = self.skipped_records else {
             return self.space.client.write_json::<BatchWritten>(request, &self.batch).map(drop);
         };
-        let keyed = request.query("key", format_args!("import {:032x}", instep_net::fresh_random::<u128>()));
+        let has_names = self.batch.writes.iter().any(|write| write.name.is_some());
+        let key = (!has_names).then(|| format!("import {:032x}", instep_net::fresh_random::<u128>()));
+        let keyed = request.query_if("key", key);
         let (done, more) = (skipped + self.written, self.batch.writes.len() as u64);
         let in_doubt = format!(
             "the first {} were imported, and it is not known whether the next {} were; `instep export --records` shows \

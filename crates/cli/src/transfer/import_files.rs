@@ -210,5 +210,5 @@ fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar:
     let mut bytes = Vec::new();
     source.read_to_end(&mut bytes).map_err(|error| source.failure.unwrap_or(error.into()))?;
     let (ty, patch) = object.is_none().then(|| (file.ty.to_string(), JsonText(label))).unzip();
-    batches.add(BatchWrite { ty, object, patch, bytes: Some(Base64(bytes)), parents: None }, file.size)
+    batches.add(BatchWrite { ty, object, patch, bytes: Some(Base64(bytes)), ..BatchWrite::default() }, file.size)
 }

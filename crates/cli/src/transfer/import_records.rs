@@ -3,6 +3,8 @@
 use std::{
     io::{BufRead, BufReader, BufWriter, Read, Seek, Write},
     path::Path,
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -11,40 +13,66 @@ use instep_api::{
     bodies::{BatchWrite, Status},
 };
 use instep_device::TypeName;
-use instep_model::{Json, limits::PATCH_BYTES};
+use instep_model::{Json, Name, limits::PATCH_BYTES};
+use instep_net::Stopwatch;
 use serde_json::json;
 
 use super::{Summary, batches::Batches, ensure_selected, open_input, secrets::has_marked_secret};
 use crate::{
-    everyday::Space,
+    everyday::{Space, wait_for_types},
     exit::failure,
     output::{count, object_bar},
 };
 
 /// The longest record, with room for a byte order mark, blanks and the line's ending.
 const LINE_BYTES: u64 = PATCH_BYTES + 1024;
+const CONNECTING: Duration = Duration::from_secs(3);
 
-/// Imports each line of `path` but the first `skip` records.
-pub fn import(space: &Space, status: &Status, path: &Path, ty: &TypeName, skip: u64) -> Result<Summary> {
+/// Imports each line of `path` but the first `skip` records, under the names in a `name_field` if one is given.
+pub fn import(
+    space: &Space,
+    status: &Status,
+    path: &Path,
+    (ty, name_field): (&TypeName, Option<&str>),
+    skip: u64,
+) -> Result<Summary> {
     ensure_selected(status, [ty])?;
     let mut checked = BufWriter::new(tempfile::tempfile_in(space.client.link.dir())?);
-    let records = check(open_input(path)?, &mut checked);
+    let records = check(open_input(path)?, name_field, &mut checked);
     let records = records.with_context(|| format!("nothing was imported from {}", path.display()))?;
     let mut checked = checked.into_inner()?;
     checked.rewind()?;
 
+    if name_field.is_some() && connects_soon(space)? {
+        // A put can lose to an older row that the device has yet to receive.
+        wait_for_types(space, |other| other == ty.as_str())?;
+    }
     let bar = object_bar("importing", records.saturating_sub(skip));
     let mut batches = Batches::of_records(space, &bar, skip);
     for line in BufReader::new(checked).lines().skip(skip.try_into()?) {
-        let patch = Some(JsonText(line.with_context(|| batches.how_far())?));
-        batches.add(BatchWrite { ty: Some(ty.to_string()), patch, ..BatchWrite::default() }, 1)?;
+        let line = line.with_context(|| batches.how_far())?;
+        let name = name_field.map(|field| name_in(&line, field)).transpose().map_err(anyhow::Error::msg)?;
+        let patch = Some(JsonText(line));
+        batches.add(BatchWrite { ty: Some(ty.to_string()), name, patch, ..BatchWrite::default() }, 1)?;
     }
     batches.flush()?;
     Ok((json!({"imported": batches.written}), format!("imported {}", count(batches.written, "record"))))
 }
 
+/// Whether the device is connected, or gets so before a dial fails or a few seconds have passed.
+fn connects_soon(space: &Space) -> Result<bool> {
+    let started = Stopwatch::start();
+    loop {
+        let status = space.status()?;
+        if status.connected || status.problem.is_some() || started.elapsed() > CONNECTING {
+            return Ok(status.connected);
+        }
+        thread::sleep(CONNECTING / 100);
+    }
+}
+
 /// Copies the records of `input` to `checked`, one a line in UTF-8, and counts them. Blank lines are passed over.
-fn check(input: impl Read, checked: &mut impl Write) -> Result<u64> {
+fn check(input: impl Read, name_field: Option<&str>, checked: &mut impl Write) -> Result<u64> {
     let mut input = BufReader::new(as_utf8(input));
     let (mut line, mut records) = (Vec::new(), 0);
     for number in 1u64.. {
@@ -52,13 +80,26 @@ fn check(input: impl Read, checked: &mut impl Write) -> Result<u64> {
         if input.by_ref().take(LINE_BYTES + 1).read_until(b'\n', &mut line)? == 0 {
             break;
         }
-        let record = record(&line).map_err(|problem| failure(Code::Invalid, format!("line {number} {problem}")))?;
+        let bad_line = |problem| failure(Code::Invalid, format!("line {number} {problem}"));
+        let record = record(&line).map_err(bad_line)?;
         if !record.is_empty() {
+            name_field.map(|field| name_in(record, field)).transpose().map_err(bad_line)?;
             writeln!(checked, "{record}")?;
             records += 1;
         }
     }
     Ok(records)
+}
+
+/// The name in a record's `field`, or what is wrong with its line. A number stands for its digits as they are written.
+fn name_in(record: &str, field: &str) -> Result<String, String> {
+    let name = match record.parse::<Json>().unwrap_or_default().get(field) {
+        Some(Json::String(text)) => text.clone(),
+        Some(Json::Number(number)) => number.to_string(),
+        _ => return Err(format!("has no text or number in the field {field:?}")),
+    };
+    name.parse::<Name>().map_err(|error| format!("has a bad {field:?}: {error}"))?;
+    Ok(name)
 }
 
 /// The record on a line, which is empty if the line is blank, or what is wrong with the line.
@@ -103,7 +144,7 @@ mod tests {
 
     fn checked(input: &[u8]) -> Result<String> {
         let mut out = Vec::new();
-        check(input, &mut out)?;
+        check(input, None, &mut out)?;
         Ok(String::from_utf8(out)?)
     }
 

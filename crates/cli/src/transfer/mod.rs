@@ -60,6 +60,9 @@ pub struct Import {
     /// Make a new object of each file, even if one with its type and path exists
     #[arg(long, conflicts_with = "records")]
     always_new: bool,
+    /// Name each record's object by this field. Importing a record again then writes only what has changed in it
+    #[arg(long, value_name = "FIELD", conflicts_with = "folder")]
+    name_field: Option<String>,
     /// Leave out this many records, which an interrupted import has made already
     #[arg(long, value_name = "COUNT", default_value_t = 0, hide_default_value = true, conflicts_with = "folder")]
     skip: u64,
@@ -76,7 +79,9 @@ impl Action for Import {
         let refused = self.wait.then(|| space.refused(None)).transpose()?;
         let (report, text) = match (&self.folder, &self.records, &self.ty) {
             (Some(folder), _, ty) => import_files::import(space, folder, ty.as_ref(), self.always_new)?,
-            (None, Some(file), Some(ty)) => import_records::import(space, &space.status()?, file, ty, self.skip)?,
+            (None, Some(file), Some(ty)) => {
+                import_records::import(space, &space.status()?, file, (ty, self.name_field.as_deref()), self.skip)?
+            }
             _ => unreachable!("the parser requires a folder, or records and a type"),
         };
         if let Some(refused) = refused {

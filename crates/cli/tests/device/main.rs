@@ -7,6 +7,7 @@ mod handing_over;
 mod http;
 mod meanwhile;
 mod mistakes;
+mod names;
 mod resuming;
 mod secrets;
 mod sharing;

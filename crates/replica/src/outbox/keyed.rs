@@ -128,36 +128,14 @@ impl Local {
             }
             None => {
                 let space = self.id;
-                let existing = self.existing(core, long.as_ref(), &edits)?;
                 let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &(&new, key.by_value.earlier));
                 let (commit, written) = match long {
                     Some(long) => self.finish_write_with(core, long, edits, time_ms, keep_key)?,
                     None => self.write_with(core, edits, time_ms, Binder::default(), keep_key)?,
                 };
-                if !existing.is_empty() {
-                    for tree in existing {
-                        self.outbox.upset(tree);
-                    }
-                    // The write is made, so it must not fail now. The next turn loads the outbox from the disk.
-                    self.must_reload |= self.refresh_overlays(core, false).is_err();
-                }
                 Ok((commit, Keyed::New(written)))
             }
         }
-    }
-
-    /// Those of a write's new objects that are here already: a part of its batch has come back from the cluster.
-    fn existing(&self, core: &Core, long: Option<&LongWrite>, edits: &[Edit]) -> Result<Vec<TreeId>> {
-        let records = edits.iter().filter_map(|edit| edit.content.signed.as_ref()).map(|signed| &signed.record);
-        let created = records.filter(|record| record.change.is_first()).map(|it| (&it.ty, it.change.tree()));
-        let mut existing = Vec::new();
-        for (ty, tree) in long.into_iter().flat_map(LongWrite::created).chain(created) {
-            let stub = undamaged(core.store.stub(self.id, ty, tree))?.flatten();
-            if stub.is_some() || self.outbox.trees.contains_key(&tree) {
-                existing.push(tree);
-            }
-        }
-        Ok(existing)
     }
 
     /// A write that was refused and then discarded has left no object, and its key is free again.

@@ -72,11 +72,6 @@ impl LongWrite {
         Ok(written)
     }
 
-    /// The objects that it starts.
-    pub(super) fn created(&self) -> impl Iterator<Item = (&TypeName, TreeId)> {
-        self.created.iter().flat_map(|(ty, trees)| trees.iter().map(move |tree| (ty, *tree)))
-    }
-
     /// The room that it takes to give this write's room back: for the flushes that it has begun, and for its removals.
     fn undoing_bytes(&self, core: &Core) -> u64 {
         let unflushed = self.stored_bytes.min(3 * core.store.overlay_bytes());
@@ -183,9 +178,10 @@ impl Local {
             Marks::finish(store, space, tag, &seqs)
         })?;
         self.marks.note_finished(tag, seqs.clone());
-        self.unconfirmed.push(Unconfirmed::new(commit, seqs, leases));
+        self.unconfirmed.push(Unconfirmed::new(commit, seqs.clone(), leases));
         apart.changes.values_mut().for_each(|queued| queued.commit = commit.0);
         self.outbox.absorb(apart);
+        self.overlay_second_starts(core, seqs);
         self.outbox.notify(Notice::Inserted(first));
         self.tell_written(core, created);
         Ok((commit, written))

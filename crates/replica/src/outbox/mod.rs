@@ -95,6 +95,7 @@ pub(crate) struct Queued {
     pub tree: TreeId,
     pub parents: Heads,
     pub operation: Option<Operation>,
+    pub has_name: bool,
     pub large: Option<Box<PayloadKey>>,
     is_tombstone: bool,
     /// The content that has to be stored when it leaves, however little room there is.
@@ -119,6 +120,7 @@ impl Queued {
             tree: change.tree(),
             parents: change.parents.clone(),
             operation: change.operation(),
+            has_name: change.has_name(),
             large,
             is_tombstone: change.kind == Kind::Tombstone,
             kept_bytes: if change.is_first() { 0 } else { bytes as u32 },
@@ -419,7 +421,7 @@ impl Outbox {
         }
         self.trees.reserve(trees.len());
         for (tree, mut edited) in trees {
-            // Only a repeated keyed write starts a tree that is here already, and it has that placed anew.
+            // Only a keyed write or a put starts a tree that is here already, and it has that placed anew.
             if let Some(other) = self.trees.remove(&tree) {
                 edited.seqs.extend(other.seqs);
                 edited.seqs.make_contiguous().sort_unstable();

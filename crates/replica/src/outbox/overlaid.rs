@@ -145,8 +145,12 @@ impl Local {
         }
         let queued = self.outbox.of_tree(tree).filter(|(_, queued)| queued.overlaid && queued.parents == root);
         firsts.extend(queued.map(|(_, queued)| (queued.id, queued.operation)));
-        let firsts =
-            Vec::from_iter(firsts.into_iter().map(|(id, operation)| Replayable { id, parents: &root, operation }));
+        let firsts = Vec::from_iter(firsts.into_iter().map(|(id, operation)| Replayable {
+            id,
+            parents: &root,
+            operation,
+            has_name: false,
+        }));
         Ok(replay_order(firsts.iter().copied(), &Operations::default()).first().map(|at| firsts[*at].id))
     }
 

@@ -1,6 +1,9 @@
 //! Local writes: checked, signed and put in the outbox, all or none.
 
-use std::collections::{BTreeMap, btree_map};
+use std::{
+    collections::{BTreeMap, btree_map},
+    ops::Range,
+};
 
 use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Lease;
@@ -65,8 +68,34 @@ impl Local {
             self.outbox.insert(seq, &batch.trees[&queued.tree].0, queued);
         }
         batch.trees.into_iter().for_each(|(tree, (_, overlay))| self.outbox.set_overlay(tree, overlay));
+        self.overlay_second_starts(core, first..self.outbox.next_seq(Lane::Local));
         self.tell_written(core, changed);
         Ok((commit, batch.written))
+    }
+
+    /// A write lays its new objects over nothing. But a keyed or named one can be in the index or the outbox already, and
+    /// then has to be placed anew. `seqs` are the write's changes.
+    pub(super) fn overlay_second_starts(&mut self, core: &mut Core, seqs: Range<Seq>) {
+        let marked = self
+            .outbox
+            .changes
+            .range(seqs.clone())
+            .map(|(_, it)| it)
+            .filter(|it| it.has_name || it.operation.is_some());
+        let started = marked.filter(|it| it.parents.has(&it.tree.as_change())).map(|it| it.tree);
+        let was_here = |tree: &TreeId| {
+            self.outbox.of_tree(*tree).any(|(seq, _)| !seqs.contains(&seq))
+                || !matches!(core.store.stub(self.id, &self.outbox.trees[tree].ty, *tree), Ok(None))
+        };
+        let trees = Vec::from_iter(started.filter(was_here));
+        if trees.is_empty() {
+            return;
+        }
+        for tree in trees {
+            self.outbox.upset(tree);
+        }
+        // The write is made, so it must not fail now. The next turn loads the outbox from the disk.
+        self.must_reload |= self.refresh_overlays(core, false).is_err();
     }
 
     /// Fails unless so many `more` changes can be queued.

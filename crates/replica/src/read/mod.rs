@@ -117,12 +117,24 @@ impl Reader<'_> {
         for id in ids {
             let change = replay.change(if id == root { first } else { id })?;
             let (author, saved) = (change.author, !local.outbox().is_unsaved(&change.id()));
-            let (parents, kind, payload_hash, operation, inline) = Default::default();
-            let mut step =
-                ChangeInfo { id, parents, author, time_ms: 0, kind, size: 0, payload_hash, operation, saved, inline };
+            let (parents, kind, payload_hash, operation, mark, inline) = Default::default();
+            let mut step = ChangeInfo {
+                id,
+                parents,
+                author,
+                time_ms: 0,
+                kind,
+                size: 0,
+                payload_hash,
+                operation,
+                saved,
+                mark,
+                inline,
+            };
             if id != root {
                 step.operation = change.operation().map(|operation| operation.id);
-                let Body { parents, time_ms, kind, payload, .. } = change.into_body();
+                let Body { parents, time_ms, kind, mark, payload, .. } = change.into_body();
+                step.mark = mark;
                 step.parents = parents;
                 step.time_ms = time_ms;
                 step.kind = Some(kind);

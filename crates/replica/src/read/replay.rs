@@ -36,6 +36,7 @@ struct Step {
     offset: Option<Offset>,
     parents: Heads,
     operation: Option<Operation>,
+    has_name: bool,
     /// Its place in the order.
     place: usize,
 }
@@ -44,12 +45,27 @@ impl Step {
     fn stored(StoredChange { offset, change, .. }: &StoredChange) -> (ChangeId, Self) {
         (
             change.id(),
-            Self { offset: Some(*offset), parents: change.parents.clone(), operation: change.operation(), place: 0 },
+            Self {
+                offset: Some(*offset),
+                parents: change.parents.clone(),
+                operation: change.operation(),
+                has_name: change.has_name(),
+                place: 0,
+            },
         )
     }
 
     fn queued(queued: &Queued) -> (ChangeId, Self) {
-        (queued.id, Self { offset: None, parents: queued.parents.clone(), operation: queued.operation, place: 0 })
+        (
+            queued.id,
+            Self {
+                offset: None,
+                parents: queued.parents.clone(),
+                operation: queued.operation,
+                has_name: queued.has_name,
+                place: 0,
+            },
+        )
     }
 }
 
@@ -106,8 +122,8 @@ impl Walked {
             moved.append(&mut self.order);
         }
         let replayable = |id: &ChangeId| {
-            let Step { parents, operation, .. } = &self.steps[id];
-            Replayable { id: *id, parents, operation: *operation }
+            let Step { parents, operation, has_name, .. } = &self.steps[id];
+            Replayable { id: *id, parents, operation: *operation, has_name: *has_name }
         };
         for at in replay_order(moved.iter().map(replayable), &Operations::default()) {
             self.steps.entry(moved[at]).and_modify(|step| step.place = self.order.len());

@@ -1,6 +1,7 @@
 //! Payloads on their way in and out. All of this blocks on the disk, and none of it needs the replica.
 
 mod edit;
+mod named;
 mod sign;
 pub(crate) mod write_key;
 
@@ -20,6 +21,7 @@ use instep_payload::{Draft, Files, Lease, Reader};
 use rand::rngs::StdRng;
 
 pub use self::edit::{Edit, Target, Written};
+pub use self::named::{Put, Puts};
 pub(crate) use self::sign::Signed;
 use self::{sign::Guess, write_key::Derived};
 use crate::{Error, Result};

@@ -148,11 +148,14 @@ impl Stager {
         content: &mut Content,
         time_ms: u64,
     ) -> Result<Signed> {
-        let nonce = match content.derived {
+        let nonce = match &content.derived {
             Some(derived) => derived.nonce,
             None => self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random(),
         };
-        let root = Root { space, ty, author: self.key.id(), nonce };
+        let root = match content.derived.as_ref().map(|derived| &derived.mark) {
+            Some(Mark::Name(name)) => Root::named(space, ty, name),
+            _ => Root { space, ty, author: self.key.id(), nonce },
+        };
         let tree = root.id();
         let mut signed = self.sign_next(space, (&root.ty, tree), Heads::one(tree.as_change()), content, time_ms)?;
         signed.record.nonce = Some(nonce);
@@ -176,7 +179,7 @@ impl Stager {
 
 impl Content {
     fn to_change(&self, tree: TreeId, parents: Heads, time_ms: u64) -> Unsigned {
-        let mark = self.derived.map(|derived| Mark::Operation(derived.operation));
+        let mark = self.derived.as_ref().map(|derived| derived.mark.clone());
         Unsigned { tree, parents, time_ms, kind: self.kind, mark, payload: self.payload.clone() }
     }
 

@@ -9,7 +9,7 @@
 
 use std::num::NonZeroU64;
 
-use instep_model::{Kind, Nonce, OperationId, Payload, PayloadHash, parse_patch};
+use instep_model::{Kind, Mark, Nonce, OperationId, Payload, PayloadHash, parse_patch};
 
 use crate::{Content, Error, Result, Stager, Target};
 
@@ -40,10 +40,13 @@ pub struct Staged {
     pub contents: Vec<Content>,
 }
 
-/// What a keyed write's change has, whenever it is made.
-#[derive(Debug, Clone, Copy)]
+/// An object's own write counts its changes from 1, which is short. The ids of later writes have this bit as their highest.
+pub(super) const OF_AN_EDIT: NonZeroU64 = NonZeroU64::new(1 << 62).unwrap();
+
+/// What the change of a keyed write or of a put has, whenever it is made.
+#[derive(Debug, Clone)]
 pub(crate) struct Derived {
-    pub operation: OperationId,
+    pub mark: Mark,
     /// For the root, if the change starts an object.
     pub nonce: Nonce,
 }
@@ -150,8 +153,6 @@ fn add_content(hasher: &mut blake3::Hasher, content: &Content, hash_of: HashOf) 
 
 /// Gives each change of a batch its ids, from the hash of the `whole`.
 fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag) {
-    /// An object's own write counts its changes from 1, which is short. The ids of later writes have this bit as their highest.
-    const OF_AN_EDIT: NonZeroU64 = NonZeroU64::new(1 << 62).unwrap();
     let mut hasher = blake3::Hasher::new_keyed(whole.as_bytes());
     // A key is another in each type, so equal batches that end in objects of two types have nothing in common.
     if let Some(Staged { target: Target::Create(ty), .. }) = writes.last() {
@@ -170,7 +171,7 @@ fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag) {
             if at == last {
                 nonce[..tag.len()].copy_from_slice(tag);
             }
-            content.derived = Some(Derived { operation: OperationId(operation), nonce });
+            content.derived = Some(Derived { mark: Mark::Operation(OperationId(operation)), nonce });
         }
     }
 }
@@ -189,10 +190,11 @@ fn ids_are_as_pinned_and_so_are_the_hashes_that_0_8_0_has_stored() {
         targets.map(|target| Staged { target, contents: vec![stager.patch(r#"{"b": 1, "a": 2}"#.into()).unwrap()] });
     let key = stager.key_writes("form", &mut writes).unwrap();
     let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    let [edit, create] = writes.map(|write| write.contents[0].derived.unwrap());
+    let [edit, create] = writes.map(|write| write.contents[0].derived.clone().unwrap());
+    let [Mark::Operation(of_edit), Mark::Operation(of_create)] = [edit.mark, create.mark] else { panic!("no ids") };
     let stored = [hex(&key.by_bytes.tag), hex(&key.by_bytes.earlier[..8]), hex(&key.by_value.earlier[..8])];
     assert_eq!(
-        [stored.join(" "), format!("{} {} {}", edit.operation, create.operation, hex(&create.nonce))],
+        [stored.join(" "), format!("{of_edit} {of_create} {}", hex(&create.nonce))],
         [
             "6b9c4b805e09352250229497 f55f15cd900f3b51 1ee197d90bd04ba9",
             "7a313c843a491a8f 1 6b974cdc639a66088b5258c960dc02bb"

@@ -174,6 +174,7 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
     let parents_of = |item: &&Item| Vec::from_iter(item.parents.iter().filter_map(|id| places.get(id).copied()));
     let parents = Vec::from_iter(order.iter().map(parents_of));
     let (mut open, mut fork, mut fork_start) = (base.open, Fork::default(), 0);
+    let named_starts = order.iter().take_while(|item| item.has_name).count();
     let operation_of = |item: &Item| item.operation.map(|operation| operation.id);
     let last_twins = HashMap::from_iter(order.iter().enumerate().filter_map(|(at, it)| Some((operation_of(it)?, at))));
     let (mut operations, mut twins_end) = (base.operations, 0);
@@ -195,7 +196,11 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
                 known.thin_out(depth);
             }
         } else {
-            let parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
+            let mut parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
+            // Whatever follows one first change of a named object is replayed after all, and in conflict with none.
+            if named_starts > 1 && parents.iter().any(|parent| parent + fork_start < named_starts) {
+                parents.extend(0..named_starts);
+            }
             fork.add(&parents, operation, patch);
         }
     }

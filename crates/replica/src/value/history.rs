@@ -50,6 +50,7 @@ pub(super) struct Item {
     pub id: ChangeId,
     pub parents: Heads,
     pub operation: Option<Operation>,
+    pub has_name: bool,
     /// Its place in the stored order of an indexed history, from 1.
     pub ordinal: Option<u64>,
     /// About how much there is to parse.
@@ -75,15 +76,15 @@ impl Item {
     /// Keeps the change at hand if there is room.
     fn stored(ordinal: Option<u64>, StoredChange { offset, end, change }: StoredChange, room_bytes: &mut u64) -> Self {
         let (id, parents) = (change.id(), change.parents.clone());
-        let operation = change.operation();
+        let (operation, has_name) = (change.operation(), change.has_name());
         let bytes = if change.kind == Kind::Patch { change.payload.len() } else { 0 };
         *room_bytes = room_bytes.saturating_sub(end.saturating_sub(offset) + size_of::<Change>() as u64);
         let source = if *room_bytes > 0 { Source::AtHand(change.into()) } else { Source::Stored(offset) };
-        Self { id, parents, operation, ordinal, bytes, source }
+        Self { id, parents, operation, has_name, ordinal, bytes, source }
     }
 
     pub fn replayable(&self) -> Replayable<'_> {
-        Replayable { id: self.id, parents: &self.parents, operation: self.operation }
+        Replayable { id: self.id, parents: &self.parents, operation: self.operation, has_name: self.has_name }
     }
 
     pub fn is_among_first(&self, stored: u64) -> bool {
@@ -128,8 +129,16 @@ impl<'a> History<'a> {
                     false => Source::Queued,
                 };
                 let bytes = queued.large.as_ref().map_or(queued.bytes.into(), |key| key.len);
-                let Queued { id, operation, .. } = *queued;
-                loose.push(Item { id, parents: queued.parents.clone(), operation, ordinal: None, bytes, source });
+                let Queued { id, operation, has_name, .. } = *queued;
+                loose.push(Item {
+                    id,
+                    parents: queued.parents.clone(),
+                    operation,
+                    has_name,
+                    ordinal: None,
+                    bytes,
+                    source,
+                });
             }
             let (entry, checkpoints, waists) =
                 (space.entry(ty, tree, stub), memos.checkpoints.clone(), memos.waists.clone());

@@ -34,7 +34,8 @@ fn add_writes(change: ChangeId, path: Vec<String>, part: &Json, writes: &mut Vec
 /// Checks an object against the replay of its `history`, and says how many conflicts it has.
 fn check_against_replay(object: &Object, history: &[ChangeInfo]) -> usize {
     let history = history.get(1..).unwrap_or_default();
-    let replayable = history.iter().map(|it| Replayable { id: it.id, parents: &it.parents, operation: None });
+    let replayable =
+        history.iter().map(|it| Replayable { id: it.id, parents: &it.parents, operation: None, has_name: false });
     assert!(replay_order(replayable, &Default::default()).is_sorted());
     let (mut value, mut heads, mut writes) = (Json::Null, Heads::default(), Vec::new());
     let mut seen = BTreeMap::from([(object.entry.id.as_change(), BTreeSet::new())]);

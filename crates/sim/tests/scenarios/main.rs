@@ -15,6 +15,7 @@ mod getting_in_step;
 mod large_data;
 mod links;
 mod maps;
+mod names;
 mod orphans;
 mod payloads;
 mod persisting;

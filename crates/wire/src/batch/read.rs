@@ -249,7 +249,8 @@ impl<'a> BatchReader<'a> {
         root: Option<&Root>,
         implied: Option<ChangeId>,
     ) -> Result<Carried, Malformed> {
-        let author = root.map_or_else(|| self.author(), |root| Ok(root.author))?;
+        let of_root = root.map(|root| root.author).filter(|author| *author != Root::NO_AUTHOR);
+        let author = of_root.map_or_else(|| self.author(), Ok)?;
         let (parents, hints) = match (form, implied) {
             (tag::PARENT_IMPLIED, Some(parent)) => (Heads::one(parent), Vec::new()),
             (tag::PARENTS_LISTED, _) => (self.ids()?, Vec::new()),
@@ -272,6 +273,9 @@ impl<'a> BatchReader<'a> {
             false => Payload::Large { len, hash: PayloadHash(self.array()?) },
         };
         let body = Body { parents, author, time_ms: self.time_ms, kind, mark, payload, signature };
+        if root.is_some_and(|root| !root.may_be_started_by(&body)) {
+            return Err(Malformed("a first change of another root"));
+        }
         let (TreeRef::Id(id), true) = (tree, hints.is_empty()) else { return Ok(Carried::Unhashed(body, hints)) };
         let change = hash_change(id, body, root.is_some())?;
         self.previous = Some((id, change.id()));

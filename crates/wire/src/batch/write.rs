@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use instep_model::{
-    Change, ChangeId, DeviceId, Heads, Nonce, Payload, TreeId, codec::put_varint, limits::INLINE_PAYLOAD_BYTES,
+    Change, ChangeId, DeviceId, Heads, Nonce, Payload, Root, TreeId, codec::put_varint, limits::INLINE_PAYLOAD_BYTES,
 };
 
 use super::{
@@ -120,12 +120,15 @@ impl BatchWriter {
         let (start, tree) = (self.begin(), change.tree());
         let previous = self.previous.filter(|(other, _)| *other == tree).map(|(_, id)| id);
         let named = match (parents, previous) {
+            (Parents::Root(nonce), _) if change.has_name() => self.put_root(&Root::NO_AUTHOR, nonce),
             (Parents::Root(nonce), _) => self.put_root(&change.author, nonce),
             (_, Some(_)) => tag::SAME_TREE,
             _ if ambiguous || matches!(change.payload, Payload::Large { .. }) => self.put_tree(TreeRef::Id(tree)),
             _ => self.put_tree(TreeRef::Prefix(tree.prefix())),
         };
-        if matches!(parents, Parents::Listed | Parents::Hinted) {
+        if matches!(parents, Parents::Listed | Parents::Hinted)
+            || matches!(parents, Parents::Root(_)) && change.has_name()
+        {
             self.put_author(&change.author);
         }
         let form = match parents {

@@ -159,7 +159,8 @@ fn telling_patch(number: usize) -> String {
 fn assert_reads_by_the_definitions(world: &World, tablet: Tablet, object: TreeId) {
     let replica = world.replica(tablet);
     let Ok(history) = replica.history(tablet.space, object, Some(object.as_change()), usize::MAX) else { return };
-    let replayable = history.items.iter().map(|it| Replayable { id: it.id, parents: &it.parents, operation: None });
+    let replayable =
+        history.items.iter().map(|it| Replayable { id: it.id, parents: &it.parents, operation: None, has_name: false });
     let order = replay_order(replayable, &Default::default());
     assert!(order.into_iter().eq(0..history.items.len()));
     let mut expected = Json::Null;

@@ -1,0 +1,96 @@
+//! Putting a *row* under a name: the JSON object that some other system has for it now.
+//!
+//! A put writes only what differs from the earlier puts, and not from the object's value. So a row that is put again undoes
+//! no edit that was made since.
+
+use std::{collections::HashSet, num::NonZeroU64};
+
+use bytes::Bytes;
+use instep_model::{
+    Heads, Json, Kind, Mark, Name, OperationId, Root, SpaceId, TreeId, TypeName, merge_patch, parse_patch,
+    patch_between,
+};
+
+use super::write_key::{Derived, OF_AN_EDIT, Staged};
+use crate::{ChangeInfo, Error, Result, Stager, Target, Written};
+
+/// What the held puts of a named object have come to.
+#[derive(Debug, Default)]
+pub struct Puts {
+    row: Json,
+    /// Of those that are not first changes.
+    operations: HashSet<OperationId>,
+    last: Option<Written>,
+    heads: Heads,
+}
+
+/// What it takes to put a row.
+#[derive(Debug)]
+pub enum Put {
+    /// This write.
+    Write(Staged),
+    /// Nothing, since the puts so far give the same row. This is the last of them.
+    Same(Written),
+}
+
+impl Puts {
+    /// Goes through an object's held `history`, without its root. `read` gives a payload that the history leaves out.
+    pub fn of<E: From<Error>>(
+        object: TreeId,
+        history: &[ChangeInfo],
+        mut read: impl FnMut(&ChangeInfo) -> Result<Bytes, E>,
+    ) -> Result<Self, E> {
+        let mut puts = Self::default();
+        for change in history {
+            puts.heads.replace(&change.parents, change.id);
+            let has_effect = match (change.kind, &change.mark) {
+                (Some(Kind::Tombstone), _) => return Err(Error::Deleted(object).into()),
+                (Some(Kind::Patch), Some(Mark::Name(_))) => true,
+                (Some(Kind::Patch), Some(Mark::Put(operation))) => puts.operations.insert(*operation),
+                _ => false,
+            };
+            if has_effect {
+                let bytes = change.inline.clone().map_or_else(|| read(change), Ok)?;
+                if let Ok(patch) = parse_patch(&bytes) {
+                    merge_patch(&mut puts.row, patch);
+                }
+                puts.last = Some(Written { object, change: change.id, parents: change.parents.clone() });
+            }
+        }
+        Ok(puts)
+    }
+
+    /// Devices that take the same step from the same puts make twins, so that the later one undoes no edit either. The count
+    /// tells a row that comes back from its first time.
+    fn operation_to(&self, row: &Json) -> OperationId {
+        let mut hasher = blake3::Hasher::new_derive_key("instep: the operation of a put");
+        hasher.update(&(self.operations.len() as u64).to_le_bytes());
+        let mut bytes = [0; 8];
+        hasher.update(&self.row.value_hash().0).update(&row.value_hash().0).finalize_xof().fill(&mut bytes);
+        let id: NonZeroU64 = OF_AN_EDIT | u64::from_le_bytes(bytes) >> 2;
+        OperationId(id)
+    }
+}
+
+impl Stager {
+    /// Prepares the put of `row`, a JSON object, after the `earlier` ones that are held. A field that is null counts as absent.
+    pub fn put(&self, (space, ty, name): (SpaceId, &TypeName, &Name), row: &[u8], earlier: Puts) -> Result<Put> {
+        let (given, mut row) = (parse_patch(row)?, Json::Null);
+        if !given.is_object() {
+            return Err(Error::Invalid("what is put under a name must be a JSON object".into()));
+        }
+        merge_patch(&mut row, given);
+        let root = Root::named(space, ty.clone(), name);
+        let (target, patch, mark) = match (earlier.last.clone(), patch_between(&earlier.row, &row)) {
+            (Some(last), None) => return Ok(Put::Same(last)),
+            (Some(_), Some(patch)) => {
+                let mark = Mark::Put(earlier.operation_to(&row));
+                (Target::Append { object: root.id(), parents: Some(earlier.heads) }, patch, mark)
+            }
+            (None, _) => (Target::Create(root.ty), row, Mark::Name(name.clone())),
+        };
+        let mut content = self.patch(patch.to_string().into())?;
+        content.derived = Some(Derived { mark, nonce: root.nonce });
+        Ok(Put::Write(Staged { target, contents: vec![content] }))
+    }
+}

@@ -1,0 +1,34 @@
+# Named objects
+
+**Problem.** Work orders come from another system, under its own numbers. Keys are private to one device, so two importers made two objects of each row,
+and an importer that wrote whole rows again undid the crews' edits.
+
+## The root
+
+A named root has a constant that is no curve point as its author, and 16 bytes of the name's hash as its nonce. So skip records, roots on the wire and all existing ids stay as they are.
+Any writer can make a first change. It has the name as a [mark](repeated-writes.md), from which every reader works out the root, so records needed no new flag either.
+
+A flag in the root, with the name beside it, was the first idea. It would have touched every place that stores a root, and made each stub longer by the name.
+
+## Which write wins
+
+| case | rule | why not otherwise |
+|---|---|---|
+| a row is put again | only its difference from the earlier puts is written | the difference from the value would undo each edit |
+| a second importer starts the object offline | all first changes are replayed first, and count as seen by every other change | by id, it undoes about half of the edits. Without the second half, each edit is a conflict |
+| two importers take the same step, and a crew edits in between | the two puts are twins: their operation id is a hash of the rows before and after, and of the number of earlier puts | without that number, a row that goes back to an earlier state and then on again would be a repeat |
+
+The earlier puts are merged from the history, away from the replica's lock. A batch whose new object has come meanwhile is prepared again.
+
+At first a put failed with `not_held` while its object was pending. The first test on real processes ran into that, with an import during a catch-up. Such a put now starts the object again,
+as it would offline, and `import` catches up first if it can connect.
+
+## Left
+
+- A put reads its object's whole history, so it is slow for one with very many edits. No timing has been taken.
+- A late first put loses, with no conflict, to any later put of that field, even if its row is newer. The next put after a sync mends that.
+- A deleted name stays deleted.
+- Nothing shows an object's name yet, although its first changes have it.
+- Retention is not in force yet. When it is, it and names have to refuse each other on one type, since a period is part of the root.
+
+**Tests.** `names` in `crates/sim` and in `crates/cli`; `patch_between` has a property test in `crates/model`.
