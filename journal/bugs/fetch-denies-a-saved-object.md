@@ -19,6 +19,9 @@
 
 A barrier that is still open does not mark the next subscription as awaited. Otherwise one offline `fetch` would make a thin link's return put content before heads.
 
+The first version gave up after three attempts in vain, and those count redirects and trips to relays. With all owners in reach and the relays behind a firewall,
+11 fetches of 32 after a restart answered as if offline. Now each owner must itself have failed (`relays::spreading::a_fetch_does_not_give_up…`).
+
 **Cost.** A round trip for each `fetch`. The pull of a known object runs beside it. In a catch-up the call waits for its whole type.
 
 **Tests.** `content::fetch_and_pin_find_what_is_saved…` in `crates/device`, `http::fetch_and_pin_ask_the_cluster…` in `crates/cli`, and `fetching::…` in the simulator.

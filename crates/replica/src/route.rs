@@ -38,6 +38,8 @@ pub(crate) struct Route {
     host: Option<NodeIndex>,
     /// Attempts since the last that worked. Each owner gets one before there is any pause.
     attempts: usize,
+    /// For each owner, whether the last of those that went to it neither was served nor led to a relay.
+    failed_owners: [bool; OWNERS],
     /// Whether any of those got as far as a subscription. Dials that are only slow say nothing of the nodes.
     pub has_asked_in_vain: bool,
     /// Whether a node has answered one of those that the space is closed.
@@ -72,6 +74,7 @@ impl Route {
             failed_relays: VecDeque::new(),
             host: None,
             attempts: 0,
+            failed_owners: [false; OWNERS],
             has_asked_in_vain: false,
             is_told_closed: false,
             outage: Outage::default(),
@@ -238,14 +241,26 @@ impl Route {
         self.failed_relays.iter().filter(|(_, at)| now < *at + GRUDGE).map(|(relay, _)| *relay).collect()
     }
 
-    /// Whether every owner has been tried in vain.
+    /// Whether there have been as many attempts in vain as owners, be they redirects or trips to relays.
     pub fn has_tried_all(&self) -> bool {
         self.attempts >= OWNERS
+    }
+
+    /// Whether each owner has itself failed. One that sends the device to a relay has not.
+    pub fn has_every_owner_failed(&self) -> bool {
+        self.failed_owners == [true; OWNERS]
+    }
+
+    fn note_outcome(&mut self, node: NodeIndex, has_failed: bool) {
+        if let Some(at) = self.owners.iter().position(|owner| *owner == node) {
+            self.failed_owners[at] = has_failed;
+        }
     }
 
     /// Forgets past failures.
     pub fn worked(&mut self) {
         self.attempts = 0;
+        self.failed_owners = [false; OWNERS];
         self.outage = Outage::default();
         self.rivals = Vec::new();
         self.has_redialled = false;
@@ -263,6 +278,7 @@ impl Route {
         if is_cut && self.attempts == 0 && self.rivals.is_empty() && !std::mem::replace(&mut self.has_redialled, true) {
             return;
         }
+        self.note_outcome(node, true);
         if node == self.node() && self.detour.pop().is_none() {
             self.turn += 1;
             // All the owners may have been replaced while the device was away. Any other node then has the newer map.
@@ -280,6 +296,7 @@ impl Route {
         if detour.is_empty() {
             return self.failed(core, from);
         }
+        self.note_outcome(from, detour.iter().all(|node| self.owners.contains(node)));
         let is_no_relay = self.owners.iter().all(|owner| detour.contains(owner));
         // A relay can stop while a device is on its way over a thin link, and begin again before the device is back.
         if is_no_relay && core.links.is_thin() {

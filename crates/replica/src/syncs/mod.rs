@@ -132,7 +132,7 @@ impl Syncs {
 
     fn is_out_of_reach(&self, core: &Core, stream: &Stream) -> bool {
         stream.is_shut_out()
-            || stream.route().has_tried_all() && !stream.is_subscribed()
+            || stream.route().has_every_owner_failed() && !stream.is_subscribed()
             || core.room.level() == Level::Nothing
             || self.aftermath.is_held() && self.aftermath.is_final
     }

@@ -46,6 +46,28 @@ fn devices_that_reach_only_the_owners_stay_with_them() {
     }
 }
 
+#[test]
+fn a_fetch_does_not_give_up_on_owners_that_send_its_device_to_relays_out_of_reach() {
+    let mut hot = HotSpace::new();
+    let (owners, order) = (hot.world.owners(hot.space), hot.objects[0]);
+    let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
+    for (reader, _) in hot.relayed() {
+        hot.world.crash(reader, Crash::Kill);
+        hot.world.separate(reader, &others);
+        hot.world.start(reader);
+        let barrier = hot.world.start_fetch(reader, order).unwrap();
+        for _ in 0..600 {
+            let passage = hot.world.replica(reader).passage(hot.space, barrier, order).unwrap();
+            assert_ne!(passage, instep_replica::Passage::OutOfReach);
+            if hot.world.has_fetched(reader) {
+                break;
+            }
+            hot.make_order();
+        }
+        assert!(hot.world.has_fetched(reader));
+    }
+}
+
 /// How often readers are sent away in 20 s, once they have been spread.
 fn moves_with_windows(owners_bytes: usize, relays_bytes: usize) -> usize {
     let feed = |link_bytes| FeedConfig { serve_bytes_per_s: 3000, link_bytes, ..FeedConfig::default() };
