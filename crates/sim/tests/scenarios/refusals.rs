@@ -322,6 +322,7 @@ fn its_author_learns_its_fate_if_that_owner_then_gets_its_old_folder_back() {
     story.world.start(absent);
     story.world.run_for(secs(20));
     story.see_the_truth_told();
+    assert!(story.world.is_saved(story.write), "the write has not turned up");
 }
 
 #[test]
@@ -347,6 +348,7 @@ fn its_author_learns_its_fate_if_that_owner_sets_its_log_apart_and_gets_the_spac
     world.start(absent);
     world.run_for(secs(20));
     story.see_the_truth_told();
+    assert!(story.world.is_saved(story.write), "the write has not turned up");
 }
 
 #[test]
@@ -365,6 +367,7 @@ fn its_author_learns_its_fate_if_that_owner_loses_the_space_and_then_both_its_le
     world.keep_opening();
     world.run_for(secs(60));
     story.see_the_truth_told();
+    assert!(story.world.is_saved(story.write), "the write has not turned up");
 }
 
 #[test]
