@@ -19,14 +19,15 @@ It costs what it cost before: two fsyncs in which the node saves nothing, for a 
 
 A node may rely only on what a crash cannot take back, and that includes its own files. A space that comes back must be closed in the ledger before its creation is in
 the log. A dropped space must be in the ledger before it leaves the index. The log and the index's commits are kept in memory, and a job takes its bytes when it is made, so
-holding the jobs orders all of that. Going through the writes that are not in jobs found five:
+holding the jobs orders all of that. Going through the writes that are not in jobs found six:
 
 | write | now |
 |---|---|
 | removing a dropped space's payloads | a job. Its sweep begins at once, so it spares whatever is stored or relied on later |
 | setting a damaged log apart | a job that holds the outputs itself, begun only on a durable ledger |
 | giving up third copies and orphans | waits until nothing is held. The ledger must first forget that a payload was lost |
-| installing a copy; building the index again | wait likewise |
+| installing a copy | a job that holds the outputs itself. The copy becomes the end of the log, so peers' frames, which alone log anything outside a turn, wait in a queue within their windows |
+| building the index again | waits until nothing is held |
 | the ledger's imprint in the index | committed in memory, and followed by a job |
 
 ## What the checks found
@@ -43,5 +44,5 @@ frame that states a stage, a boot, a vote, a pledge or a closure. That second ch
 
 ## What is left
 
-Installing a copy still makes its fsyncs on the saving thread, and so does building a damaged index again. The simulator allows just those two, by a counter. The second is the store being
+Building a damaged index again still makes its fsyncs on the saving thread. The simulator allows just that, by a counter. It is the store being
 opened anew, and blocks for the whole replay. Making it a restart would remove it, but a restart needs both co-owners or a note, which a rebuild does not.

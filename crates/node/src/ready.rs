@@ -100,9 +100,9 @@ impl Ready {
         !self.is_writing && (self.persist.is_some() || !self.outputs.is_empty())
     }
 
-    /// Takes the request for a write of the ledger, which the caller begins.
+    /// Takes the request for a write of the ledger, which the caller begins, unless another write is out.
     pub fn take_persist(&mut self) -> Option<Persist> {
-        self.persist.take()
+        self.persist.take_if(|_| !self.is_writing)
     }
 
     /// Holds the outputs until [`Ready::end_write`].

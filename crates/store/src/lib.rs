@@ -39,7 +39,9 @@ mod verify;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use copy::{Baseline, Build, Built, Export, Import, Installed, Mark, Pace, Records, Shown, Taken, Tally};
+pub use copy::{
+    Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
+};
 pub use deletions::Listed;
 pub use entries::Found;
 pub use error::{Damage, Error, Result};

@@ -28,7 +28,7 @@ mod window;
 
 pub(crate) use giving::Giving;
 use instep_store::Mark;
-pub(crate) use taking::Taking;
+pub(crate) use taking::{Install, Taking};
 
 use crate::protocol::{
     PIECE_MARK,

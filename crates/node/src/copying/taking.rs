@@ -9,7 +9,7 @@ use std::{
 use instep_disk::{Disk, Job};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
-use instep_store::{Error, Shown, Tally};
+use instep_store::{Error, Installing, Shown, Tally};
 use instep_wire::{ConnId, Now, Position};
 
 use super::{
@@ -53,6 +53,20 @@ pub(crate) struct Taking {
     heads_first: HeadsFirst,
     /// Whether `sources` is worth a look before the next beat.
     has_news: bool,
+}
+
+/// A copy whose job is putting its files in place. It is no longer among the `transfers`, so nothing can give it up.
+pub(crate) struct Install {
+    number: u64,
+    transfer: Transfer,
+    covers: Vec<(SpaceId, Vec<Position>)>,
+    files: Installing,
+}
+
+impl Install {
+    pub fn has_ended(&mut self) -> bool {
+        self.files.has_ended()
+    }
 }
 
 /// Why a copy has ended early.
@@ -338,6 +352,49 @@ impl Taking {
         replication.dial_for(ledger, ready, giver, Dial::Copy(number));
     }
 
+    /// Gives the job that makes one finished copy part of the store, if there is any. Until [`Taking::install`], nothing may
+    /// change the log or the index. After an error, stop.
+    pub fn begin_install(&mut self, log: &mut Log) -> Result<Option<(Install, Job)>, Error> {
+        let is_built = |_: &u64, it: &mut Transfer| matches!(it.work, Work::Built(_)) && log.store.can_install();
+        let Some((number, mut transfer)) = self.transfers.extract_if(.., is_built).next() else { return Ok(None) };
+        let (Work::Built(built), Some(covers)) = (std::mem::take(&mut transfer.work), transfer.covers.take()) else {
+            unreachable!("a copy is built only after its giver's last word")
+        };
+        assert!(
+            transfer.spaces.iter().all(|space| log.has_nothing_of(*space)),
+            "every stream withholds a wanted space"
+        );
+        let (files, job) = log.store.begin_install(built)?;
+        Ok(Some((Install { number, transfer, covers, files }, job)))
+    }
+
+    /// Shows a copy whose job has ended. Returns its spaces, which the streams need no longer withhold. After an error, stop.
+    pub fn install(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        payloads: &mut Payloads,
+        install: Install,
+        now: Now,
+    ) -> Result<Vec<SpaceId>, Error> {
+        let Install { number, transfer, covers, files } = install;
+        let spaces = transfer.spaces.clone();
+        let installed = log.install(files, &spaces)?;
+        let bytes = installed.extent.end - installed.extent.start;
+        tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
+        payloads.need_all(installed.payloads);
+        ready.start(installed.cleanup);
+        note_copy(log, ledger, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
+        for space in &spaces {
+            self.sources.remove(space);
+            self.last_shown.forget(space);
+        }
+        self.transfers.insert(number, transfer);
+        self.end(log, ready, number, now);
+        Ok(spaces)
+    }
+
     /// Lets the earliest copies of each class bring their records.
     fn let_proceed(&mut self, ready: &mut Ready, now: Now) {
         let mut counts = BTreeMap::<Class, usize>::new();
@@ -374,41 +431,6 @@ impl Taking {
                 None
             }
         }
-    }
-
-    /// Makes one finished copy part of the store, and returns its spaces.
-    pub fn install(
-        &mut self,
-        log: &mut Log,
-        ledger: &mut Ledger,
-        ready: &mut Ready,
-        replication: &mut Replication,
-        payloads: &mut Payloads,
-        now: Now,
-    ) -> Option<Vec<SpaceId>> {
-        let is_ready = |(_, it): &(&u64, &mut Transfer)| matches!(it.work, Work::Built(_));
-        let (&number, transfer) = self.transfers.iter_mut().find(is_ready).filter(|_| log.store.can_install())?;
-        let (Work::Built(built), Some(covers)) = (std::mem::take(&mut transfer.work), transfer.covers.take()) else {
-            return None;
-        };
-        let spaces = transfer.spaces.clone();
-        assert!(spaces.iter().all(|space| log.has_nothing_of(*space)), "every stream withholds a wanted space");
-        let installed = log.install(built, &spaces).map_err(|error| ready.fatal = Some(error.into())).ok()?;
-        let bytes = installed.extent.end - installed.extent.start;
-        tracing::info!(source = transfer.source, spaces = spaces.len(), bytes, "a copy is installed");
-        payloads.need_all(installed.payloads);
-        ready.start(installed.cleanup);
-        note_copy(log, ledger, Spliced::new(installed.extent, installed.landmarks, &covers), &covers);
-        replication.stop_withholding(log, ledger, ready, &spaces, now);
-        for space in spaces.iter() {
-            self.sources.remove(space);
-        }
-        for space in spaces.iter() {
-            self.last_shown.forget(space);
-        }
-        self.end(log, ready, number, now);
-        ready.busy = true;
-        Some(spaces)
     }
 }
 

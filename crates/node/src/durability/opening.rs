@@ -170,7 +170,7 @@ pub(crate) fn catch_up_index(
 fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
     if anew {
         tracing::warn!("the index is damaged; building it again from the log");
-        log.blocking_steps += 1;
+        log.index_rebuilds += 1;
         log.store.rollback();
         log.store.reset_index()?;
     }

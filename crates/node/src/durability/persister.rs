@@ -53,9 +53,6 @@ impl Persister {
 
     /// Begins the write that the parts have asked for, unless another is out. The job must not be held.
     pub fn begin(&mut self, ledger: &mut Ledger, log: &Log, ready: &mut Ready) -> Option<Job> {
-        if self.awaited.is_some() {
-            return None;
-        }
         let persist = ready.take_persist()?;
         ready.begin_write();
         // The cursors describe the log as far as it is durable now, so any shorter log has to show as a loss.

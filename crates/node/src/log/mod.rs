@@ -22,7 +22,7 @@ use foresight::{Foresight, Scouts};
 use instep_disk::Job;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{
-    self as store, Built, Fit, Foreseen, Installed, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
+    self as store, Fit, Foreseen, Installed, Installing, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
 };
 use instep_wire::{BootId, Now, PayloadKey, Position, Record};
 use lately::Lately;
@@ -133,8 +133,8 @@ pub(crate) struct Log {
     second_look: SecondLook,
     /// Set once the log is known to be damaged: when to set it apart at the latest.
     pub set_apart_by: Option<Now>,
-    /// How often a copy has been installed or the index begun anew. Only those make fsyncs outside jobs.
-    pub blocking_steps: u64,
+    /// How often the index has been begun anew. Only that makes fsyncs outside jobs.
+    pub index_rebuilds: u64,
 }
 
 pub(crate) fn start_of(logged: &Logged) -> Offset {
@@ -174,7 +174,7 @@ impl Log {
             scouts: Scouts::default(),
             second_look: SecondLook::default(),
             set_apart_by: None,
-            blocking_steps: 0,
+            index_rebuilds: 0,
         }
     }
 
@@ -372,12 +372,11 @@ impl Log {
         self.tail.get(self.tail.partition_point(|kept| kept.start <= offset)).map_or(self.end(), |kept| kept.start)
     }
 
-    /// Makes a copy of spaces that the node has nothing of part of the log and the index. After an error, stop.
-    pub fn install(&mut self, copy: Built, spaces: &[SpaceId]) -> Result<Installed> {
-        for space in spaces.iter() {
+    /// Shows a copy of spaces that the node had nothing of, once its files are in place. After an error, stop.
+    pub fn install(&mut self, copy: Installing, spaces: &[SpaceId]) -> Result<Installed> {
+        for space in spaces {
             self.members.remove(space);
         }
-        self.blocking_steps += 1;
         self.store.install(copy)
     }
 

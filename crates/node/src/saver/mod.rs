@@ -4,6 +4,7 @@
 //! the driver what they have asked for.
 
 mod adopting;
+mod installing;
 mod outputs;
 mod report;
 mod restoring;
@@ -17,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use installing::Installing;
 use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::{Feed, Notice};
 use instep_model::DeviceId;
@@ -75,6 +77,7 @@ pub struct Saver {
     enforced: Closure,
     giving: Giving,
     taking: Taking,
+    installing: Option<Installing>,
     scrub: Scrub,
     audit: Audit,
     map_change: MapChange,
@@ -125,6 +128,7 @@ impl Saver {
             strangers: BTreeSet::new(),
             capabilities: BTreeMap::new(),
             stirred: true,
+            installing: None,
             is_draining: false,
             stopped: false,
             disk_bytes: 0,
@@ -212,6 +216,9 @@ impl Saver {
     /// A connection has ended.
     pub fn closed(&mut self, conn: ConnId, now: Now) {
         self.now = now;
+        if self.put_off_close(conn) {
+            return;
+        }
         self.stirred = true;
         self.replication.closed(conn, self.now);
         self.giving.closed(conn);

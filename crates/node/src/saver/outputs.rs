@@ -59,6 +59,7 @@ impl Saver {
     fn await_write(&mut self) {
         self.timers.looked_at = self.now;
         self.collect_writes();
+        self.finish_install();
         self.watch_disk();
         if !self.ready.is_held() || self.is_stuck() && self.can_host() {
             self.tell(Notice::Visit);
@@ -73,8 +74,8 @@ impl Saver {
 
     /// The job for the write that the outputs wait for, if that has yet to begin.
     fn begin_write(&mut self) -> Option<Job> {
-        let job =
-            self.persister.begin(&mut self.ledger, &self.log, &mut self.ready).or_else(|| self.leave_damaged_log())?;
+        let ledger = self.persister.begin(&mut self.ledger, &self.log, &mut self.ready);
+        let job = ledger.or_else(|| self.leave_damaged_log()).or_else(|| self.begin_install())?;
         Some(self.disk_watch.time_log(job, self.now))
     }
 

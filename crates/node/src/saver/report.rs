@@ -32,9 +32,9 @@ impl Report<'_> {
         self.saver.audit.short_trees
     }
 
-    /// How often the saving thread has waited for the disk itself: to install a copy, or to build the index again.
-    pub fn blocking_steps(&self) -> u64 {
-        self.saver.log.blocking_steps
+    /// How often the index has been built again, for which the saving thread waits for the disk itself.
+    pub fn index_rebuilds(&self) -> u64 {
+        self.saver.log.index_rebuilds
     }
 
     /// Whether the disk has not answered for so long that the node has closed its links.

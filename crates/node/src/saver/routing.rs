@@ -23,6 +23,7 @@ impl Saver {
     /// A frame has arrived that is [not the feed's](Incoming::sides). Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
         self.now = now;
+        let Some(incoming) = self.put_off_frame(conn, incoming) else { return };
         let understood = if let Some(&id) = self.devices.get(&conn) {
             if incoming.is_offer() {
                 self.tell(Notice::Offered(conn));

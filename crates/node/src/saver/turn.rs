@@ -272,17 +272,9 @@ impl Saver {
 
     fn move_copies(&mut self, beat: bool) {
         let now = self.now;
-        let Self { log, ledger, ready, replication, payloads, giving, taking, .. } = self;
+        let Self { log, ledger, ready, replication, giving, taking, .. } = self;
         giving.advance(log, ledger, ready, replication, beat, now);
         taking.advance(log, ledger, ready, replication, beat, now);
-        if !self.intake.paused
-            && !ready.is_held()
-            && let Some(spaces) = taking.install(log, ledger, ready, replication, payloads, now)
-        {
-            self.audit.note_changed(spaces.iter().copied());
-            self.end_sessions(spaces);
-            self.checkpoint();
-        }
     }
 
     /// Ends every stream and every copy.
@@ -364,7 +356,7 @@ impl Saver {
         }
     }
 
-    fn checkpoint(&mut self) {
+    pub(super) fn checkpoint(&mut self) {
         let Self { log, ledger, ready, .. } = self;
         ready.start_all(log.store.sync_job());
         ledger.synced = log.synced();

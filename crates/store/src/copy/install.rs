@@ -10,7 +10,7 @@ use crate::{
     Error, Offset, Result, Store, Stub, Summary, Tip,
     index::{TableId, TypeState},
     stub::tree_key,
-    table::RunWriter,
+    table::{Run, RunWriter},
 };
 
 const MISMATCH: Error = Error::Damaged("a copy's records are not the histories that its entries name");
@@ -37,6 +37,25 @@ struct Written {
     has_twins: bool,
     /// The histories that have become long since the exporter looked at them.
     unindexed: Vec<TreeId>,
+}
+
+/// A copy whose files are being made part of the store.
+#[derive(Debug)]
+pub struct Installing {
+    build: Build,
+    extent: Range<Offset>,
+    ticket: Ticket<Result<Vec<Run>>>,
+    runs: Option<Result<Vec<Run>>>,
+}
+
+impl Installing {
+    /// Whether its job has run.
+    pub fn has_ended(&mut self) -> bool {
+        if self.runs.is_none() {
+            self.runs = self.ticket.take();
+        }
+        self.runs.is_some()
+    }
 }
 
 /// A copy that is part of the store.
@@ -155,20 +174,38 @@ impl Store {
         Ok((Build { import, first_number, writing, types: Vec::new() }, jobs))
     }
 
-    /// Whether [`Store::install`] can be called now. If not, a job is out whose end will allow it.
+    /// Whether [`Store::begin_install`] can be called now. If not, a job is out whose end will allow it.
     pub fn can_install(&self) -> bool {
         self.index.can_ingest()
     }
 
-    /// Durably makes a copy's records the end of the log, and its entries part of the index. The store must have nothing
-    /// of its spaces. After an error open the store again: it then has no part of the copy, or the records, or all.
-    pub fn install(&mut self, Built(Build { import, first_number, types, .. }): Built) -> Result<Installed> {
+    /// Gives the job that durably makes a copy's records the end of the log, and its entries part of the index. The store
+    /// must have nothing of its spaces. Until [`Store::install`], only read it, and begin none of its other jobs.
+    /// After an error open the store again: it then has no part of the copy, or the records, or all.
+    pub fn begin_install(&mut self, Built(build): Built) -> Result<(Installing, Job)> {
+        let Build { import, first_number, types, .. } = &build;
         if import.records.len == 0 || import.types.keys().any(|space| self.types(*space).next().is_some()) {
             return Err(Error::Invalid("a copy needs records, and spaces that the store does not have"));
         }
+        let ingest = self.index.ingester(&import.dir, *first_number..first_number + types.len() as u64);
+        let extent = self.log_end()..self.log_end() + import.records.len;
+        let splice = self.side.log.splicer(format!("{}/records", import.dir), import.records.len);
+        let (job, ticket) = Job::new("install a copy", move || {
+            let runs = ingest()?;
+            splice()?;
+            Ok(runs)
+        });
+        Ok((Installing { build, extent, ticket, runs: None }, job))
+    }
+
+    /// Shows the copy, once that job [has ended](Installing::has_ended). Until this commit is durable, a crash leaves the
+    /// records alone.
+    pub fn install(&mut self, mut installing: Installing) -> Result<Installed> {
+        assert!(installing.has_ended(), "a copy is shown only once it is durable");
+        let Installing { build: Build { import, first_number, types, .. }, extent, runs, .. } = installing;
+        self.index.ingest(runs.expect("its job has ended")?);
+        self.side.log.spliced(&extent);
         let numbers = first_number..first_number + types.len() as u64;
-        self.index.ingest(|table| format!("{}/run-{}", import.dir, table as u8), numbers.clone())?;
-        let extent = self.side.log.splice(&format!("{}/records", import.dir), import.records.len)?;
         for ((number, (space, ty, _)), written) in numbers.zip(import.staged()).zip(types) {
             let sum = import.tally.sum(space, ty).ok_or(MISMATCH)?;
             let mut state = TypeState::new(space, ty.clone());
@@ -178,7 +215,7 @@ impl Store {
             self.index.add_ingested_type(number, state);
             self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));
         }
-        self.commit_durably()?;
+        self.commit()?;
         let payloads = import.payloads.iter().map(|offset| extent.start + offset).collect();
         let landmarks = import.landmarks.iter().map(|(there, here)| (*there, extent.start + here)).collect();
         Ok(Installed { extent, payloads, landmarks, cleanup: Job::new("clean up", move || drop(import)).0 })

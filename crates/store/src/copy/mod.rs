@@ -18,7 +18,7 @@ mod tally;
 
 pub use export::{Export, Pace};
 pub use import::{Import, Records, Taken};
-pub use install::{Build, Built, Installed};
+pub use install::{Build, Built, Installed, Installing};
 use instep_model::{
     DeviceId, Heads, Nonce, SetHash, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},

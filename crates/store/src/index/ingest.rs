@@ -6,7 +6,7 @@ use super::{
     Index, Section, TableId, TypeState,
     open::{checkpoint_path, index_dir},
 };
-use crate::{Error, Result, folder::write_numbers};
+use crate::{Error, Result, folder::write_numbers, table::Run};
 
 impl Index {
     /// Sets `count` type numbers aside, and returns the first. They are safe from any later type once this is committed.
@@ -18,18 +18,31 @@ impl Index {
         first
     }
 
-    /// Durably takes a run for each table from its `path`, as if a flush had written them. Their keys have these
-    /// reserved `numbers`, and stay out of reach until the types are added.
-    pub fn ingest(&mut self, path: impl Fn(TableId) -> String, numbers: Range<u64>) -> Result<()> {
+    /// The step, for any thread, that durably takes a run for each table from `dir`, as if a flush had written them.
+    /// Their keys have these reserved `numbers`, and stay out of reach until the types are added. Commit nothing, and
+    /// begin no job, until [`Index::ingest`] has had the runs.
+    pub fn ingester(&mut self, dir: &str, numbers: Range<u64>) -> impl FnOnce() -> Result<Vec<Run>> + Send + use<> {
         assert!(self.can_ingest(), "a flush would take the same generation");
-        self.commits.sync()?;
-        let (disk, (generation, flushed)) = (self.folder.disk.clone(), self.jobs.count_ingested(numbers));
-        for table in TableId::ALL {
-            self.tables[table as usize].adopt(&path(table), generation)?;
+        let (sync_commits, disk, edition) = (self.commits.saver(), self.folder.disk.clone(), self.edition);
+        let (generation, flushed) = self.jobs.count_ingested(numbers);
+        let adopters =
+            TableId::ALL.map(|table| self.table(table).adopter(format!("{dir}/run-{}", table as u8), generation));
+        let checkpoint = [generation, flushed, self.first_of_changes];
+        move || {
+            sync_commits()?;
+            let runs = adopters.into_iter().map(|adopt| adopt()).collect::<Result<_>>()?;
+            disk.sync_dir(&index_dir(edition))?;
+            write_numbers(&*disk, &checkpoint_path(edition), &checkpoint)?;
+            Ok(runs)
         }
-        disk.sync_dir(&index_dir(self.edition))?;
+    }
+
+    /// Begins to read those runs.
+    pub fn ingest(&mut self, runs: Vec<Run>) {
+        for (table, run) in TableId::ALL.into_iter().zip(runs) {
+            self.tables[table as usize].adopt(run);
+        }
         self.forget_recent();
-        write_numbers(&*disk, &checkpoint_path(self.edition), &[generation, flushed, self.first_of_changes])
     }
 
     /// How many flushes the checkpoint counts, ingested runs included; or 0 while one is under way.

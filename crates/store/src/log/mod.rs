@@ -326,13 +326,19 @@ impl Log<Segments> {
 }
 
 impl Log<NodeFiles> {
-    /// Makes the log durable, and then the `len` bytes of records at `path` its end. After an error, open it again.
-    pub fn splice(&mut self, path: &str, len: u64) -> io::Result<Range<Offset>> {
-        self.sync()?;
-        let range = self.end()..self.end() + len;
-        self.segments().splice(path, range.clone())?;
-        (self.tail, self.tail_start, self.written) = (Vec::new(), range.end, range.end);
+    /// The step, for any thread, that makes the log durable, and then the `len` bytes of records at `path` its end.
+    /// Append nothing until [`Log::spliced`]. After an error, open it again.
+    pub fn splicer(&self, path: String, len: u64) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let (sync, shared, range) = (self.saver(), self.shared.clone(), self.end()..self.end() + len);
+        move || sync().and_then(|()| shared.segments.splice(&path, range))
+    }
+
+    /// Goes on after those records, which are at `range`.
+    pub fn spliced(&mut self, range: &Range<Offset>) {
+        assert_eq!(self.end(), range.start, "nothing is appended during a splice");
+        self.tail = Vec::new();
+        self.tail_start = range.end;
+        self.written = range.end;
         self.shared.synced.store(range.end, Ordering::Release);
-        Ok(range)
     }
 }

@@ -206,14 +206,21 @@ impl Table {
         RunWriter::new(file, self.shape.clone(), true)
     }
 
-    /// Makes the finished run at `path` that of `generation`. The folder is not synced.
-    pub fn adopt(&mut self, path: &str, generation: u64) -> Result<()> {
-        let (disk, named) = (&*self.shape.disk, self.shape.path((generation, generation)));
-        disk.rename(path, &named)?;
-        let file = Some(RunFile::open(disk, &named, &self.shape)?).filter(|file| !file.is_lost());
-        let file = file.ok_or(Error::Damaged("a new run cannot be read"))?;
-        self.runs.insert(0, Arc::new(Run::new((generation, generation), Arc::new(file))));
-        Ok(())
+    /// The step, for any thread, that gives the run at `path` the name of a flush of this `generation`, and opens it.
+    pub fn adopter(&self, path: String, generation: u64) -> impl FnOnce() -> Result<Run> + Send + use<> {
+        let shape = self.shape.clone();
+        move || {
+            let (disk, named) = (&*shape.disk, shape.path((generation, generation)));
+            disk.rename(&path, &named)?;
+            let file = Some(RunFile::open(disk, &named, &shape)?).filter(|file| !file.is_lost());
+            let file = file.ok_or(Error::Damaged("a new run cannot be read"))?;
+            Ok(Run::new((generation, generation), Arc::new(file)))
+        }
+    }
+
+    /// Takes that run as the newest.
+    pub fn adopt(&mut self, run: Run) {
+        self.runs.insert(0, Arc::new(run));
     }
 
     /// Puts a new run in place of what it was made from, and returns that: freeing it can be slow.

@@ -55,9 +55,16 @@ fn build(from: &mut Store, to: &mut Store, mut meanwhile: impl FnMut(&mut Store,
     Ok(build.finish()?.unwrap())
 }
 
+fn install(to: &mut Store, built: Built) -> Result<()> {
+    let (installing, job) = to.begin_install(built)?;
+    job.run();
+    to.install(installing)?;
+    to.sync()
+}
+
 pub fn copy(from: &mut Store, to: &mut Store) -> Result<()> {
     let built = build(from, to, |_, _| {})?;
-    to.install(built).map(drop)
+    install(to, built)
 }
 
 #[track_caller]
@@ -94,7 +101,7 @@ fn a_copy_has_what_was_saved_while_it_was_made_and_can_be_copied_again() {
                 later.push((root, change, logged.end));
             }
         });
-        second.install(built.unwrap()).unwrap();
+        install(&mut second, built.unwrap()).unwrap();
         let lacking = later.iter().filter(|(root, change, _)| {
             let tip = second.stub(SPACE, &root.ty, root.id()).unwrap().unwrap_or_default().held;
             !second.missing(SPACE, &root.ty, root.id(), &tip, &[change.id()]).unwrap().is_empty()
@@ -128,7 +135,7 @@ fn long_histories_are_indexed_as_they_come_unless_they_became_long_meanwhile() {
             (0..20).for_each(|_| [&first, &late].into_iter().for_each(|root| export.note(&save(store, root, 10).0)));
         }
     });
-    to.install(built.unwrap()).unwrap();
+    install(&mut to, built.unwrap()).unwrap();
     let tip = |store: &Store, root: &Root| store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
     assert_eq!([&first, &second, &late].map(|root| to.is_indexed(&tip(&to, root))), [true, true, false]);
     scrub_all(&mut to);
