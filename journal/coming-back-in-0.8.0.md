@@ -1,0 +1,56 @@
+# Coming back in 0.8.0: the baseline
+
+Commit **120d00ee** is 0.8.0 with [light devices that cost what real ones do](honest-light-devices.md). Its nodes and devices are those of
+0.8.0, but for the option `--history-kib`. Later work on the catch-up is measured against it.
+
+```sh
+git checkout 120d00ee
+cargo build --release --locked -p instep -p instep-fleet --bins
+tools/coming-back.sh night-hundredth     # and so on, as in the tables
+```
+
+The script says how each row is cut to fit a quarter of an hour. `PROGRAMS=DIR` plays it with another build. Below, *tenth* stands for
+`EDIT='s/objects = 3000000/objects = 300000/'`. All ran on one machine with 32 cores of AMD EPYC, and **each line is a single run**.
+Links have 20 Mbit/s and 60 ms. CPU is that of all nodes, in ms for each MB that the crowd received: all of it, and what the crowd added.
+
+## One minute away
+
+| `tools/coming-back.sh` | crowd | p50 | p99 | MB (floor) | CPU |
+|---|---|---|---|---|---|
+| `headline` | 1,000, a node dies | 7.7 s | 9.7 s, disturbed | 11.9 (24.4) | 5.3; 3.2 |
+| `headline 11`, tenth | the same | 3.9 s | 4.6 s | 9.0 (19.7) | 4.8; 3.2 |
+| `headline 12`, tenth | the same | 3.9 s | 4.8 s | 8.9 (19.7) | 5.3; 3.5 |
+| `burst 13`, tenth | within 2 s | 4.5 s | 5.4 s | 9.0 (19.8) | 4.6; 2.8 |
+| `slow-relays` (a tenth) | 451, two relays on 0.3 of a core | 3.7 s | 5.9 s | 8.8 (19.2) | 24.7; 12.0 |
+| `cut-off-zone 13` (a tenth) | 1,000, a zone is dead | 3.9 s | 4.5 s | 8.9 (19.4) | 8.2; 5.3 |
+| the same run | 1,000, that zone reaches only devices | 4.2 s | 6.5 s | 8.9 (19.4) | 8.8; 5.9 |
+
+In the run at full size the host took 207 s from the machine's processors, against under 5 s in the runs of `headline` at a tenth, and the runner's timers were 783 ms late.
+Its times are no baseline; [the manual's](../docs/performance.md) were 5.5 to 6.2 s. At a tenth the link's own time is 3.6 s.
+
+The report's floor counts payloads as they are written, so compressed JSON comes to half of it. It compares runs, and is no roofline.
+
+## Against absence
+
+`tools/coming-back.sh absences`: a hundredth of the objects and of the history, and crowds of 200. The bytes include the live traffic of 3,000
+changes a second during the wait. The host took 995 s from this run, and timers were up to 3.3 s late, so trust its bytes and CPU more than its times.
+
+| stands for | p50 | p99 | MB (floor) | the link's time for those | nodes' core-s | CPU | a named object: median; slowest of 6 |
+|---|---|---|---|---|---|---|---|
+| 1 minute | 0.1 s | 0.1 s | 0.22 (0.24) | 0.1 s | 5 | 117; 14 | 0.1; 0.2 s |
+| 5 minutes | 0.7 s | 0.9 s | 0.69 (1.09) | 0.3 s | 8 | 59; 26 | 0.3; 0.4 s |
+| 10 minutes | 1.2 s | 1.5 s | 1.12 (2.00) | 0.4 s | 13 | 58; 32 | 0.7; 0.8 s |
+| 25 minutes | 6.7 s | 8.5 s | 2.87 (5.02) | 1.1 s | 38 | 66; 39 | 1.0; 2.1 s |
+| 1 hour | 21.7 s | 23.6 s | 9.10 (12.1) | 3.6 s | 120 | 66; 43 | 8.1; 9.9 s |
+| 3 hours | 62.4 s | 77.2 s | 20.8 (30.8) | 8.3 s | 319 | 77; 60 | 21.4; 35.3 s |
+
+From 25 minutes on, the nodes and not the link set the time: 6 to 9 times the link's.
+
+## Long absences and new tablets
+
+| `tools/coming-back.sh` | crowd | p50 | p99 | MB (floor) | CPU | work orders at p99 | a named object: median; slowest |
+|---|---|---|---|---|---|---|---|
+| `night-hundredth` | 1,000 | 467 s | 487 s | 51.3 (99.5) | 52; 43 | 325 s | 44; 134 s |
+
+`night-hundredth` **breaks a promise** on 0.8.0, so it does not count: a digest agreed only 110 s after the last write, where 60 s are
+allowed. The link needs 21 s for those bytes. The nodes used 2,675 core-seconds, and never more than 11 cores.
