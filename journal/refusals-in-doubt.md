@@ -41,5 +41,7 @@ So they stay on the refused list with a mark, and their reason says it in words 
 
 ## What it gained
 
-Nodes lose about 520 lines, a message, two fields of each `Ping` and two of each `Pong`, 8 bytes for each batch to each co-owner, and a round between owners for each refusal.
-The four scenarios that were expected to fail pass in their new form. No refusal waits for any node.
+Nodes lose 535 lines, a message, two fields of each `Ping` and two of each `Pong`, 8 bytes for each batch to each co-owner, and a round between owners for each refusal.
+The four scenarios that were expected to fail pass in their new form. No refusal waits for any node: on real processes, a photo whose owner died with it in hand was listed 0.3 s after the revocation, and by 0.8.0 not within 20 s.
+
+Six planted bugs guard the rule. The scenario for `Unavailable` missed its bug: a cut-off owner gives no verdict on what it has logged, so that offer stays open anyway. A test of the uploader alone catches it.

@@ -246,3 +246,18 @@ def revoked_tablet_uploads_its_whole_backlog(rig: Rig) -> Seen:
     need(waited(lambda: not tablet.status()["unsaved"], 90) != NEVER, "the photos are decided")
     sent = tablet.status()["bytes_sent"] - before
     return sent > 5_000_000, f"it sent {sent} bytes after its revocation"
+
+
+@case(30)
+def refusal_waits_for_a_dead_owner(rig: Rig) -> Seen:
+    """The owner dies with the tablet's photo in hand, so that has to be listed as in doubt. In the control it lives."""
+    nodes, link = rig.start(), Link(2000, 0.02, buffer=65_536)
+    tablet = rig.device("tablet", link=link)
+    tablet.create("photo", os.urandom(20_000_000))
+    until(lambda: tablet.status()["bytes_sent"] > 300_000, "the upload begins")
+    if not rig.is_control:
+        nodes[link.busiest(Way.UP)].kill()
+    rig.revoke(rig.space, tablet)
+    took = waited(lambda: tablet.status()["refused"], 20)
+    marks = [change.get("in_doubt") for change in tablet.ok("GET", f"{tablet.base}/refused")["changes"]]
+    return marks != [not rig.is_control], f"the photo was listed {after(took)}, with in_doubt {marks}"

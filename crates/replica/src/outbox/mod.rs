@@ -108,7 +108,7 @@ pub(crate) struct Queued {
     pub overlaid: bool,
     /// Whether the index covers it. It then stays only for a verdict, on itself or on a change that it follows.
     is_covered: bool,
-    open_offers: OpenOffers,
+    pub open_offers: OpenOffers,
 }
 
 impl Queued {

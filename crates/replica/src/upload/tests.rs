@@ -278,3 +278,21 @@ fn what_was_saved_before_a_subscription_is_offered_again_only_once_the_feed_has_
     assert_eq!(bench.offers(), [(0, note)]);
     assert_eq!(bench.answer(0, note, Verdict::Saved), Outcome::SavedAgain(vec![note]));
 }
+
+/// A node that loses its clearance says `Unavailable` of what it has logged.
+#[test]
+fn a_refusal_is_final_only_if_each_earlier_offer_was_turned_down_unlogged() {
+    let outdated = Verdict::Outdated(Bench::new().io.standing());
+    for (first, is_final) in [(Verdict::ParentMissing, true), (outdated, true), (Verdict::Unavailable, false)] {
+        let mut bench = Bench::new();
+        let note = bench.note(None);
+        bench.offers();
+        bench.answer(0, note, first);
+        let mut again = bench.offers();
+        bench.wait(PAUSE);
+        again.extend(bench.offers());
+        let [(node, _)] = again[..] else { panic!("it is offered {} more times", again.len()) };
+        bench.answer(node, note, Verdict::Refused(Refusal::NotPermitted));
+        assert_eq!(bench.outbox.changes[&note].open_offers.is_refusal_final(), is_final, "after {first:?}");
+    }
+}

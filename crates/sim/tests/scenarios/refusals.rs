@@ -8,6 +8,25 @@ use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 use crate::cluster;
 
+/// A tablet in step that reaches only the first of the owners.
+fn at_the_first_owner() -> (World, Tablet, [Host; 3]) {
+    let (mut world, space, owners) = cluster(Options::large(5));
+    let tablet = world.join(space, &["order"]);
+    world.reach_only(tablet, owners[0]);
+    world.sync(tablet);
+    (world, tablet, owners)
+}
+
+/// Cuts an owner off and pauses it once it has logged a write, with what it has shipped still on the link.
+fn freeze_once_logged(world: &mut World, absent: Host, others: [Host; 2]) {
+    assert!(world.run_until_logged(absent));
+    world.isolate(absent);
+    for other in others {
+        world.drop_connections(absent, Some(other));
+    }
+    world.set_paused(absent, true);
+}
+
 /// A tablet that has been made a reader, with a write that only an absent owner has logged.
 struct Stranded {
     world: World,
@@ -410,12 +429,9 @@ fn an_owner_refuses_an_upload_although_it_is_cut_off_from_the_one_that_had_it_in
 
 /// A reader with 64 changes that it did `write` before its demotion, and that an owner had in hand when it died.
 fn backlog_at_a_dead_owner(write: fn(&mut World, Tablet)) -> (World, Tablet) {
-    let (mut world, space, [absent, ..]) = cluster(Options::large(5));
-    let tablet = world.join(space, &["order"]);
-    world.reach_only(tablet, absent);
-    world.sync(tablet);
+    let (mut world, tablet, [absent, ..]) = at_the_first_owner();
     // Its `Ping`s go out, and no `Pong` comes back.
-    world.owners(space)[1..].iter().for_each(|other| world.set_cut(*other, absent, true));
+    world.owners(tablet.space)[1..].iter().for_each(|other| world.set_cut(*other, absent, true));
     write(&mut world, tablet);
     world.run_for(ms(140));
     world.isolate(tablet);
@@ -451,10 +467,7 @@ fn writes_that_a_dead_owner_had_in_hand_are_in_doubt_and_hold_up_no_sync() {
 
 #[test]
 fn an_offer_that_its_owner_had_turned_away_before_it_died_is_refused() {
-    let (mut world, space, [absent, ..]) = cluster(Options::large(5));
-    let tablet = world.join(space, &["order"]);
-    world.reach_only(tablet, absent);
-    world.sync(tablet);
+    let (mut world, tablet, [absent, ..]) = at_the_first_owner();
     world.leave_no_room_for_payloads(absent);
     world.try_create(tablet, "order", Some(10_000_000)).unwrap();
     world.run_for(ms(100));
@@ -506,13 +519,9 @@ fn a_refusal_is_final_if_each_offer_was_turned_down_and_stays_so_through_a_retry
     }
 }
 
-/// The owner has logged the write, and withdraws its verdict when it loses its co-owners.
 #[test]
-fn a_write_that_was_answered_unavailable_is_in_doubt() {
-    let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
-    let tablet = world.join(space, &["order"]);
-    world.reach_only(tablet, absent);
-    world.sync(tablet);
+fn it_is_in_doubt_if_the_owner_that_has_logged_it_is_heard_but_cut_off_from_the_others() {
+    let (mut world, tablet, [absent, others @ ..]) = at_the_first_owner();
     world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
     let write = world.create(tablet, "order").change;
     assert!(world.run_until_logged(absent));
@@ -524,7 +533,7 @@ fn a_write_that_was_answered_unavailable_is_in_doubt() {
     let later = world.create(tablet, "order").change;
     let demotion = world.grant(&[tablet], Some(Role::Reader));
     world.wait_saved(demotion);
-    let mut story = Stranded { world, space, tablet, write, later, absent, others };
+    let mut story = Stranded { world, space: tablet.space, tablet, write, later, absent, others };
     story.offer_to(others[0]);
     story.see_it_saved();
 }
@@ -532,18 +541,10 @@ fn a_write_that_was_answered_unavailable_is_in_doubt() {
 /// Such a batch gets a verdict for each question about it, so verdicts cannot be counted against offers.
 #[test]
 fn a_batch_that_an_absent_owner_has_logged_from_parts_is_in_doubt_and_turns_up_whole() {
-    let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
-    let tablet = world.join(space, &["order"]);
-    world.reach_only(tablet, absent);
-    world.sync(tablet);
+    let (mut world, tablet, [absent, others @ ..]) = at_the_first_owner();
     world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
     let batch = world.write_batch(tablet, vec![(Target::Create("order".parse().unwrap()), Some(8000)); 200]).unwrap();
-    assert!(world.run_until_logged(absent));
-    world.isolate(absent);
-    for other in others {
-        world.drop_connections(absent, Some(other));
-    }
-    world.set_paused(absent, true);
+    freeze_once_logged(&mut world, absent, others);
     let demotion = world.grant(&[tablet], Some(Role::Reader));
     world.wait_saved(demotion);
     world.reach_only(tablet, others[0]);
@@ -571,12 +572,7 @@ fn an_edit_of_a_skipped_object_turns_up_although_the_node_once_lacked_it_and_it_
     world.sync(tablet);
     world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
     let edit = world.edit(tablet, object);
-    assert!(world.run_until_logged(absent));
-    world.isolate(absent);
-    for other in others {
-        world.drop_connections(absent, Some(other));
-    }
-    world.set_paused(absent, true);
+    freeze_once_logged(&mut world, absent, others);
     let demotion = world.grant(&[tablet], Some(Role::Reader));
     world.wait_saved(demotion);
     world.select(tablet, &[]);
