@@ -16,7 +16,9 @@ fn device(free_bytes: u64) -> (SimDisk, Core) {
     let node =
         |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
     let config = Config::new(key(8), ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap());
-    let store = instep_store::device::Store::open(disk.shared(), instep_store::Config::device(0)).unwrap();
+    let mut store_config = instep_store::Config::device(0);
+    store_config.overlay_bytes = store_config.overlay_bytes.min(DiskRoom::most_overlay_bytes(disk.room()));
+    let store = instep_store::device::Store::open(disk.shared(), store_config).unwrap();
     let mut core =
         Core::open(disk.shared(), store, config, (0, rand::SeedableRng::seed_from_u64(0)), Now::ZERO).unwrap();
     core.room.look(Now::ZERO);
