@@ -15,7 +15,7 @@ A flag in the root, with the name beside it, was the first idea. It would have t
 | case | rule | why not otherwise |
 |---|---|---|
 | a row is put again | only its difference from the earlier puts is written | the difference from the value would undo each edit |
-| a second importer starts the object offline | all first changes are replayed first, and count as seen by every other change | by id, it undoes about half of the edits. Without the second half, each edit is a conflict |
+| a second importer starts the object offline | all first changes are replayed first, and count as seen by every other change | by id, it can undo edits. If it were only replayed first, an edit would be in conflict with it |
 | two importers take the same step, and a crew edits in between | the two puts are twins: their operation id is a hash of the rows before and after, and of the number of earlier puts | without that number, a row that goes back to an earlier state and then on again would be a repeat |
 
 The earlier puts are merged from the history, away from the replica's lock. A batch whose new object has come meanwhile is prepared again.
@@ -23,9 +23,13 @@ The earlier puts are merged from the history, away from the replica's lock. A ba
 At first a put failed with `not_held` while its object was pending. The first test on real processes ran into that, with an import during a catch-up. Such a put now starts the object again,
 as it would offline, and `import` catches up first if it can connect.
 
+## Cost
+
+One run of `import --records` with 50,000 rows, in a test build on a loaded machine: 4.8 s without names, 5.2 s with them, 3.1 s for the same rows again, and 7.0 s with one field changed in each.
+
 ## Left
 
-- A put reads its object's whole history, so it is slow for one with very many edits. No timing has been taken.
+- A put reads its object's whole history, which took 160 ms for one with 20,000 edits.
 - A late first put loses, with no conflict, to any later put of that field, even if its row is newer. The next put after a sync mends that.
 - A deleted name stays deleted.
 - Nothing shows an object's name yet, although its first changes have it.

@@ -54,6 +54,7 @@ and would hide a true conflict between the restored device's next edit and the h
 `repeats` in `crates/sim` plays three tablets, one of which keeps going back to old copies and repeats its writes in any order, offline and while it catches up.
 After each step, values, bytes and conflicts are compared with definitions that use only the simulator's own record. Over 1,250 repeats are saved in a run.
 It also found an [older stall](bugs/history-comes-with-pauses-after-an-edit-of-its-start.md).
+Each of its planted bugs was seen caught, and so was a checkpoint that ignores new twins.
 On real processes, keys and tags that 0.8.0 had made were still known after an upgrade.
 
 ## Left

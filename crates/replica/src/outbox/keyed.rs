@@ -1,7 +1,7 @@
 //! Creating by key, so that an application which was cut off can repeat a write without making a second object.
 //!
 //! The key is stored in the write's own commit, and never leaves the device. Where that record is lost with the folder,
-//! the object is known by its [tag](crate::write_key) once it has come back. Until then the write is made again, which
+//! the object is known by its [tag](crate::stage::write_key) once it has come back. Until then the write is made again, which
 //! gives the same objects and changes no value.
 
 use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, TreeId, TypeName};

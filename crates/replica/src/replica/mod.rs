@@ -120,7 +120,7 @@ impl Replica {
         self.core.store.is_overflowing() && self.core.check_disk().is_ok()
     }
 
-    /// Fails while fsyncs hang. Ask before a [`Stager`] is given large content, whose own fsync would hang too.
+    /// Fails while fsyncs hang. Ask before a [`crate::Stager`] is given large content, whose own fsync would hang too.
     /// Keep what it gives until that content is filed, so that a disk which hangs meanwhile is noticed.
     pub fn begin_large_write(&mut self, now: Now) -> Result<LargeWrite> {
         self.stir(now);

@@ -236,3 +236,27 @@ fn a_disk_that_hangs_is_noticed_among_large_writes_alone() {
     alone.run();
     alone.replica.begin_large_write(alone.now).unwrap();
 }
+
+#[test]
+fn a_long_write_can_start_an_object_that_the_outbox_has_already() {
+    let mut alone = Alone::new(0);
+    let mut object = None;
+    for time_ms in [1, 2] {
+        let place = (SPACE, &crate::ty("note"), &"form".parse().unwrap());
+        let put = alone.replica.stager().put(place, br#"{"n": 1}"#, Default::default()).unwrap();
+        let instep_replica::Put::Write(mut staged) = put else { panic!("there is no earlier put") };
+        let mut write = alone.replica.begin_write(SPACE, alone.now).unwrap();
+        let edit = instep_replica::Edit { target: staged.target, content: staged.contents.remove(0) };
+        object = Some(write.add(vec![edit], time_ms).unwrap()[0].object);
+        alone.replica.store_slice(&mut write, alone.now).unwrap();
+        alone.finish(write).unwrap();
+        alone.run();
+    }
+    let shown = |alone: &Alone| {
+        let heads = alone.replica.entry(SPACE, object.unwrap()).unwrap().heads.len();
+        (heads, alone.replica.status(SPACE, alone.now).unwrap().counts.present, alone.replica.digest(SPACE).unwrap())
+    };
+    let before = shown(&alone);
+    assert_eq!((before.0, before.1), (2, 1));
+    assert_eq!(shown(&alone.lose_power()), before);
+}
