@@ -26,4 +26,6 @@ The new check found a second way there. When P came back, E left the list as soo
 A third way was an edit that was on the list already, for a revocation, when the restore lost its parent. A retry then showed it beside its ancestor. So while heads may go back, the question also covers the
 parents of listed changes. A missing parent is asked about whenever its tree's heads move, so that the record of it does not outlast its return.
 
+A fourth was a race: another device brought P back after the node had sent its heads, and before it was asked about P. So a parent counts as lost unless its place is one that those heads cover.
+
 **Tests.** `orphans::…` in the simulator, with a planted bug each. Every seed now checks that no head follows another.

@@ -58,7 +58,7 @@ struct Finding {
     /// The queued changes that they do not.
     uncovered: Vec<ChangeId>,
     is_held_lost: bool,
-    /// The queued and refused changes whose parents the node lacks.
+    /// The queued and refused changes whose parents the new heads do not cover.
     orphans: Vec<Descent>,
     /// The parents that were lost, and that the new heads cover.
     found: Vec<ChangeId>,
@@ -133,10 +133,15 @@ impl Places {
         let has_detached = queued.peek().is_some() && outbox.has_detached(stub.id);
         if has_detached || setback != Setback::None && local.refused().has_tree(stub.id) {
             // The old heads covered all that those changes follow, so none of that is lost unless one of them is.
-            let lacked = stub.known.difference(heads).filter(|old| place_of(*old, &mut finding).is_none()).count();
+            // One that has come back since the new heads were sent lies beyond them, and is lost as far as they go.
+            let latest = heads.difference(&stub.known).filter_map(|head| place_of(head, &mut finding)).max();
+            let is_beyond = |place: Option<u64>, latest| place.is_none() || place > latest;
+            let old = stub.known.difference(heads);
+            let lacked = old.filter(|old| is_beyond(place_of(*old, &mut finding), latest)).count();
             if (lacked > 0 || stub.known.is_empty()) && finding.unplaced.is_empty() {
+                let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
                 for descent in local.loose_ends(core, stub.id).into_iter().filter(|it| !heads.has(&it.parent)) {
-                    if place_of(descent.parent, &mut finding).is_none() {
+                    if is_beyond(place_of(descent.parent, &mut finding), latest) {
                         finding.orphans.push(descent);
                     }
                 }

@@ -2,9 +2,9 @@
 
 use instep_model::{ChangeId, Heads, Role, TreeId};
 use instep_replica::Target;
-use instep_sim::{Crash, Options, Tablet, World, secs};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
 
-use crate::cluster;
+use crate::{cluster, link};
 
 /// The crew has edited two orders in one batch, and narrowed. The restore has lost what the first edit follows.
 struct Story {
@@ -108,6 +108,34 @@ fn nor_does_a_retry_show_an_edit_that_was_refused_before_its_parent_was_lost() {
         world.wait_until("the parent is back", secs(60), |world| world.heads(crew, order) != kept);
         world.run_for(secs(5));
         retry(&mut world);
+        world.wait_saved(edit);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_parent_that_comes_back_while_the_device_asks_counts_as_lost_until_the_heads_cover_it() {
+    for delay in (0..900).step_by(100) {
+        let (mut world, space, _) = cluster(Options::small(0));
+        let (office, crew) = (world.join(space, &["order"]), world.join(space, &["order"]));
+        let order = world.create(office, "order").object;
+        world.settle();
+        let backup = world.back_up_cluster();
+        world.edit(office, order);
+        world.settle();
+        world.isolate(crew);
+        let edit = world.edit(crew, order);
+        world.select(crew, &[]);
+        world.run_for(secs(1));
+        world.crash(office, Crash::Kill);
+        world.crash(crew, Crash::Kill);
+        world.restore_cluster(&backup);
+        world.heal();
+        world.run_for(secs(5));
+        world.set_link(crew, link(20.0, 200));
+        world.start(crew);
+        world.run_for(ms(delay));
+        world.start(office);
         world.wait_saved(edit);
         world.settle();
     }
