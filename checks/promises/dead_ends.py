@@ -210,11 +210,17 @@ class DeadEnds(Refills, Writes):
         guest, (target,) = self._guest(1)
         client = guest.client
         with self._devices_offline():
-            guest.change(target, JOURNAL)
+            taken = guest.change(target, JOURNAL).answer["change"]
             self._take_folder(client.device)
             with self.rig.during(client.device.name, "no_folder", client.space):
                 guest.change(target, JOURNAL)
-        client.wait_until_nothing_is_unsaved()
+
+        # The failed write is unconfirmed, so it stays in the outbox. The audit shows that it is never offered.
+        def is_saved() -> bool:
+            unsaved = client.insist("unsaved", "GET", "/unsaved").answer["changes"]
+            return len(unsaved) <= 1 and all(change["id"] != taken for change in unsaved)
+
+        wait_for("the write that was taken to be saved", is_saved)
         self.rig.note(client.device.name, "dismiss", client.space)
         client.device.stop()
 
