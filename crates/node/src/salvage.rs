@@ -287,7 +287,6 @@ impl Unit {
         ledger: &mut Ledger,
         ready: &mut Ready,
         replication: &Replication,
-
         stranded: &mut Stranded,
         now: Now,
     ) -> Result<bool> {

@@ -232,7 +232,6 @@ impl Gift {
         ledger: &Ledger,
         ready: &mut Ready,
         replication: &Replication,
-
         beat: bool,
         now: Now,
     ) -> Result<()> {

@@ -90,9 +90,7 @@ impl Offering {
         &mut self,
         log: &Log,
         ledger: &Ledger,
-
         replication: &Replication,
-
         export: &mut Export,
         beat: bool,
         now: Now,

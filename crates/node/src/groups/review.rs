@@ -68,7 +68,6 @@ impl Groups {
         ready: &mut Ready,
         links: &Links,
         backlog: Backlog<'_>,
-
         now: Now,
     ) -> bool {
         assert!(links.changes.lost.is_empty(), "no word on a link that has ended may count");

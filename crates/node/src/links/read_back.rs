@@ -181,27 +181,13 @@ fn a_stream_passes_dead_records_only_after_their_deletion() {
 
 #[test]
 fn a_backfilled_change_is_shipped_apart_as_a_remnant() {
-    use instep_model::{Change, Heads, Kind, Payload, SecretKey, TreeId, TypeName};
+    use instep_model::{Change, Heads, Kind, Payload, SecretKey, TreeId};
     let record = |(offset, tag): (Offset, u64)| {
         let (key, parents) = (SecretKey::from_seed([1; 32]), Heads::one(instep_model::ChangeId([1; 32])));
         let change =
             Change::sign(&key, TreeId::default(), parents, offset, Kind::Opaque, Payload::Inline(Bytes::new()));
-        let (change, ty, end) = (change.unwrap(), TypeName::members(), offset + 1);
-        let (space, tree, root, tip, previous, ties) = Default::default();
-        let logged = Logged {
-            space,
-            ty,
-            tree,
-            id: change.id(),
-            root,
-            tip,
-            previous,
-            end,
-            tag,
-            ties,
-            has_large_payload: false,
-            is_extension: false,
-        };
+        let (change, end) = (change.unwrap(), offset + 1);
+        let logged = Logged { id: change.id(), tag, ..crate::log::blank_logged(end) };
         Ok(Record { offset, end, entry: Entry::Change(logged, change.into_body()) })
     };
     let parts = frame((0..).zip([0, BACKFILLED.0, 0]).map(record), 0..3, 3, |_| true).unwrap();

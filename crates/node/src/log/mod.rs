@@ -30,6 +30,8 @@ pub(crate) use reveal::Revealed;
 use second_look::SecondLook;
 pub(crate) use spliced::Spliced;
 use unsaved::Unsaved;
+#[cfg(test)]
+pub(crate) use unsaved::blank_logged;
 
 use crate::protocol::{Batch, TreeName};
 

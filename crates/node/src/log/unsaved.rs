@@ -111,6 +111,14 @@ impl Unsaved {
     }
 }
 
+/// A change that ends at `end`, with nothing else to it.
+#[cfg(test)]
+pub(crate) fn blank_logged(end: Offset) -> Logged {
+    let (space, tree, id, root, tip, previous, tag, ties, has_large_payload, is_extension) = Default::default();
+    let ty = TypeName::members();
+    Logged { space, ty, tree, id, root, tip, previous, end, tag, ties, has_large_payload, is_extension }
+}
+
 /// A node that lacks a payload holds its frontier back at that payload's change, wherever that is in its batch.
 #[test]
 fn a_frontier_inside_a_batch_counts_none_of_it() {
@@ -118,22 +126,7 @@ fn a_frontier_inside_a_batch_counts_none_of_it() {
     let ties =
         [1, 3, 2].into_iter().flat_map(|changes| (0..changes).map(move |at| instep_store::Ties::within(at, changes)));
     for (end, ties) in (1..).zip(ties) {
-        let (space, tree, id, root, tip, previous, tag) = Default::default();
-        let ty = TypeName::members();
-        unsaved.changes.push_back(Logged {
-            space,
-            ty,
-            tree,
-            id,
-            root,
-            tip,
-            previous,
-            end,
-            tag,
-            ties,
-            has_large_payload: false,
-            is_extension: false,
-        });
+        unsaved.changes.push_back(Logged { ties, ..blank_logged(end) });
     }
     assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|frontier| unsaved.count_to(frontier)), [0, 1, 1, 1, 4, 4, 6]);
 }

@@ -66,7 +66,6 @@ impl Appeals {
         replication: &Replication,
         lacks: &Lacks,
         devices: &BTreeMap<ConnId, DeviceId>,
-
         now: Now,
     ) -> Replies {
         let mut replies = Replies::default();

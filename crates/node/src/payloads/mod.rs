@@ -470,7 +470,6 @@ impl Payloads {
         ledger: &Ledger,
         replication: &Replication,
         devices: &BTreeMap<ConnId, DeviceId>,
-
         now: Now,
     ) -> Replies {
         self.appeals.muster(log, ledger, replication, &self.lacks, devices, now);

@@ -143,7 +143,6 @@ impl Payloads {
         &mut self,
         log: &Log,
         ledger: &Ledger,
-
         replication: &Replication,
         claims: Claims<'_>,
         keys: &mut Vec<PayloadKey>,

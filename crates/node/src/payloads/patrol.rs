@@ -41,7 +41,6 @@ impl Patrol {
         ledger: &Ledger,
         ready: &mut Ready,
         roll: &Roll,
-
         is_fetching: impl Fn(&PayloadKey) -> bool,
         now: Now,
     ) -> Vec<Named> {

@@ -150,7 +150,6 @@ impl Payloads {
         ready: &mut Ready,
         replication: &Replication,
         pass: &mut Pass,
-
         now: Now,
     ) {
         let Some(from) = pass.next else { return };
