@@ -23,6 +23,8 @@ The earlier puts are merged from the history, away from the replica's lock. A ba
 At first a put failed with `not_held` while its object was pending. The first test on real processes ran into that, with an import during a catch-up. Such a put now starts the object again,
 as it would offline, and `import` catches up first if it can connect.
 
+Any put of a deleted object failed at first. A model testing on real processes found that one deletion then stopped every later import of the file. Now a batch passes over such a row.
+
 ## Cost
 
 One run of `import --records` with 50,000 rows, in a test build on a loaded machine: 4.8 s without names, 5.2 s with them, 3.1 s for the same rows again, and 7.0 s with one field changed in each.

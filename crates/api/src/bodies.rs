@@ -612,4 +612,7 @@ pub struct Batch {
 pub struct BatchWritten {
     /// The last change of each write, in order.
     pub writes: Vec<Written>,
+    /// The indexes of the writes with a `name` that were not made, because the row has changed and its object is deleted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passed_over: Vec<usize>,
 }

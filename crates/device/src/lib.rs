@@ -57,6 +57,7 @@ pub use instep_replica::{
     ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Page, PayloadReader, Refusal,
     Refused as RefusedChange, Side, State, Unsaved as UnsavedChange,
 };
+pub use named::PutRow;
 pub use space::{Space, types};
 pub use views::{Progress, Query, Status, Verified};
 pub use write::{Content, Write, Written};

@@ -10,6 +10,15 @@ use crate::{ChangeInfo, Entry, Error, Result, Space, Written, batch::Batch};
 /// How often a batch is prepared again because one of its new objects has just come from elsewhere.
 const TRIES: usize = 8;
 
+/// What has become of one row of [`Space::put_all_named`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PutRow {
+    /// The object's last put, which may be an earlier one.
+    pub written: Written,
+    /// Whether the row was passed over, because it has changed and its object is deleted.
+    pub is_passed_over: bool,
+}
+
 /// # Named objects
 impl Space {
     /// The id of the object with this type and name. It is the same on every device, whether or not the object exists.
@@ -20,13 +29,16 @@ impl Space {
     /// Starts or updates the object with this type and name. `row` is a JSON object.
     ///
     /// It writes only the fields that differ from the earlier puts that this device holds, and removes those that the row
-    /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put.
+    /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
+    /// fails with [`Error::Deleted`] if its object is deleted.
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
-        Ok(self.put_all_named(ty, &[(name, row)])?.remove(0))
+        let PutRow { written, is_passed_over } = self.put_all_named(ty, &[(name, row)])?.remove(0);
+        if is_passed_over { Err(instep_replica::Error::Deleted(written.id).into()) } else { Ok(written) }
     }
 
     /// [`Space::put_named`] for each name and row, as one [batch](Space::batch). Of rows with one name, the last counts.
-    pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<Written>> {
+    /// A deleted object does not fail the others.
+    pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
         let ty: TypeName = ty.parse()?;
         let names = rows.iter().map(|(name, _)| parse_name(name.as_ref())).collect::<Result<Vec<_>>>()?;
         let last_places = HashMap::<_, _>::from_iter(names.iter().zip(0..));
@@ -41,10 +53,11 @@ impl Space {
     }
 
     /// Gives `None`, and writes nothing, if an object that it would start has come meanwhile.
-    fn try_puts<'a>(&self, ty: &TypeName, rows: &[(&'a Name, String)]) -> Result<Option<HashMap<&'a Name, Written>>> {
+    fn try_puts<'a>(&self, ty: &TypeName, rows: &[(&'a Name, String)]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
         let (driver, space) = (&*self.driver, self.id());
         driver.ensure_writable()?;
         let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
+        let taken = |written| PutRow { written, is_passed_over: false };
         let (mut changed, mut new) = (Vec::new(), Vec::new());
         for (name, row) in rows {
             let object = Root::named(space, ty.clone(), name).id();
@@ -54,7 +67,10 @@ impl Space {
                 batch.expect_large_payload()?;
             }
             match driver.stager.put((space, ty, name), row.as_bytes(), earlier)? {
-                Put::Same(last) => _ = written.insert(*name, (&last).into()),
+                Put::Same(last) => _ = written.insert(*name, taken((&last).into())),
+                Put::Deleted(last) => {
+                    _ = written.insert(*name, PutRow { written: (&last).into(), is_passed_over: true })
+                }
                 Put::Write(staged) => {
                     batch.push(staged)?;
                     changed.push(*name);
@@ -73,7 +89,7 @@ impl Space {
             }
             batch.commit(replica, now).map(|(commit, made)| (commit, Some(made)))
         })?;
-        Ok(made.map(|made| changed.into_iter().zip(made).chain(written).collect()))
+        Ok(made.map(|made| changed.into_iter().zip(made.into_iter().map(taken)).chain(written).collect()))
     }
 
     fn puts_of(&self, object: TreeId) -> Result<Puts> {

@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 use super::writes::{Answer, UntilSaved, Wait, upload};
 use crate::{
     Code, JsonText,
-    bodies::{self, BatchWrite, Type, Written},
+    bodies::{self, BatchWrite, BatchWritten, Type, Written},
     error::Result,
     extract::{Joined, Path, Patience, SpacePath},
 };
@@ -59,7 +59,7 @@ pub async fn get_named(space: Joined, Path(path): Path<NamedPath>) -> Result<Jso
 }
 
 /// Makes a batch whose writes have names.
-pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<Vec<device::Written>> {
+pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<BatchWritten> {
     let first_type = writes.first().and_then(|write| write.ty.clone()).unwrap_or_default();
     let mut rows = Vec::with_capacity(writes.len());
     for (index, write) in writes.into_iter().enumerate() {
@@ -80,5 +80,10 @@ pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<Vec<dev
             }
         }
     }
-    Ok(space.put_all_named(&first_type, &rows)?)
+    let mut answer = BatchWritten { writes: Vec::with_capacity(rows.len()), passed_over: Vec::new() };
+    for (index, row) in space.put_all_named(&first_type, &rows)?.into_iter().enumerate() {
+        answer.writes.push(Written { id: row.written.id, change: row.written.change, saved: false });
+        answer.passed_over.extend(row.is_passed_over.then_some(index));
+    }
+    Ok(answer)
 }

@@ -240,7 +240,7 @@ pub async fn write_batch(
         let checked = |writes: Vec<_>| writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>();
         let written = match (key, writes.iter().any(|write| write.name.is_some())) {
             (Some(_), true) => return Err(Code::Invalid.because("writes with a `name` need no `key`, and take none")),
-            (None, true) => super::named::put_all(&space, writes)?,
+            (None, true) => return super::named::put_all(&space, writes).map(Json),
             (Some(key), false) => space.batch_keyed(&key, checked(writes)?)?,
             (None, false) => space.batch(checked(writes)?)?,
         };
@@ -248,7 +248,7 @@ pub async fn write_batch(
             .into_iter()
             .map(|written| Written { id: written.id, change: written.change, saved: false })
             .collect();
-        Ok(Json(BatchWritten { writes }))
+        Ok(Json(BatchWritten { writes, passed_over: Vec::new() }))
     };
     space.call(write).await
 }

@@ -12,7 +12,7 @@ use crate::{
     everyday::Space,
     exit::code_of,
     link::{CutOff, Request},
-    output::count,
+    output::{count, note},
     signals,
 };
 
@@ -33,12 +33,23 @@ pub struct Batches<'a> {
     skipped_records: Option<u64>,
     /// How many writes are durable.
     pub written: u64,
+    /// How many of those were not made after all, since their named objects are deleted.
+    pub passed_over: u64,
 }
 
 impl<'a> Batches<'a> {
     /// Starts with no writes.
     pub fn new(space: &'a Space, bar: &'a ProgressBar) -> Self {
-        Self { space, bar, batch: Batch::default(), bytes: 0, progress: 0, skipped_records: None, written: 0 }
+        Self {
+            space,
+            bar,
+            batch: Batch::default(),
+            bytes: 0,
+            progress: 0,
+            skipped_records: None,
+            written: 0,
+            passed_over: 0,
+        }
     }
 
     /// [`Batches::new`], for the records that follow those `skipped`. Its errors say how many are in.
@@ -92,7 +103,13 @@ impl<'a> Batches<'a> {
         let mut cuts = 0;
         loop {
             match self.space.client.write_json::<BatchWritten>(keyed.clone(), &self.batch) {
-                Ok(_) => return Ok(()),
+                Ok(answer) => {
+                    for name in answer.passed_over.iter().filter_map(|at| self.batch.writes.get(*at)?.name.as_ref()) {
+                        self.bar.suspend(|| note(format_args!("passed over {name:?}, whose object is deleted")));
+                        self.passed_over += 1;
+                    }
+                    return Ok(());
+                }
                 Err(error) if error.is::<CutOff>() && cuts < CUTS => cuts += 1,
                 Err(error) if error.is::<CutOff>() || cuts > 0 || code_of(&error) == Some(Code::Unconfirmed) => {
                     return Err(error.context(in_doubt));

@@ -56,7 +56,12 @@ pub fn import(
         batches.add(BatchWrite { ty: Some(ty.to_string()), name, patch, ..BatchWrite::default() }, 1)?;
     }
     batches.flush()?;
-    Ok((json!({"imported": batches.written}), format!("imported {}", count(batches.written, "record"))))
+    let imported = batches.written - batches.passed_over;
+    let mut report = json!({"imported": imported});
+    if name_field.is_some() {
+        report["passed_over"] = batches.passed_over.into();
+    }
+    Ok((report, format!("imported {}", count(imported, "record"))))
 }
 
 /// Whether the device is connected, or gets so before a dial fails or a few seconds have passed.

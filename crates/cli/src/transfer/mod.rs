@@ -87,7 +87,8 @@ impl Action for Import {
         if let Some(refused) = refused {
             let mut done = format!("{text} on this device, and only the wait for the cluster is left");
             if self.records.is_some() {
-                let all = self.skip + report["imported"].as_u64().unwrap_or_default();
+                let all =
+                    self.skip + ["imported", "passed_over"].iter().filter_map(|it| report[it].as_u64()).sum::<u64>();
                 done += &format!("; `instep sync`, or this command with --skip {all}, finishes it");
             }
             signals::tidy(&done);

@@ -64,3 +64,21 @@ fn a_put_writes_what_differs_from_the_earlier_puts() {
     api.call(&format!("DELETE /objects/{}", first["id"].as_str().unwrap())).json(200);
     put("{}").fails(410, "deleted");
 }
+
+#[test]
+fn a_deleted_object_does_not_stop_the_next_import() {
+    let cluster = Cluster::offline();
+    let tablet = cluster.device("tablet", "order");
+    let import = |due| {
+        let rows = format!("{}\n{}\n", json!({"no": "gone", "due": due}), json!({"no": "kept", "due": due}));
+        tablet.pipe("import --records - --type order --name-field no --json", rows)
+    };
+    import(1).json();
+    let gone = tablet.pipe("put - --type order --name gone", r#"{"no": "gone", "due": 1}"#).text();
+    tablet.run(&format!("rm {gone}")).text();
+    assert_eq!(import(1).json(), json!({"imported": 2, "passed_over": 0}));
+    let changed = import(2);
+    assert!(changed.notes.contains(r#"passed over "gone", whose object is deleted"#), "{}", changed.notes);
+    assert_eq!(changed.json(), json!({"imported": 1, "passed_over": 1}));
+    assert_eq!(tablet.run("unsaved").text().lines().count(), 4);
+}

@@ -21,6 +21,7 @@ pub struct Puts {
     /// Of those that are not first changes.
     operations: HashSet<OperationId>,
     last: Option<Written>,
+    is_deleted: bool,
     heads: Heads,
 }
 
@@ -31,11 +32,13 @@ pub enum Put {
     Write(Staged),
     /// Nothing, since the puts so far give the same row. This is the last of them.
     Same(Written),
+    /// It cannot be done, since the row differs and the object is deleted. This is the last put.
+    Deleted(Written),
 }
 
 impl Puts {
     /// Goes through an object's held `history`, without its root. `read` gives a payload that the history leaves out.
-    pub fn of<E: From<Error>>(
+    pub fn of<E>(
         object: TreeId,
         history: &[ChangeInfo],
         mut read: impl FnMut(&ChangeInfo) -> Result<Bytes, E>,
@@ -43,8 +46,8 @@ impl Puts {
         let mut puts = Self::default();
         for change in history {
             puts.heads.replace(&change.parents, change.id);
+            puts.is_deleted |= change.kind == Some(Kind::Tombstone);
             let has_effect = match (change.kind, &change.mark) {
-                (Some(Kind::Tombstone), _) => return Err(Error::Deleted(object).into()),
                 (Some(Kind::Patch), Some(Mark::Name(_))) => true,
                 (Some(Kind::Patch), Some(Mark::Put(operation))) => puts.operations.insert(*operation),
                 _ => false,
@@ -83,6 +86,7 @@ impl Stager {
         let root = Root::named(space, ty.clone(), name);
         let (target, patch, mark) = match (earlier.last.clone(), patch_between(&earlier.row, &row)) {
             (Some(last), None) => return Ok(Put::Same(last)),
+            (Some(last), Some(_)) if earlier.is_deleted => return Ok(Put::Deleted(last)),
             (Some(_), Some(patch)) => {
                 let mark = Mark::Put(earlier.operation_to(&row));
                 (Target::Append { object: root.id(), parents: Some(earlier.heads) }, patch, mark)
