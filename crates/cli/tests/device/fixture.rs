@@ -202,6 +202,12 @@ impl Device<'_> {
     }
 }
 
+/// What commands show to the host that has announced `salt`.
+pub fn pass(token: &str, salt: &str) -> String {
+    let secret = format!("{salt}{}", token.trim());
+    blake3::Hash::from(blake3::derive_key("instep command pass 1", secret.as_bytes())).to_string()
+}
+
 fn agent() -> Agent {
     Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent()
 }

@@ -84,8 +84,7 @@ fn a_command_says_when_another_version_serves_the_device() {
 
     fs::write(&path, format!("{socket} salt")).unwrap();
     let token = fs::read_to_string(cluster.path("tablet/token")).unwrap();
-    let pass =
-        blake3::Hash::from(blake3::derive_key("instep command pass 1", format!("salt{}", token.trim()).as_bytes()));
+    let pass = crate::fixture::pass(&token, "salt");
     let no_route = r#"{"error": "not_found", "message": "there is no route"}"#;
     for (status, body, exit_code) in [(200, "{}", 1), (404, no_route, 3)] {
         thread::scope(|scope| {
@@ -94,7 +93,7 @@ fn a_command_says_when_another_version_serves_the_device() {
                 let mut lines = BufReader::new(stream.try_clone().unwrap()).lines().map(Result::unwrap);
                 let challenge = lines.find_map(|line| Some(line.strip_prefix("instep-proof: ")?.to_owned())).unwrap();
                 lines.find(String::is_empty);
-                let proof = instep_api::proof(&pass.to_string(), challenge.as_bytes());
+                let proof = instep_api::proof(&pass, challenge.as_bytes());
                 write!(stream, "HTTP/1.1 200 OK\r\ninstep-proof: {proof}\r\n\r\n").unwrap();
                 lines.find(String::is_empty);
                 let headers = format!("instep-version: 99.0.0\r\ncontent-length: {}", body.len());

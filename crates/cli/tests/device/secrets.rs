@@ -11,7 +11,7 @@ use std::{
 
 use instep_model::DeviceId;
 
-use crate::fixture::{Cluster, Process};
+use crate::fixture::{Cluster, Process, pass};
 
 #[test]
 fn a_secret_is_not_stored_however_it_comes() {
@@ -70,6 +70,22 @@ fn who_poses_as_the_host_is_sent_no_request_and_is_not_believed() {
     device.pipe("put - --type order", "{}").fails(1, "is not the device's host");
     let heard = heard.lock().unwrap().join("\n");
     assert!(!heard.is_empty() && !heard.contains("Bearer") && !heard.contains("/v1"), "{heard}");
+}
+
+#[test]
+fn the_pass_for_one_host_is_no_good_for_the_next() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("tablet", "--all");
+    let mut first = device.serve();
+    let address = fs::read_to_string(cluster.path("tablet/api/address")).unwrap();
+    let old_pass = pass(&first.token, address.split_whitespace().nth(1).unwrap());
+    first.token.clone_from(&old_pass);
+    first.call("GET").json(200);
+    drop(first);
+
+    let mut next = device.serve();
+    next.token = old_pass;
+    next.call("GET").fails(401, "unauthorized");
 }
 
 #[test]
