@@ -28,4 +28,7 @@ parents of listed changes. A missing parent is asked about whenever its tree's h
 
 A fourth was a race: another device brought P back after the node had sent its heads, and before it was asked about P. So a parent counts as lost unless its place is one that those heads cover.
 
-**Tests.** `orphans::…` in the simulator, with a planted bug each. Every seed now checks that no head follows another.
+A fifth needs no unsaved edit. Content is pulled after a comparison's first pass, which misses objects that only the device has. If such an object was pending, the node's answer
+moved its held content to the outbox, beside the lost heads that follow it. That now waits until the type's digest matches. The last two ways failed about one seed in a thousand.
+
+**Tests.** `orphans::…` in the simulator, the first three ways with a planted bug each. Every seed now checks that no head follows another.

@@ -427,7 +427,10 @@ impl Following {
         for tree in followed.filler.pull_applied(core, &mut asking, ty, pulled, has_heads) {
             let stub = local.trees().look_up(core, ty, TreeRef::Id(tree))?;
             if let Some(stub) = stub.filter(|stub| !stub.held.heads.is_empty()) {
-                local.bring_back(core, ty, stub)?;
+                // Until the digest matches, the known heads may be lost too, and follow that content. The next pass sees to both.
+                if followed.has_matched() {
+                    local.bring_back(core, ty, stub)?;
+                }
                 local.downloads_mut().note_pending(ty, tree);
             }
         }

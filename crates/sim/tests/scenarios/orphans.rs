@@ -140,3 +140,30 @@ fn a_parent_that_comes_back_while_the_device_asks_counts_as_lost_until_the_heads
         world.settle();
     }
 }
+
+#[test]
+fn held_content_is_not_set_beside_the_heads_of_a_lost_object_that_the_first_comparison_misses() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let (office, crew) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    (0..80).for_each(|_| _ = world.create(office, "order"));
+    world.settle();
+    let backup = world.back_up_cluster();
+    let object = world.create(office, "order").object;
+    world.settle();
+    // The head of the large edit arrives, and its payload does not.
+    world.set_link(crew, link(0.2, 20));
+    let edit = world.write_batch(office, vec![(Target::Append { object, parents: None }, Some(200_000))]).unwrap();
+    world.wait_until("the head arrives", secs(60), |world| world.heads(crew, object).has(&edit[0].change));
+    world.crash(office, Crash::Kill);
+    world.crash(crew, Crash::Kill);
+    world.restore_cluster(&backup);
+    // With as many objects on each side, the first pass does not look for those that only the device has.
+    let other = world.join(space, &["order"]);
+    let created = world.create(other, "order");
+    world.wait_saved(created.change);
+    world.set_link(crew, link(20.0, 20));
+    world.start(crew);
+    world.run_for(secs(10));
+    world.start(office);
+    world.settle();
+}
