@@ -51,7 +51,7 @@ impl Birthmark {
                 Ok(true)
             }
             [] => Ok(false),
-            marks => Ok(is_old || marks.iter().any(|mark| mark.born.is_some() && !mark.is_right())),
+            marks => Ok(is_old || marks.iter().any(Mark::shows_a_copy)),
         }
     }
 
@@ -89,6 +89,10 @@ struct Mark {
 impl Mark {
     fn is_right(&self) -> bool {
         self.born.is_some_and(|born| self.name.starts_with(&format!("{PREFIX}{born}-")))
+    }
+
+    fn shows_a_copy(&self) -> bool {
+        self.name == OF_A_COPY || self.born.is_some() && !self.is_right()
     }
 }
 
@@ -140,6 +144,13 @@ fn a_mark_whose_time_the_file_system_does_not_give_shows_no_copy() {
     let disk = instep_disk::SimDisk::new(0).shared();
     disk.create("born-179941372407-00000000000000aa-0").unwrap();
     assert!(!Birthmark::new(disk).shows_a_copy(false).unwrap());
+}
+
+#[test]
+fn the_mark_of_a_copy_shows_one_without_a_time() {
+    let disk = instep_disk::SimDisk::new(0).shared();
+    disk.create(OF_A_COPY).unwrap();
+    assert!(Birthmark::new(disk).shows_a_copy(false).unwrap());
 }
 
 #[test]
