@@ -41,6 +41,9 @@ frame that states a stage, a boot, a vote, a pledge or a closure. That second ch
   they gave up by themselves. A node now closes new devices' connections once it has been held for 750 ms.
 - **Saves pause when a pledge ends.** In the node's own tests the longest save rose from 10 to 12 ms while a far-behind peer came back, since the write now takes a step of virtual time.
   My first guess was the tick that I had put between the release and the next turn. Removing it changed nothing. That test is about the slow peer, so it now runs the write in no time, as before.
+- **A seventh write, found by reading.** Dropping the store writes the commits that it has in memory. So a node that stopped because its ledger could not take a new stage had the stage's
+  dropped spaces out of its index all the same. Its next start no longer saw them: their payloads stayed for good, and none would have been noted for a handover. A node that ends while it is held
+  now abandons those commits. The check on frames could not see this, and a crash never drops the store. Test: `maps::a_node_that_fails_to_write_a_stage…` in `crates/node`.
 
 ## What is left
 

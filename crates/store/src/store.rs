@@ -168,6 +168,11 @@ impl<S: Side> StoreOf<S> {
     pub fn is_backlogged(&self) -> bool {
         self.index.is_backlogged()
     }
+
+    /// Call it last, to lose the commits that are only in memory. Dropping the store otherwise writes them.
+    pub fn abandon(&mut self) {
+        self.index.abandon();
+    }
 }
 
 impl<S> Drop for StoreOf<S> {

@@ -90,3 +90,12 @@ impl Saver {
         Some(job)
     }
 }
+
+impl Drop for Saver {
+    /// The index's last commits are held too: they may rest on a ledger that was never written.
+    fn drop(&mut self) {
+        if self.ready.is_held() {
+            self.log.store.abandon();
+        }
+    }
+}

@@ -115,6 +115,28 @@ fn a_removed_node_redirects_and_a_space_can_come_back_to_a_former_owner() {
 }
 
 #[test]
+fn a_node_that_fails_to_write_a_stage_to_its_ledger_has_dropped_no_space_for_it() {
+    let mut cluster = Cluster::new(3);
+    let spaces = cluster.fill(8, 5);
+    cluster.propose(1, &[0, 1, 2, 3]);
+    cluster.start(3);
+    let space = *spaces.iter().find(|space| cluster.owners(**space).contains(&3)).unwrap();
+    let former = (0..3).find(|node| !cluster.owners(space).contains(node)).unwrap();
+    let has_space = |it: &Cluster| it.node(former).store().types(space).next().is_some();
+    while has_space(&cluster) {
+        assert!(cluster.now < seconds(100), "it never enters the last stage");
+        cluster.step();
+    }
+    cluster.fail_ledger_write(former);
+    cluster.start(former);
+    assert!(cluster.status(former).transition.is_some(), "the story needs the ledger of the stage before");
+    assert!(has_space(&cluster), "its index is ahead of its ledger");
+    cluster.until_changed();
+    cluster.run(seconds(2));
+    cluster.assert_placed(&spaces, 5);
+}
+
+#[test]
 fn a_dead_node_is_replaced() {
     let mut cluster = Cluster::new(3);
     let spaces = cluster.fill(3, 5);

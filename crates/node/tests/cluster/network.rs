@@ -166,6 +166,23 @@ impl Cluster {
         self.reset_links(node);
     }
 
+    /// Fails the write of the ledger that a node waits for, so that none of it is stored. The node ends by itself.
+    pub fn fail_ledger_write(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let write = machine.jobs.drain(..).find(|job| job.label() == "persist the ledger").expect("a write is out");
+        let before = machine.disk.snapshot().shared();
+        machine.disk.fail_syncs(1);
+        write.run();
+        for (path, _) in machine.disk.files().iter().filter(|(path, _)| path.starts_with("ledger")) {
+            machine.disk.shared().open(path).unwrap().write_at(0, &before.read(path).unwrap().unwrap()).unwrap();
+        }
+        let mut node = machine.node.take().expect("the node is up");
+        node.tick(self.now);
+        assert!(matches!(node.poll(self.now), Some(Output::Fatal(Error::Ledger(_)))));
+        drop(node);
+        self.reset_links(index);
+    }
+
     /// Stops a node for long enough that the others pledge to each other.
     pub fn stop_for_long(&mut self, node: usize) {
         self.stop(node);

@@ -481,6 +481,11 @@ impl Index {
         self.forget_recent();
     }
 
+    /// Has [`Index::close`] write nothing, unless there is another commit first.
+    pub fn abandon(&mut self) {
+        self.written = false;
+    }
+
     /// Leaves a last record that says how much is durable, so that damage before it is not taken for a torn write.
     pub fn close(&mut self) {
         if self.written {
