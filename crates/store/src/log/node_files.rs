@@ -390,7 +390,8 @@ impl Files for NodeFiles {
 
     fn stored_end(&self) -> io::Result<Offset> {
         let last = self.state().last_segment();
-        Ok(last.start + last.bytes.stored_end()?)
+        // A segment from a backup may start within a copy.
+        Ok(self.extents_end().max(last.start + last.bytes.stored_end()?))
     }
 
     fn place(&self, offset: Offset) -> Place {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use instep_disk::SimDisk;
 use instep_model::{Change, Digest, Prefix, Root, SpaceId};
-use instep_store::{Built, Error, Export, Logged, Pace, Records, Result, Store, Tally, verify};
+use instep_store::{Built, Entry, Error, Export, Logged, Pace, Records, Result, Store, Tally, verify};
 
 use crate::{node::catch_up, world::*};
 
@@ -175,6 +175,22 @@ fn a_copy_that_lacks_a_record_is_refused_and_damage_to_another_space_is_no_matte
             "{hit}: {outcome:?}"
         );
     }
+}
+
+/// As when a backup is unpacked over the folder of a node that has been refilled since.
+#[test]
+fn a_segment_of_another_time_within_the_last_copy_reads_as_damage() {
+    let (mut from, disk) = (filled(&SimDisk::new(0), 50, 10), SimDisk::new(1));
+    let mut to = node(&disk, 16 << 10);
+    copy(&mut from, &mut to).unwrap();
+    let end = to.log_end();
+    drop(to);
+    let stray = disk.shared().create(&format!("store/log/segment-{:016}", end / 2)).unwrap();
+    stray.write_at(0, &[7; 100]).unwrap();
+    let store = node(&disk, 16 << 10);
+    assert_eq!(store.log_end(), end);
+    assert!(store.types(SPACE).next().is_none(), "its index is still trusted");
+    assert!(store.read_log(0).any(|record| matches!(record.unwrap().entry, Entry::Damaged)));
 }
 
 #[test]
