@@ -19,7 +19,7 @@ It costs what it cost before: two fsyncs in which the node saves nothing, for a 
 
 A node may rely only on what a crash cannot take back, and that includes its own files. A space that comes back must be closed in the ledger before its creation is in
 the log. A dropped space must be in the ledger before it leaves the index. The log and the index's commits are kept in memory, and a job takes its bytes when it is made, so
-holding the jobs orders all of that. Going through the writes that are not in jobs found six:
+holding the jobs orders all of that. Going through the writes that are not in jobs found six, and a review the last:
 
 | write | now |
 |---|---|
@@ -29,6 +29,7 @@ holding the jobs orders all of that. Going through the writes that are not in jo
 | installing a copy | a job that holds the outputs itself. The copy becomes the end of the log, so peers' frames, which alone log anything outside a turn, wait in a queue within their windows |
 | building the index again | waits until nothing is held |
 | the ledger's imprint in the index | committed in memory, and followed by a job |
+| dropping the store, which writes its last commits | a node that ends while it is held abandons them |
 
 ## What the checks found
 
