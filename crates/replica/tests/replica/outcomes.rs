@@ -87,6 +87,24 @@ fn on_a_full_disk() -> Alone {
     alone
 }
 
+/// No later fsync stores what the failed one has lost. The second copy of the commits would hide that, so it is removed.
+#[test]
+fn a_write_that_is_confirmed_after_a_failed_fsync_is_in_the_log_itself() {
+    for seed in 0..20 {
+        let mut alone = Alone::new(seed);
+        let commit = alone.write_text(10_000).unwrap();
+        alone.disk.fail_syncs(1);
+        assert!(has_failed(&alone.run()));
+        alone.run();
+        assert!(alone.replica.durable() >= commit);
+        alone.disk.lose_unsynced();
+        let disk = alone.disk.shared();
+        disk.remove("store/index-1/spare-commits/00000000").unwrap();
+        disk.sync_dir("store/index-1/spare-commits").unwrap();
+        assert_eq!(alone.lose_power().objects(), 1, "seed {seed}");
+    }
+}
+
 /// A write that was taken back could return, if the commit that removes it were damaged.
 #[test]
 fn a_write_whose_fsync_fails_stays_and_is_durable_once_the_next_succeeds() {
