@@ -45,3 +45,20 @@ otherwise shortening `keep` on a disk that is filling would put off all expiry.
 
 The design left open where new objects go once a rule is lifted after a cutoff. The plain name is dead by then, for good. They go to the first period that is not, one millisecond after the cutoff.
 That period does not tell their age, which is why a rule that is set again waits for `keep`, like the first. A property test plays random edits, and checks that no object dies before the shortest `keep`.
+
+## What is dead, and when it may go
+
+`rules::Deletions` has both answers. A change is dead once a saved deletion is in the index, and its record may be omitted once that commit is durable. The model has one log, its index, its packs and a follower,
+and 27,000 states for each kind of deletion. It has a counterexample for each of eight flaws, and shows that without overtaking a follower with a full disk never gets the deletion.
+
+It found one order that the design had not named. A stream that omits a parent can send the child after all, with no pack involved, if the index is lost in between and the deletion with it. That is harmless only because the deletion went first.
+
+A reader keeps the durable mark that it began with, so it omits whole histories although the list grows under it. The scan has to know whether a batch has a later live record before it gives the last one.
+Holding records back would need a copy of each. It reads the rest of the batch a second time instead, and only in spaces that have deletions.
+
+Left to do before intake may take a deletion:
+
+- No stream sends a deletion ahead of its turn. One that meets records whose deletion lies ahead fails, and does not skip them.
+- A copy brings its deletions' records, but does not list them in the taker's index.
+- Nothing closes a segment or rewrites a pack because it has dead records, though `Store::repack_job` can.
+- Feeds, payloads and devices do not act on deletions. The list keeps purges that a cutoff has overtaken, and `changes` the entries of erased long histories.

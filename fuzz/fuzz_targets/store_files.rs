@@ -8,11 +8,11 @@ use instep_disk::SimDisk;
 use instep_model::Prefix;
 use instep_store::{Config, Side, Store, StoreOf, device, verify};
 
-static FIXTURES: LazyLock<[SimDisk; 2]> = LazyLock::new(|| {
-    ["node", "device"].map(|layout| {
+static FIXTURES: LazyLock<[SimDisk; 3]> = LazyLock::new(|| {
+    ["format-1/node", "format-6/node", "format-1/device"].map(|fixture| {
         let disk = SimDisk::new(0);
         load(
-            &Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/store/tests/fixtures/format-1").join(layout),
+            &Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/store/tests/fixtures").join(fixture),
             "store",
             &disk,
         );
@@ -39,10 +39,23 @@ fn read_all<S: Side>(store: &StoreOf<S>) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Vec<u8>)>)| {
-    let (is_device, edits) = input;
-    let disk = FIXTURES[usize::from(is_device)].snapshot();
-    let files = disk.files();
+/// Reads the log in each way, and packs some of it.
+fn read_node(store: &Store) {
+    read_all(store);
+    store.read_log(0).for_each(drop);
+    store.packs().for_each(drop);
+    store.sweep_job(0..u64::MAX, true).into_iter().for_each(|(job, _)| job.run());
+    store.pack_job(0).0.run();
+    store.repack_job(store.closed_log_end().saturating_sub(1)).0.run();
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, u16, Vec<u8>)>)| {
+    let (fixture, edits) = input;
+    let (disk, is_device) = (FIXTURES[usize::from(fixture % 3)].snapshot(), fixture % 3 == 2);
+    // Nearly all of a small pack is parity, which no parser reads while every checksum passes.
+    let mut files = disk.files();
+    let packs = Vec::from_iter(files.iter().filter(|(path, _)| path.contains("pack-")).cloned());
+    files.extend(packs.into_iter().flat_map(|(path, len)| std::iter::repeat_n((path, len.saturating_sub(33_836)), 8)));
     for (file, offset, bytes) in edits {
         let (path, len) = &files[usize::from(file) % files.len()];
         disk.shared().open(path).unwrap().write_at(u64::from(offset) % (*len).max(1), &bytes).unwrap();
@@ -50,7 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, u16, Vec<u8>)>)| {
     if is_device {
         device::Store::open(disk.shared(), Config::device(0)).iter().for_each(read_all);
     } else {
-        Store::open(disk.shared(), Config::node(0)).iter().for_each(read_all);
+        Store::open(disk.shared(), Config::node(0)).iter().for_each(read_node);
     }
     let _ = verify(disk.shared(), &mut |_, _, _| None);
 });

@@ -7,12 +7,10 @@
 **Cause.** The kernel reads a page before it changes a part of it. All eight copies inside `format` share one page. A failed write of parity failed the whole sweep, which began again at the same place; a full disk did the same.
 An extent began at any offset of the log, so each of its pages lay in two blocks of parity.
 
-**Fix.** A write or truncation that meets a bad sector writes the page whole, apart from other writers of the file. A node keeps a spare `format`. The scrub goes on when parity cannot be written, and warns. The log is padded to a page before a copy is installed.
+**Fix.** A write or truncation that meets a bad sector writes the page whole, apart from other writers of the file. A node keeps a spare `format`. The scrub goes on when parity cannot be written, and warns. A copy has parity of its own, whose blocks are its pages.
 
 **What failed.** Writing the page whole passed on the simulated disk and did nothing on a real one, which wrapped the error of a write and so hid its number. Only the faulty block device showed that.
 
-**Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. Past that the node refills, and is then aligned. `parity::a_copy_that_0_7_0_began_inside_a_page…` in `crates/store` is expected to fail.
-
-**Cost.** Up to 4 KiB of log for each copy.
+**Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. That ends once it is packed, or the node refills. `parity::a_copy_that_0_7_0_began_inside_a_page…` in `crates/store` is expected to fail.
 
 **Test.** `parity` and `single_files` in `crates/node/tests/cluster`.

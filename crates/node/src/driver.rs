@@ -35,6 +35,10 @@ pub struct Config {
     pub scrub_cycle: Duration,
     /// How long the end of the log may go without parity. Tests of what parity cannot mend have none.
     pub parity_after: Option<Duration>,
+    /// So much of the end of the log stays as it was appended, where it is quickest to read. The rest is packed, unless this is `None`.
+    pub unpacked_bytes: Option<u64>,
+    /// The length at which a segment of the log closes, if not the usual 64 MiB.
+    pub segment_bytes: Option<u64>,
     /// Replaces the size of the store's overlay. Make it tiny in tests.
     pub overlay_bytes: Option<usize>,
     /// How many bytes of the newest records are kept ready to ship, if not the usual 32 MiB.
@@ -65,6 +69,8 @@ impl Config {
             scrub_trees_per_s: 1000,
             scrub_cycle: Duration::from_secs(24 * 3600),
             parity_after: Some(Duration::from_secs(2)),
+            unpacked_bytes: Some(1 << 30),
+            segment_bytes: None,
             overlay_bytes: None,
             shipment_bytes: None,
             recent_bytes: None,

@@ -32,7 +32,7 @@ impl World {
 
     pub(crate) fn has_record(&self, change: ChangeId, host: Host) -> bool {
         let Some(signature) = self.record.changes[&change].signature else { return false };
-        let is_in_use = |path: &str| !path.starts_with("payloads/") && !path.starts_with(SET_APART);
+        let is_in_use = |path: &str| !["payloads/", SET_APART, "store/log/draft"].iter().any(|it| path.starts_with(it));
         let (reach, signature) = (signature.0.len() - 1, memmem::Finder::new(&signature.0));
         // A record can span two segments. Files come in the order of their names, so each follows the one that it continues.
         let (mut seam, mut continuation) = (Vec::new(), None);

@@ -18,6 +18,7 @@ mod named;
 mod network;
 mod operator;
 mod overlaps;
+mod packs;
 mod payloads;
 mod process;
 mod progress;

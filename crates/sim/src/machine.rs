@@ -229,6 +229,8 @@ impl World {
                 config.far_behind_bytes = self.options.far_behind_bytes.unwrap_or(config.far_behind_bytes);
                 config.reserve_bytes = self.options.reserve_bytes.unwrap_or(config.reserve_bytes);
                 config.recent_bytes = self.options.recent_bytes;
+                config.segment_bytes = self.options.segment_bytes;
+                config.unpacked_bytes = self.options.segment_bytes.or(config.unpacked_bytes);
                 config.parity_after.take_if(|_| !self.options.has_parity);
                 config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);
                 Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
@@ -388,7 +390,11 @@ impl World {
             return machine.held_jobs.push(job);
         }
         self.trace(host, format_args!("job: {}", job.label()));
-        job.run();
+        if job.label() == instep_store::PACK_JOB {
+            self.check_packing(host, job);
+        } else {
+            job.run();
+        }
         if !self.crash_if_due(host) {
             let at = self.now + self.jitter(0..300);
             self.schedule(at, Event::JobEnded { host, life });

@@ -120,6 +120,7 @@ fn summarise(mut passed: Vec<(u64, Outcome)>) {
     println!("faults: {faults:?}");
     let total = |count: fn(&Outcome) -> usize| passed.iter().map(|(_, outcome)| count(outcome)).sum::<usize>();
     println!("during faults, devices went on {} times and waited {}", total(|it| it.went_on), total(|it| it.waited));
+    println!("nodes made {} packs in {} seeds", total(|it| it.packs), total(|it| usize::from(it.packs > 0)));
     let met = || passed.iter().map(|(_, outcome)| outcome.holes).filter(|holes| *holes != Holes::default());
     if met().count() > 0 {
         println!("holes were met in {} seeds: {:?}", met().count(), met().sum::<Holes>());

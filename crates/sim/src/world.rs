@@ -54,6 +54,8 @@ pub struct Options {
     pub scrub_trees_per_s: Option<usize>,
     /// Whether the nodes' logs have parity. Without it, a little damage does what otherwise takes much.
     pub has_parity: bool,
+    /// The length at which segments of the nodes' logs close, and all but the last two are packed. Otherwise no run gets that far.
+    pub segment_bytes: Option<u64>,
     /// The nodes' frame sizes and memory budgets.
     pub feed: instep_node::FeedConfig,
     /// Whether to check each change and object as it moves, at a cost that grows with the square of the data.
@@ -79,6 +81,7 @@ impl Options {
             far_behind_bytes: None,
             scrub_trees_per_s: None,
             has_parity: true,
+            segment_bytes: None,
             feed: Default::default(),
             check_each_step: true,
             trace: false,
@@ -123,6 +126,8 @@ pub struct World {
     pub(crate) wiretap: Wiretap,
     /// Only where logs are damaged on purpose.
     pub(crate) tally: Option<Tally>,
+    /// How many jobs that pack a log have changed its files.
+    pub(crate) packs: usize,
     /// How many of the checks' reads have failed on harmed disks.
     pub(crate) failed_reads: Cell<u64>,
 }
@@ -152,6 +157,7 @@ impl World {
             record: Record::default(),
             wiretap: Wiretap::default(),
             tally: None,
+            packs: 0,
             failed_reads: Cell::new(0),
         };
         world.add_machine("operator".into(), Kind::Operator, Link::LAN);

@@ -128,10 +128,12 @@ fn verify(log: &DurableLog, pack: &Pack) -> Result<Option<Range<Offset>>> {
     if is_whole { Ok(damage) } else { Err(MISMATCH) }
 }
 
-/// Where the oldest file starts that is due. Segments within the newest `recent_bytes` wait.
+/// Where the oldest file starts that is due. Segments within the newest `recent_bytes` wait, up to half of the free space.
 fn first_due(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> Option<Offset> {
     let (files, log_end) = (log.log.segments(), log.log.end());
-    let piece_bytes = piece_bytes(folder, folder.disk.room());
+    let room = folder.disk.room();
+    let piece_bytes = piece_bytes(folder, room);
+    let recent_bytes = recent_bytes.min(room.free_bytes / 2);
     let is_due = |(holder, range): &(Holder, Range<Offset>)| match holder {
         // A long file is packed from its end, so its start decides.
         Holder::Raw(_) => {

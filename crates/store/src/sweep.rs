@@ -89,6 +89,9 @@ impl Sweep<'_> {
             Ok(_) | Err(Error::Damaged(_)) => {}
             Err(error) => self.swept.parity_error = Some(io::Error::other(error)),
         }
+        if let Err(error) = pack.sync_mended() {
+            self.swept.parity_error = Some(error);
+        }
         // A sweep of the raw file may have been meant to go on inside a record.
         if let Ok(block) = pack.block(part.start) {
             self.swept.next = block.record_from(part.start);
@@ -116,7 +119,9 @@ impl Sweep<'_> {
         self.swept.resume = resume;
         let is_whole = self.swept.next >= end && !raw.is_packed_from(file_end)?;
         self.swept.covered = if is_whole { end } else { stripe_start(self.swept.next.min(end)) };
-        if let Err(error) = self.cover(raw, part.start, &bytes) {
+        // The log's own fsyncs have left a closed file, so they will not take along what has been mended in it.
+        let synced = if file_end <= self.log.log.end() { raw.bytes.sync_overwritten() } else { Ok(()) };
+        if let Err(error) = self.cover(raw, part.start, &bytes).and(synced) {
             self.swept.parity_error = Some(error);
         }
         Ok(())

@@ -172,15 +172,16 @@ pub(super) fn clone_folder(from: &Path, to: &Path) -> io::Result<()> {
 /// another follows. docs/disk-format.md has the names.
 fn is_finished(file: &Path) -> bool {
     let name = file.file_name().and_then(|name| name.to_str()).unwrap_or_default();
-    if let Ok(segment) = name.parse::<u64>() {
-        let next = file.with_file_name(format!("{:0width$}", segment + 1, width = name.len()));
-        return next.exists() && !file.parent().is_some_and(|folder| folder.to_string_lossy().ends_with("commits"));
-    }
+    // A node cuts a copy, or a log of an earlier format, shorter as it packs it.
     if file.parent().is_some_and(|folder| folder.ends_with("store/log")) {
         let is_later = |other: fs::DirEntry| other.file_name().to_str().is_some_and(|other| other > name);
         let is_closed =
             || file.parent().and_then(|log| log.read_dir().ok()).is_some_and(|log| log.flatten().any(is_later));
         return name.starts_with("pack-") || name.starts_with("segment-") && is_closed();
+    }
+    if let Ok(segment) = name.parse::<u64>() {
+        let next = file.with_file_name(format!("{:0width$}", segment + 1, width = name.len()));
+        return next.exists() && !file.parent().is_some_and(|folder| folder.to_string_lossy().ends_with("commits"));
     }
     let parts: Vec<_> = name.split('-').collect();
     parts.len() == 3 && parts[2].parse::<u64>().is_ok()
@@ -217,7 +218,9 @@ mod tests {
     #[test]
     fn only_finished_files_are_shared() {
         let files = [
-            ("store/log/00000000", true),
+            ("store/content/1/00000000", true),
+            ("store/content/1/00000001", false),
+            ("store/log/00000000", false),
             ("store/log/00000001", false),
             ("store/log/copy-0000000000000010-0000000000000020", false),
             ("store/log/pack-0000000000000020-0000000000000030-0-0", true),

@@ -33,6 +33,8 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
     let mut settings = instep_store::Config::node(seed);
     settings.overlay_bytes = config.overlay_bytes.unwrap_or(settings.overlay_bytes);
     settings.recent_bytes = config.recent_bytes.unwrap_or(settings.recent_bytes);
+    settings.segment_bytes = config.segment_bytes.unwrap_or(settings.segment_bytes);
+    settings.pack_block_bytes = settings.pack_block_bytes.min(settings.segment_bytes as usize / 4);
     let store = Store::open(disk.clone(), settings)?;
     disk.sync_all().map_err(instep_store::Error::from)?;
     let is_index_foreign = !is_index_of_this_log(&store);

@@ -16,6 +16,7 @@ use crate::{
     ready::Ready,
 };
 
+mod packing;
 mod sweep;
 
 /// The pause between steps of the scrub, and between its passes.

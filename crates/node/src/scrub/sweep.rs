@@ -6,6 +6,7 @@ use instep_disk::Ticket;
 use instep_store::{Offset, Result, Swept};
 use instep_wire::Now;
 
+use super::packing::Packing;
 use crate::{
     driver::Config,
     log::{Log, second_look::Urgency},
@@ -41,6 +42,8 @@ pub(crate) struct Sweeps {
     reported: Offset,
     scrub_at: Now,
     complain_at: Now,
+    /// Its jobs take turns with these, since they delete the files whose parity these write.
+    packing: Packing,
 }
 
 impl Sweeps {
@@ -61,6 +64,7 @@ impl Sweeps {
             reported: scrub_from,
             scrub_at: first,
             complain_at: now,
+            packing: Packing::new(config, now),
         }
     }
 
@@ -100,7 +104,8 @@ impl Sweeps {
                 self.covered = self.covered.min(self.cover_from);
             }
         }
-        if self.job.is_none() {
+        self.packing.collect(log, now);
+        if self.job.is_none() && !self.packing.is_running() {
             self.begin(log, ready, may_scrub && payloads.is_empty(), now);
         }
         payloads
@@ -111,6 +116,10 @@ impl Sweeps {
         let cover_after = self.parity_after.filter(|_| self.covered < synced && now >= self.cover_at);
         let scrub_cycle = self.scrub_cycle.filter(|_| may_scrub && !log.is_in_doubt() && now >= self.scrub_at);
         // Whichever has waited longer goes first.
+        let sweep_at = cover_after.map(|_| self.cover_at).into_iter().chain(scrub_cycle.map(|_| self.scrub_at)).min();
+        if self.packing.due_at(log).is_some_and(|pack_at| pack_at <= sweep_at.unwrap_or(now)) {
+            return self.packing.begin(log, ready);
+        }
         let (range, is_scrub) = match (cover_after, scrub_cycle) {
             (Some(after), _) if scrub_cycle.is_none() || self.cover_at <= self.scrub_at => {
                 // A copy brings a log far faster than jobs with pauses between them could cover it.

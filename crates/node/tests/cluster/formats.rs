@@ -3,6 +3,7 @@
 
 use std::path::Path;
 
+use instep_disk::SimDisk;
 use instep_model::{ClusterMap, NodeInfo, SpaceId};
 
 use crate::{
@@ -16,7 +17,7 @@ const DIGEST: &str = "71008dae4b5c3ad73ff4276432962cd90bd1797a3edf9f5819d6d8d4dc
 const EXTENT: &str = "store/log/extent-0000000000000000-0000000000017057";
 
 /// The other owners are empty, so all has to come from the folder.
-fn opens_whole(harm: impl FnOnce(&instep_disk::SimDisk)) -> Cluster {
+fn opens_whole(harm: impl FnOnce(&SimDisk)) -> Cluster {
     let (mut cluster, space) = (Cluster::cold(3, 1), SpaceId::named(&admin().id(), "depot"));
     let disk = cluster.machines[0].disk.clone();
     load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/made-by-0.6.0"), "", &disk);
@@ -33,6 +34,38 @@ fn opens_whole(harm: impl FnOnce(&instep_disk::SimDisk)) -> Cluster {
     cluster.open();
     cluster.write(0, space, 1, 100);
     cluster
+}
+
+/// Runs a node alone until all of its old log is in packs. It loses power after more and more writes, so each step is cut short once.
+fn pack_with_crashes(disk: &SimDisk, map: Option<&ClusterMap>) {
+    let mut cluster = Cluster::cold(3, 1);
+    cluster.machines[0].disk = disk.clone();
+    let config = &mut cluster.machines[0].config;
+    config.map = map.unwrap_or(&config.map).clone();
+    config.segment_bytes = Some(2000);
+    config.unpacked_bytes = Some(0);
+    let is_packed =
+        || !disk.files().iter().any(|(path, _)| path.starts_with("store/log/0") || path.contains("extent-"));
+    for writes in 1.. {
+        cluster.start(0);
+        disk.crash_after(writes);
+        cluster.within(seconds(2), |_| disk.has_crashed());
+        cluster.stop(0);
+        disk.power_loss();
+        if is_packed() {
+            return;
+        }
+        assert!(writes < 200, "{:?}", disk.files());
+    }
+}
+
+#[test]
+fn a_folder_of_0_6_0_is_packed_although_the_power_keeps_failing() {
+    opens_whole(|disk| pack_with_crashes(disk, None));
+    opens_whole(|disk| {
+        pack_with_crashes(disk, None);
+        disk.shared().remove("store/index-1/checkpoint").unwrap();
+    });
 }
 
 #[test]
@@ -56,14 +89,14 @@ fn its_parity_mends_its_extent_and_its_log() {
 
 /// Real programs of 0.8.0 made it, with 20 notes, one of them edited, and a photo that was saved while node 2 was away. Its
 /// reserve for payloads is left out. The other owners are empty here too.
-#[test]
-fn a_folder_of_0_8_0_opens_whole() {
+fn opens_whole_after_0_8_0(prepare: impl FnOnce(&SimDisk, &ClusterMap)) {
     let (mut cluster, space) = (Cluster::cold(3, 1), SpaceId::named(&admin().id(), "depot"));
     let node = |index| NodeInfo { address: format!("127.0.0.1:{}", 17430 + index), ..info(index) };
     cluster.map = ClusterMap::new(&admin(), (0..3).map(node).collect()).unwrap();
     let disk = cluster.machines[0].disk.clone();
     load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/made-by-0.8.0"), "", &disk);
     assert_eq!(instep_node::verify(disk.snapshot().shared()).unwrap().problems, [""; 0]);
+    prepare(&disk, &cluster.map);
     for node in 0..3 {
         cluster.machines[node].config.map = cluster.map.clone();
         cluster.start(node);
@@ -86,4 +119,14 @@ fn a_folder_of_0_8_0_opens_whole() {
     assert!(!cluster.status(0).recovering);
     cluster.until_ready();
     assert_eq!([cluster.agree(space), cluster.agree(other)], [21, 1]);
+}
+
+#[test]
+fn a_folder_of_0_8_0_opens_whole() {
+    opens_whole_after_0_8_0(|_, _| ());
+}
+
+#[test]
+fn a_folder_of_0_8_0_is_packed_although_the_power_keeps_failing() {
+    opens_whole_after_0_8_0(|disk, map| pack_with_crashes(disk, Some(map)));
 }

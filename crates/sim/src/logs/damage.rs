@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use instep_disk::{Disk, Misread};
+use instep_disk::{Disk, Misread, SimDisk};
 use instep_model::ChangeId;
 use instep_store::{Config, Entry, Record, Store};
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, World, checks::SET_APART, random::Run};
+use crate::{Host, World, checks::SET_APART, packs::PACK, random::Run};
 
 const INDEX: &str = "store/index-";
 const HEADER_BYTES: u64 = 16;
@@ -57,11 +57,16 @@ fn change_in(record: &Record) -> Option<ChangeId> {
     }
 }
 
+/// The records that a node would find on a copy of its disk.
+pub(crate) fn read_log(disk: SimDisk) -> Vec<Record> {
+    let Ok(store) = Store::open(disk.shared(), Config::node(0)) else { return Vec::new() };
+    store.read_log(0).map_while(Result::ok).collect()
+}
+
 impl World {
     /// The records of a node's log that end by `end`, read from a copy of its disk.
     fn log_records(&self, node: Host, end: u64) -> Vec<Record> {
-        let Ok(store) = Store::open(self.disk(node).snapshot().shared(), Config::node(0)) else { return Vec::new() };
-        store.read_log(0).map_while(Result::ok).take_while(|record| record.end <= end).collect()
+        read_log(self.disk(node).snapshot()).into_iter().take_while(|record| record.end <= end).collect()
     }
 
     fn is_aimed_at(&self, node: Host, aim: Aim, records: &[Record], at: usize) -> bool {
@@ -114,6 +119,9 @@ impl Run {
         let bytes = self.choose_bytes(hit[0].offset..hit[hit.len() - 1].end, extent);
         let (path, origin, limit) = self.world.log_file(node, bytes.start);
         let misread = self.chance(passing_percent).then(|| self.some_misread());
+        if path.starts_with(PACK) {
+            return self.harm_pack(node, &path, &hit[0], aim, misread);
+        }
         // A read that fails takes its whole page with it, which has to be old enough too.
         let page = (bytes.start - origin) / PAGE_BYTES * PAGE_BYTES + origin;
         let fails = misread.is_none() && page + PAGE_BYTES <= end.min(limit) && self.chance(25);
@@ -138,6 +146,26 @@ impl Run {
         }
         self.count(aim);
         misread.iter().for_each(|_| self.count(format_args!("Misread")));
+        true
+    }
+
+    /// Harms the block that has a change, and so its neighbours too.
+    fn harm_pack(&mut self, node: Host, path: &str, record: &Record, aim: Aim, misread: Option<Misread>) -> bool {
+        let Entry::Change(logged, body) = &record.entry else { return false };
+        let bytes = self.world.disk(node).read(path).ok().flatten().unwrap_or_default();
+        let Some(at) = memchr::memmem::find(&bytes, &body.signature.0).map(|at| at as u64) else { return false };
+        self.world.trace(node, format_args!("HARM byte {at} of {path}, {aim:?}, {misread:?}: {:?}", logged.id));
+        self.world.tally.as_mut().expect("a run that harms logs counts holes").harmed.extend([logged.id]);
+        self.world.note_corruption(node);
+        if !self.world.options.has_parity {
+            self.world.spoil_parity_of_pack(node, path);
+        }
+        match misread {
+            Some(when) => self.world.disk(node).misread(path, at..at + 1, when),
+            None => self.world.disk(node).flip_byte(path, at),
+        }
+        self.count(aim);
+        self.count(format_args!("HarmedPack"));
         true
     }
 

@@ -9,9 +9,11 @@ mod tally;
 
 use std::time::Duration;
 
+pub(crate) use damage::read_log;
+
 use crate::{
     Options, Outcome, World,
-    random::{Fault, Run, pledge_after},
+    random::{Fault, Run, pledge_after, segment_bytes},
 };
 use episode::{Episode, MOVES};
 pub use tally::Holes;
@@ -42,6 +44,7 @@ pub fn run_log_seed(seed: u64, trace: bool) -> Outcome {
         scrub_trees_per_s: [Some(0), Some(0), Some(4), None][(seed / 4 % 4) as usize],
         pledge_after: pledge_after(seed),
         has_parity: seed / 16 % 4 == 3,
+        segment_bytes: segment_bytes(seed),
         trace,
         ..Options::small(seed)
     };

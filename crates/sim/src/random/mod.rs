@@ -38,6 +38,8 @@ pub struct Outcome {
     pub waited: usize,
     /// How often a node that was far behind was seen to report heads ahead of its index.
     pub heads_first: usize,
+    /// How many packs the nodes made.
+    pub packs: usize,
     /// How often streams and replays met holes. Only [`crate::run_log_seed`] counts them.
     pub holes: Holes,
     /// The simulated time from the end of the faults until all digests agreed.
@@ -100,6 +102,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let options = Options {
         always_streams: seed / 13 % 2 == 1,
         has_parity: seed / 23 % 2 == 1,
+        segment_bytes: segment_bytes(seed),
         pledge_after: pledge_after(seed),
         far_behind_bytes: [Some(0), Some(1000), Some(20_000), None][(seed % 4) as usize],
         ..options
@@ -154,6 +157,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         run.refuse_and_retry();
     }
     run.outcome(converged_in)
+}
+
+/// Half the seeds have segments so short that their logs are packed.
+pub(crate) fn segment_bytes(seed: u64) -> Option<u64> {
+    [None, Some(1500), None, Some(6000)][(seed / 29 % 4) as usize]
 }
 
 /// Most seeds have nodes pledge after an absence that their faults last for.
@@ -229,6 +237,7 @@ impl Run {
             went_on,
             waited,
             heads_first,
+            packs: world.packs,
             holes,
             converged_in,
             lasted: world.now,

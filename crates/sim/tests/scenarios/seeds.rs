@@ -4,13 +4,15 @@ use instep_sim::{Holes, run_log_seed, run_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let (mut went_on, mut waited, mut heads_first) = (0, 0, 0);
+    let (mut went_on, mut waited, mut heads_first, mut packs) = (0, 0, 0, 0);
     for seed in 0..100 {
         println!("to replay: cargo run --release -p instep-sim -- --first {seed} --trace");
         let outcome = run_seed(seed, false);
         (went_on, waited) = (went_on + outcome.went_on, waited + outcome.waited);
         heads_first += usize::from(outcome.heads_first > 0);
+        packs += outcome.packs;
     }
+    assert!(packs >= 500, "the nodes have made only {packs} packs");
     assert!(heads_first >= 6, "only {heads_first} seeds have a node take heads first");
     assert!(went_on >= 500 && waited >= 15, "the checks during faults have become rare: {went_on} and {waited}");
 }

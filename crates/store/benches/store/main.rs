@@ -1,4 +1,5 @@
-//! The store at full size on a real disk: `cargo bench -p instep-store -- [device|node|spaces|redb] [TREES]`.
+//! The store at full size on a real disk: `cargo bench -p instep-store -- [device|node|spaces|redb|packs] [TREES]`.
+//! For `packs` the number is of changes.
 //!
 //! Each part checks its answers. Memory is the whole process's, so run one part at a time. Jobs run on the measuring
 //! thread, so their cost is in the figures. The folder is made in `TMPDIR`. Linux only.
@@ -7,6 +8,7 @@ mod btree;
 mod device;
 mod meter;
 mod node;
+mod packs;
 mod trees;
 
 fn main() {
@@ -22,6 +24,7 @@ fn main() {
         "device" => device::run(dir.path(), trees),
         "node" => node::run(dir.path(), 1, trees),
         "spaces" => node::run(dir.path(), 2000, trees),
+        "packs" => packs::run(dir.path(), trees),
         "redb" => btree::run(dir.path(), trees),
         other => panic!("no part is called {other}"),
     }

@@ -148,7 +148,8 @@ impl NodeFiles {
         }
         let last_end = files.state().holders.values().next_back().map_or(Offset::MAX, own_end);
         if last_end < Offset::MAX {
-            files.begin_segment(last_end);
+            // The offsets of an extent are never used again, even if its last files are lost.
+            files.begin_segment(last_end.max(files.extents_end()));
         }
         files.last_start.store(files.state().last_segment().start, Ordering::Relaxed);
         files.remove_stray_parity(&names)?;

@@ -263,7 +263,7 @@ impl Parity {
     }
 
     /// Writes back the blocks that a record in `range` has proved right, with their bad neighbours: a disk takes a bad
-    /// sector back only if it is written whole. They are not synced, since that could take the report of a lost write
+    /// sector back only if it is written whole. They are not synced here, since that could take the report of a lost write
     /// from the log's own fsync. If they are lost, the parity is still there.
     pub fn write_back(&self, log: &Segments, range: Range<Offset>, mended: Mended) {
         let mut blocks = mended.0.into_iter().peekable();

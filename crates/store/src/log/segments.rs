@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex, OnceLock, PoisonError, RwLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -37,6 +37,8 @@ pub struct Segments {
     extents: RwLock<Vec<Extent>>,
     /// Where the last of them ends. Most reads lie beyond it, and take no lock.
     extents_end: AtomicU64,
+    /// Whether all that has been written again is known to be durable. A process that was killed may have left some.
+    are_overwrites_synced: AtomicBool,
     /// A copy, from which the pages are read that the disk fails to read here.
     stand_in: OnceLock<Arc<Segments>>,
 }
@@ -71,7 +73,8 @@ impl Segments {
     }
 
     fn with(disk: Arc<dyn Disk>, dir: String, single: Option<String>, segment_bytes: u64) -> Arc<Self> {
-        let (files, named, floor, owed, owed_cut, extents, extents_end, stand_in) = Default::default();
+        let (files, named, floor, owed, owed_cut, extents, extents_end, are_overwrites_synced, stand_in) =
+            Default::default();
         Arc::new(Self {
             disk,
             dir,
@@ -84,6 +87,7 @@ impl Segments {
             owed_cut,
             extents,
             extents_end,
+            are_overwrites_synced,
             stand_in,
         })
     }
@@ -255,7 +259,20 @@ impl Segments {
         self.split(offset, bytes.len(), |extent, at, part| match extent {
             Some(file) => file.write_at(at, &bytes[part]),
             None => self.write(at, &bytes[part]),
-        })
+        })?;
+        self.are_overwrites_synced.store(false, Ordering::Release);
+        Ok(())
+    }
+
+    /// Makes what has been overwritten durable. Only for files that nobody appends to, whose writer would not hear of a failure.
+    pub fn sync_overwritten(&self) -> io::Result<()> {
+        if self.are_overwrites_synced.swap(true, Ordering::AcqRel) {
+            return Ok(());
+        }
+        let extents = self.extents.read().unwrap_or_else(PoisonError::into_inner).clone();
+        let synced = extents.iter().try_for_each(|extent| extent.file.sync());
+        let synced = synced.and_then(|()| self.sync(0..self.stored_end()?));
+        synced.inspect_err(|_| self.are_overwrites_synced.store(false, Ordering::Release))
     }
 
     fn read_segments(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

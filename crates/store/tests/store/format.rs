@@ -30,11 +30,11 @@ fn write_sample(layout: &str, disk: &SimDisk) -> Model {
     Model::read(&store)
 }
 
-fn fixture_dir(format: u8, layout: &str) -> std::path::PathBuf {
+pub fn fixture_dir(format: u8, layout: &str) -> std::path::PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}")).join(layout)
 }
 
-fn load(from: &Path, path: &str, disk: &SimDisk) {
+pub fn load(from: &Path, path: &str, disk: &SimDisk) {
     if from.is_file() {
         return disk.shared().replace(path, &fs::read(from).unwrap()).unwrap();
     }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     sync::atomic::{AtomicBool, Ordering},
 };
 
@@ -13,6 +14,7 @@ use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use crate::{
     copying::{assert_alike, copy},
     deletions::{cutoff, delete_durably, index, live_batches, log_edit, log_purge, save_batch},
+    format::{fixture_dir, load},
     node::catch_up,
     world::*,
 };
@@ -211,6 +213,11 @@ fn the_newest_segments_wait_and_small_packs_merge() {
     while run(store.pack_job(store.log_end() / 2)).unwrap() != Packed::Nothing {}
     let packed_end = store.packs().last().unwrap().unwrap().range.end;
     assert!((store.log_end() / 4..store.log_end() * 3 / 4).contains(&packed_end));
+    disk.set_capacity(Some(disk.used_bytes() + 100 * MIB));
+    assert_eq!(run(store.pack_job(store.log_end() / 2)).unwrap(), Packed::Nothing);
+    disk.set_capacity(Some(disk.used_bytes() + store.log_end() / 2));
+    assert_ne!(run(store.pack_job(store.log_end() / 2)).ok(), Some(Packed::Nothing), "they wait on a full disk");
+    disk.set_capacity(None);
     pack_all(&store);
     let before = records(&store);
     drop(store);
@@ -577,4 +584,87 @@ fn a_purge_that_a_pack_relies_on_may_itself_expire() {
     let store = open(&disk, 1500);
     assert!(!store.has_lost_a_deletion());
     assert_eq!(store.space_digest(SPACE), digest);
+}
+
+/// What the fixture holds: the rest of a copy, packs inside that and after it, gaps in them, and a segment.
+fn partly_packed_log() -> SimDisk {
+    let disk = mixed_log();
+    let store = open(&disk, 3000);
+    run(store.pack_job(0)).unwrap();
+    let after_copy = store.extent_from(0).unwrap().end;
+    for (path, _) in files(&disk, "log/segment").into_iter().rev().skip(1) {
+        run(store.repack_job(path.rsplit('-').next().unwrap().parse().unwrap())).unwrap();
+    }
+    drop(store);
+    let store = open(&disk, MIB);
+    while store.packs().count() > 2 {
+        run(store.repack_job(after_copy)).unwrap();
+    }
+    disk
+}
+
+#[test]
+#[ignore = "writes the fixture; run it once for each new format"]
+fn write_fixture() {
+    let disk = partly_packed_log();
+    for (path, _) in disk.files() {
+        let to = fixture_dir(6, "node").join(path.strip_prefix("store/").unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::write(to, disk.read(&path).unwrap().unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn packs_of_format_6_open() {
+    let disk = SimDisk::new(0);
+    load(&fixture_dir(6, "node"), "store", &disk);
+    assert_eq!(problems(&disk), [""; 0]);
+    let mut store = open(&disk, MIB);
+    assert!(has_index(&store) && live(&store) == live(&open(&mixed_log(), MIB)));
+    assert!(store.packs().all(|pack| pack.unwrap().contents.deletions.len() == 1));
+    assert_eq!((store.packs().count(), store.check_parity(false).unwrap()), (2, 0));
+}
+
+#[test]
+fn a_log_of_format_1_is_packed_and_reads_the_same() {
+    for fixture in ["node", "aged-node"] {
+        let disk = SimDisk::new(0);
+        load(&fixture_dir(1, fixture), "store", &disk);
+        let store = open(&disk, 3000);
+        let before = (records(&store), Model::read(&store));
+        assert!(pack_all(&store) > 1 && files(&disk, "log/0").is_empty());
+        drop(store);
+        let store = open(&disk, 3000);
+        assert!((records(&store), Model::read(&store)) == before);
+        drop(store);
+        assert_eq!(problems(&disk), [""; 0]);
+    }
+}
+
+#[test]
+fn what_is_mended_in_a_pack_or_a_closed_file_is_durable_after_the_next_sweep() {
+    let disk = partly_packed_log();
+    let sound = disk.snapshot();
+    let harmed = [files(&disk, "log/copy").remove(0).0, files(&disk, "log/pack").remove(1).0];
+    for path in &harmed {
+        disk.flip_byte(path, 100);
+    }
+    records(&open(&disk, MIB));
+    disk.kill();
+    sweep(&open(&disk, MIB));
+    disk.lose_unsynced();
+    assert!(harmed.iter().all(|path| disk.read(path).unwrap() == sound.read(path).unwrap()));
+}
+
+#[test]
+fn a_copy_that_has_lost_its_last_pack_ends_in_damage_and_not_early() {
+    let disk = mixed_log();
+    let end = open(&disk, 3000).extent_from(0).unwrap().end;
+    pack_all(&open(&disk, 3000));
+    let first = files(&disk, "log/pack").remove(0);
+    for (path, _) in files(&disk, "log/").into_iter().filter(|file| *file != first) {
+        disk.remove(&path).unwrap();
+    }
+    let store = open(&disk, 3000);
+    assert_eq!((store.log_end(), records(&store).pop().unwrap().entry), (end, Entry::Damaged));
 }

@@ -1,7 +1,7 @@
 //! The record of a change, cut at the fields that a pack stores apart or works out again.
 
 use instep_model::{
-    Body, Change, DeviceId, Root, SpaceId, TreeId, TypeName,
+    Body, Change, Heads, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
     limits::INLINE_PAYLOAD_BYTES,
 };
@@ -84,33 +84,76 @@ impl<'a> Fields<'a> {
         1 + 2 * ID_BYTES + parents + numbers.iter().sum::<usize>() + bytes.iter().map(|it| it.len()).sum::<usize>()
     }
 
-    fn tree(&self) -> Result<TreeId, Malformed> {
+    fn tree(&self, body: &Body) -> Result<TreeId, Malformed> {
         let Some(nonce) = Address::nonce_in(self.heads) else { return Reader::new(self.tree).array().map(TreeId) };
         let ty = str::from_utf8(self.ty).ok().and_then(|name| TypeName::stored(name).ok());
-        let (space, author) = (SpaceId(Reader::new(self.space).array()?), DeviceId(Reader::new(self.author).array()?));
-        Ok(Root { space, ty: ty.ok_or(Malformed("not a type name"))?, author, nonce }.id())
+        let space = SpaceId(Reader::new(self.space).array()?);
+        Ok(Root::of_first(space, ty.ok_or(Malformed("not a type name"))?, nonce, body).id())
     }
 
     /// Appends the body, for which it hashes the change.
     pub fn write(&self, out: &mut Vec<u8>) -> Result<(), Malformed> {
-        let tree = self.tree()?;
-        let parents = if self.is_first() { &tree.0 } else { self.parents };
-        for bytes in [self.lead, self.space, &[self.ty.len() as u8], self.ty, &tree.0, self.heads] {
+        for bytes in [self.lead, self.space, &[self.ty.len() as u8], self.ty] {
             out.extend_from_slice(bytes);
         }
+        let tree_at = leave_room_for_id(out);
+        out.extend_from_slice(self.heads);
         put_varint(out, self.previous);
-        let id_at = out.len();
-        out.extend_from_slice(&[0; ID_BYTES]);
+        let id_at = leave_room_for_id(out);
         out.extend_from_slice(self.author);
-        put_varint(out, (parents.len() / ID_BYTES) as u64);
-        out.extend_from_slice(parents);
+        put_varint(out, if self.is_first() { 1 } else { (self.parents.len() / ID_BYTES) as u64 });
+        let root_at = self.is_first().then(|| leave_room_for_id(out));
+        out.extend_from_slice(self.parents);
         put_varint(out, self.time_ms);
         for bytes in [self.form, self.signature, self.payload] {
             out.extend_from_slice(bytes);
         }
-        let body = Body::decode(&mut Reader::new(&out[id_at + ID_BYTES..]))?;
+
+        let mut body = Body::decode(&mut Reader::new(&out[id_at + ID_BYTES..]))?;
+        let tree = self.tree(&body)?;
+        out[tree_at..][..ID_BYTES].copy_from_slice(&tree.0);
+        if let Some(root_at) = root_at {
+            body.parents = Heads::one(tree.as_change());
+            out[root_at..][..ID_BYTES].copy_from_slice(&tree.0);
+        }
         let change = Change::new(tree, body).map_err(|_| Malformed("ill-formed change"))?;
         out[id_at..][..ID_BYTES].copy_from_slice(&change.id().0);
         Ok(())
+    }
+}
+
+/// Appends zeros in place of an id that is yet to be worked out, and says where.
+fn leave_room_for_id(out: &mut Vec<u8>) -> usize {
+    out.extend_from_slice(&[0; ID_BYTES]);
+    out.len() - ID_BYTES
+}
+
+/// Any other record is stored as it is, which is right but longer.
+#[test]
+fn a_change_of_any_form_is_put_together_again_from_its_fields() {
+    use instep_model::{Kind, Mark, Payload, SecretKey, Unsigned};
+    let (key, space, ty) = (SecretKey::from_seed([1; 32]), SpaceId([2; 32]), TypeName::new("site").unwrap());
+    let name: instep_model::Name = "north".parse().unwrap();
+    let (plain, named) =
+        (Root { space, ty: ty.clone(), author: key.id(), nonce: [3; 16] }, Root::named(space, ty, &name));
+    let sign = |root: &Root, parent, mark| {
+        let (parents, payload) = (Heads::one(parent), Payload::Inline("{}".into()));
+        Unsigned { tree: root.id(), parents, time_ms: 5, kind: Kind::Patch, mark, payload }.sign(&key).unwrap()
+    };
+    let first = sign(&plain, plain.id().as_change(), None);
+    let changes = [
+        (&plain, sign(&plain, first.id(), Some(Mark::Operation(instep_model::OperationId(std::num::NonZeroU64::MAX))))),
+        (&plain, first),
+        (&named, sign(&named, named.id().as_change(), Some(Mark::Name(name)))),
+        (&named, Change::purge(&key, &named).unwrap()),
+    ];
+    let mut store = crate::Store::open(instep_disk::SimDisk::new(0).shared(), crate::Config::node(0)).unwrap();
+    for (root, change) in changes {
+        let offset = store.log_end();
+        store.log_change(space, &root.ty, Some(root), &Default::default(), &change, 7).unwrap();
+        let body = &store.side.log.view().record(offset).unwrap()[crate::log::HEADER_BYTES..];
+        let (fields, mut written) = (Fields::of(body).unwrap(), Vec::new());
+        fields.write(&mut written).unwrap();
+        assert_eq!((&written[..], fields.len()), (body, body.len()));
     }
 }

@@ -266,6 +266,11 @@ impl Pack {
         Ok(wrong)
     }
 
+    /// Makes what has been mended durable.
+    pub fn sync_mended(&self) -> io::Result<()> {
+        self.file.sync_overwritten()
+    }
+
     /// A stripe's bytes, from pieces that have passed their own checksums.
     fn read_stripe(&self, len: u64, pieces: &[Piece], stripe: u64) -> Result<Vec<u8>> {
         let (start, end) = (stripe * STRIPE_BYTES, len.min((stripe + 1) * STRIPE_BYTES));

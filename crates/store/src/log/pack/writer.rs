@@ -141,6 +141,8 @@ impl PackWriter {
         let (blocks_end, start) = (self.len(), self.unwritten.len());
         self.index.encode(&mut self.unwritten);
         self.contents.encode(&mut self.unwritten);
+        // A later format may have more here, and tell its packs from these by that.
+        self.unwritten.push(0);
         // So no page has both data and the parity that would mend it.
         let len = (self.len() + CHECK_BYTES + TRAILER_BYTES).next_multiple_of(PAGE_BYTES);
         self.unwritten.resize((len - CHECK_BYTES - TRAILER_BYTES - self.stripes * STRIPE_BYTES) as usize, 0);
