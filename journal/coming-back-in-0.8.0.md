@@ -50,7 +50,30 @@ From 25 minutes on, the nodes and not the link set the time: 6 to 9 times the li
 
 | `tools/coming-back.sh` | crowd | p50 | p99 | MB (floor) | CPU | work orders at p99 | a named object: median; slowest |
 |---|---|---|---|---|---|---|---|
+| `tunnel` (a half) | 500, after 150 s | 10.1 s | 10.3 s | 24.5 (51.7) | 7.6; 5.1 | 4.1 s | 4.0; 4.1 s |
+| the same run | 1,000, after 300 s | 94 s | 104 s | 64.4 (115) | 16.8; 13.5 | 12.4 s | 9.6; 12.4 s |
+| `quiet-night` (a tenth) | 1,000 | 233 s | 274 s | 32.4 (55.8) | 75; 72 | 263 s | 8.5; 240 s |
 | `night-hundredth` | 1,000 | 467 s | 487 s | 51.3 (99.5) | 52; 43 | 325 s | 44; 134 s |
+| `new-tablets`, a third | 200 join | 36.6 s | 39.3 s | 84.2 (173) | 20.4 | 33.5 s | |
 
-`night-hundredth` **breaks a promise** on 0.8.0, so it does not count: a digest agreed only 110 s after the last write, where 60 s are
-allowed. The link needs 21 s for those bytes. The nodes used 2,675 core-seconds, and never more than 11 cores.
+The last had `EDIT='s/objects = 3000000/objects = 1000000/; s/^duration_s = 240/duration_s = 120/'`. Its link needs 34 s.
+
+At half size, twice the absence takes ten times as long, where the link needs 26 s for the bytes.
+
+**Both nights break a promise on 0.8.0**, so they do not count: a digest agreed only 209 and 110 s after the last write, where 60 s are
+allowed. Their links need 13 and 21 s. The nodes used 2,445 and 2,675 core-seconds, and never more than 12 cores.
+
+`quiet-night` also fails the check of its light devices. They received what the real ones did, 32.4 against 32.8 MB, but sent 19.4 MB against 7.9.
+So its times and CPU may be too high. The cause is not found. The likeliest is that a light device sends its whole window of pulls again after
+`Later`, where a real one only replaces those that are answered.
+
+## A sync beside a widening crowd
+
+`sync-beside-widening` with `EDIT='s/objects = 3000000/objects = 600000/; s/^duration_s = 90/duration_s = 50/'` **did not reach the case**.
+The 1,000 widenings of 9.4 MB each took 4.6 s at p99 and were over about when the syncs began, of which the slowest took 136 ms. It needs the full size, or
+a smaller share of a core.
+
+## Not measured
+
+The rows with long absences at full size, any row more than twice, and the workloads for many machines. Of the new files, `back-from-a-shift`,
+`larkspur-thrice` and their tenths have been read and unrolled, but not played.

@@ -57,6 +57,9 @@ Mean MB for each device, with the nodes of 0.8.0. [The baseline](coming-back-in-
 | `absences.toml`, 25 minutes | 2.93; 0.17 | 2.87; 0.15 |
 | `absences.toml`, three hours | 20.78; 1.27 | 20.78; 1.46 |
 | `night-hundredth.toml` | 51.76; 1.30 | 51.27; 1.17 |
+| `tunnel.toml` at half size, the longer absence | 64.62; 1.89 | 64.36; 1.29 (only the real ones write) |
+| `new-tablets.toml` at a third | 85.24; 0.27 | 84.15; 0.15 |
+| `quiet-night.toml` at a tenth | 32.79; 7.90 | 32.41; **19.39**, which fails the check and is open |
 
 Bytes are what is checked. The nodes' CPU for a light device was not measured apart from that for a real one.
 
