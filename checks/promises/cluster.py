@@ -56,6 +56,18 @@ class Node(Process):
         self.wipe()
         shutil.copytree(self.copy(label), self.data)
 
+    def roll_back(self, label: str) -> None:
+        """As a snapshot does it: the file whose birth time would show a copy stays the same file."""
+        self.stop()
+        (mark,), (old_mark,) = self.data.glob("born-*"), self.copy(label).glob("born-*")
+        for path in set(self.data.iterdir()) - {mark}:
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        mark.rename(self.data / old_mark.name)
+        shutil.copytree(self.copy(label), self.data, dirs_exist_ok=True, ignore=shutil.ignore_patterns("born-*"))
+
     def ask(self, path: str) -> tuple[int, str]:
         try:
             with closing(http.client.HTTPConnection(HOST, self.http.number, timeout=5)) as connection:

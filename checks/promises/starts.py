@@ -50,6 +50,8 @@ class Starts(Moves):
         self.rig.note(node.name, "harm", how=how)
         if how == "wipe":
             node.wipe()
+        elif how == "snapshot":
+            node.roll_back(NEW_COPY)
         elif how != "flip" or not node.damage_bytes(payload[-16:]):
             node.put_back(OLD_COPY if how == "older copy" else NEW_COPY)
 
@@ -250,5 +252,6 @@ class Starts(Moves):
             self._restart([other], signal.SIGKILL, "wipe")
             one.back_up(NEW_COPY)
             self._leave_receipt(200)
-            self._restart([one, other], signal.SIGKILL, "copy")
+            # A node that sees a copy drops its notes, and its partner then has to wait for the dead one.
+            self._restart([one, other], signal.SIGKILL, "snapshot")
             other.back_up(OLD_COPY)
