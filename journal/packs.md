@@ -60,7 +60,7 @@ Half the seeds have segments of 1.5 or 6 kB, and make about 100 packs each. The 
 One seed failed the comparison itself, wrongly. A new pack began just after a damaged record, so opening dropped the index, and without that it took other damage in the last segment for a torn write.
 The files after the last pack are now compared byte for byte, and not through an opening.
 
-Three planted bugs are caught within the first seven seeds that pack: no fsync of the pack, none of its name, and a pack that forgets its extent.
+Otherwise the last sweep passed: 2,030 seeds that pack, and 3,016 that also damage logs. Three planted bugs are caught within the first seven seeds that pack: no fsync of the pack, none of its name, and a pack that forgets its extent.
 
 ## Wrong guesses
 
