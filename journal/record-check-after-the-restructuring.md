@@ -33,7 +33,7 @@ The checker came from the test of 0.7.0, and let four known breaches pass. It no
 | kind | runs | what they had | result |
 |---|---|---|---|
 | recorded load, 3 to 6 nodes | 20 | 605,655 requests, 198,731 writes, 1,938 faults, 11.3M checks | 16 clean; [four flagged](#false-alarms), none for a fault of the product |
-| logs of 20 MB to 1.2 GB | 10 | 401,400 writes, 128 faults, 36 full reads by a new device through one node | clean |
+| logs of 20 MB to 1.2 GB | 11 | 520,500 writes, 132 faults, 40 full reads by a new device through one node | clean |
 | `checks/promises` | 7 | an upgrade, small disks, and the faults that CI does not play | five passed; [two stalled](#what-was-wrong-in-checkspromises) |
 
 The faults were kills, pauses, partitions, thin links, wipes, old disks, full disks, damage, restores, revocations and absences of up to 30 s. For the held outputs there were
@@ -50,6 +50,7 @@ at a chosen fsync, write or rename. No space closed, nothing was lost, and `veri
 
 **Packs** were tried just before they landed, mostly with segments of 64 KiB to 4 MB and no unpacked tail: 12 kills and errors at the draft, its rename and the deletions; eight kinds of damage,
 of which parity mended four and four set the log apart; four full disks; a far-behind and a wiped co-owner; and two of the recorded runs. A log of 1.2 GB from 0.8.0 was packed with the usual settings.
+After the landing, a new log of that size met four full disks with the usual settings. Two of those nodes became ready again before any room was added.
 
 ## What was wrong in `checks/promises`
 
