@@ -370,7 +370,13 @@ impl World {
                 }
             }
             Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
-            Event::Refused { change, .. } => self.note_refused(change),
+            Event::Refused { space, change, .. } => {
+                // Its lost parent can have come back, and put it in the outbox again, before the sync's end is durable.
+                if self.record.cluster_restored {
+                    self.release_syncs_from(Tablet { host, space }, &[change]);
+                }
+                self.note_refused(change);
+            }
             Event::StorageFailed { .. } | Event::Changed { .. } | Event::Progress { .. } | Event::Left { .. } => {}
         }
     }

@@ -166,6 +166,8 @@ pub(crate) struct Overlay {
     pub held: Heads,
     /// Whether the outbox has a tombstone of it.
     pub deleted: bool,
+    /// Whether `heads` leave out changes that follow a missing parent.
+    omits_orphans: bool,
 }
 
 impl Overlay {
@@ -177,6 +179,7 @@ impl Overlay {
             heads: stub.known.clone(),
             held: stub.held.heads.clone(),
             deleted: false,
+            omits_orphans: false,
         })
     }
 

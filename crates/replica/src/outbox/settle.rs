@@ -11,7 +11,10 @@ use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
-use super::{Edited, Lane, News, Notice, Outbox, Overlay, Queued, Seq, encode_record, put_record, read_record};
+use super::{
+    Edited, Lane, News, Notice, Outbox, Overlay, Queued, Seq, encode_record, orphans::MissingParents, put_record,
+    read_record,
+};
 use crate::{
     Result,
     core::{Core, Level},
@@ -143,10 +146,23 @@ impl Outbox {
     }
 
     /// A tree's overlay, from all of its changes but those that are `leaving`.
-    fn whole_overlay(&self, tree: TreeId, stub: Option<&Stub>, leaving: &BTreeSet<Seq>) -> Overlay {
-        let mut overlay = Overlay::of(stub);
+    ///
+    /// A change that follows a `missing` parent may follow any of the known heads, so it is not laid over them, however it
+    /// has come to be in the outbox.
+    fn whole_overlay(
+        &self,
+        tree: TreeId,
+        stub: Option<&Stub>,
+        leaving: &BTreeSet<Seq>,
+        missing: &MissingParents,
+    ) -> Overlay {
+        let (mut overlay, mut orphans) = (Overlay::of(stub), HashSet::default());
         for (_, queued) in self.of_tree(tree).filter(|(seq, _)| !leaving.contains(seq)) {
-            if !queued.is_covered {
+            let is_lost = |id| orphans.contains(id) || missing.has(id) && self.find(id).is_none();
+            if !queued.is_covered && !queued.overlaid && stub.is_some() && queued.parents.iter().any(is_lost) {
+                orphans.insert(queued.id);
+                overlay.omits_orphans = true;
+            } else if !queued.is_covered {
                 overlay.add(queued);
             } else if queued.overlaid {
                 overlay.deleted |= queued.is_tombstone;
@@ -237,8 +253,11 @@ impl Local {
                 not_retired.push(tree);
             }
             let is_settling = retiring && !moved.is_empty();
-            let overlay = match is_upset {
-                true => self.outbox.whole_overlay(tree, stub.as_ref(), &leaving),
+            // An overlay cannot be moved on from one that left orphans out, or that had no heads to set them beside.
+            let Edited { overlay: old, detached, .. } = &self.outbox.trees[&tree];
+            let may_have_orphans = old.omits_orphans || *detached > 0 && old.indexed.is_empty();
+            let overlay = match is_upset || may_have_orphans {
+                true => self.outbox.whole_overlay(tree, stub.as_ref(), &leaving, &self.refused.missing),
                 false => self.outbox.moved_overlay(tree, stub.as_ref(), moved),
             };
             // Without the content, a change that the index covers stays a head until a barrier shows that it does.

@@ -143,7 +143,9 @@ fn apply(
     let setback = following.setback(core, local.trees(), position, &ty, source);
     let has_doubts = match setback {
         Setback::None => may_have_own_changes(local, &ty) && !ty.is_members(),
-        Setback::OfHeads => may_have_own_changes(local, &ty) || !local.refused().changes.is_empty(),
+        Setback::Unannounced | Setback::OfHeads => {
+            may_have_own_changes(local, &ty) || !local.refused().changes.is_empty()
+        }
         Setback::OfContent => true,
     };
     let mut batch = Batch { local, following, ty: &ty, source, cover };
@@ -253,6 +255,9 @@ impl Batch<'_> {
             Step::Remove(tree) => {
                 if let Some(mut stub) = self.local.trees().look_up(core, ty, TreeRef::Id(tree))? {
                     self.local.rescue(core, ty, &mut stub)?;
+                    // The node has nothing of the tree, so there is no need to ask which parents it lacks.
+                    let lost = self.local.loose_ends(core, tree);
+                    self.local.list_orphans(core, tree, &lost)?;
                 }
                 self.local.move_heads(core, ty, Move::Remove(tree))?;
                 Ok(SIGNATURE_COST)

@@ -34,6 +34,8 @@ const FEW_QUEUED: usize = 16;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Setback {
     None,
+    /// Anything, but there is no sign of a restore. So only trees with changes of this device are asked about.
+    Unannounced,
     /// Its heads, and so what refused changes follow.
     OfHeads,
     /// Held content too.
@@ -105,7 +107,6 @@ impl Places {
         setback: Setback,
     ) -> Finding {
         let (mut finding, outbox) = (Finding::default(), local.outbox());
-        let may_set_back = setback == Setback::OfContent;
         let refused =
             local.refused().in_doubt(stub.id, core.config.map.era()).filter(|id| !self.answered.contains_key(id));
         finding.unplaced.extend(refused.take(LOCATED_CHANGES));
@@ -124,12 +125,14 @@ impl Places {
             let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
             finding.found.extend(back.iter().filter(|(_, place)| Some(*place) <= latest).map(|(id, _)| id));
         }
-        let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
         // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
         let has_buried = outbox.buried(stub.id).next().is_some();
         let is_in_doubt = has_buried || heads.difference(&stub.known).any(|head| outbox.find(&head).is_none());
         let queued = outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
         let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
+        let is_edited = queued.peek().is_some() && local.trees().wants(ty, stub.id);
+        let may_set_back = setback == Setback::OfContent || setback == Setback::Unannounced && is_edited;
+        let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
         let has_detached = queued.peek().is_some() && outbox.has_detached(stub.id);
         if has_detached || setback != Setback::None && local.refused().has_tree(stub.id) {
             // The old heads covered all that those changes follow, so none of that is lost unless one of them is.

@@ -198,8 +198,10 @@ impl Following {
         let is_unproven = self.subscription.has_sent_samples() || !position.has_proven(core.config.map.era());
         let may_go_back =
             source == Source::Comparison || followed.is_some_and(|it| it.comparing.has_state() || is_unproven);
-        if !may_go_back || ty.is_members() {
+        if ty.is_members() || !may_go_back && followed.is_none() {
             Setback::None
+        } else if !may_go_back {
+            Setback::Unannounced
         } else if trees.keeps_any(ty) {
             Setback::OfContent
         } else {

@@ -167,3 +167,86 @@ fn held_content_is_not_set_beside_the_heads_of_a_lost_object_that_the_first_comp
     world.start(office);
     world.settle();
 }
+
+/// The restore loses a whole order, or only its edits. The tablet that is returned has all but the last, which the crew's
+/// unsaved edit follows. The crew is cut off, and the others are down.
+fn lose_edits(is_order_lost: bool) -> (Story, Tablet) {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let [office, crew, early] = [(); 3].map(|()| world.join(space, &["order"]));
+    world.settle();
+    let mut backup = world.back_up_cluster();
+    let order = world.create(office, "order").object;
+    world.settle();
+    if !is_order_lost {
+        backup = world.back_up_cluster();
+    }
+    world.edit(office, order);
+    world.settle();
+    world.crash(early, Crash::Kill);
+    let parent = world.edit(office, order);
+    world.wait_until("the crew has it", secs(10), |world| world.heads(crew, order).has(&parent));
+    world.run_for(secs(1));
+    world.crash(office, Crash::Kill);
+    world.isolate(crew);
+    let edit = world.edit(crew, order);
+    world.restore_cluster(&backup);
+    (Story { world, office, crew, order, edit }, early)
+}
+
+#[test]
+fn an_edit_of_a_lost_object_is_not_set_beside_the_part_of_it_that_comes_back() {
+    let (mut story, early) = lose_edits(true);
+    let Story { world, crew, .. } = &mut story;
+    world.select(*crew, &[]);
+    world.run_for(secs(1));
+    world.select(*crew, &["order"]);
+    world.heal();
+    world.run_for(secs(8));
+    world.start(early);
+    world.run_for(secs(5));
+    assert_eq!(world.status(*crew).refused, 1);
+    story.bring_the_parent_back();
+}
+
+#[test]
+fn an_edit_is_not_set_beside_older_heads_that_the_feed_gives_before_any_sign_of_the_restore() {
+    let (mut story, early) = lose_edits(false);
+    let Story { world, crew, order, .. } = &mut story;
+    // Of a pinned object, the feed gives the heads without the changes.
+    world.call(*crew, |replica, now| replica.pin(crew.space, *order, true, now)).unwrap();
+    world.select(*crew, &[]);
+    world.start(early);
+    world.run_for(secs(8));
+    world.heal();
+    world.run_for(secs(10));
+    story.bring_the_parent_back();
+}
+
+#[test]
+fn a_batch_that_turns_up_in_one_object_is_not_set_beside_the_older_heads_of_another() {
+    for delay in (0..1500).step_by(100) {
+        let (mut world, space, _) = cluster(Options::small(0));
+        let (office, crew) = (world.join(space, &["order"]), world.join(space, &["log", "order"]));
+        let (order, log) = (world.create(office, "order").object, world.create(crew, "log").object);
+        world.settle();
+        let backup = world.back_up_cluster();
+        world.edit(office, order);
+        world.settle();
+        world.isolate(crew);
+        let edits = [log, order].map(|object| (Target::Append { object, parents: None }, None));
+        let edit = world.write_batch(crew, edits.to_vec()).unwrap()[1].change;
+        world.select(crew, &["log"]);
+        world.run_for(secs(1));
+        world.crash(office, Crash::Kill);
+        world.crash(crew, Crash::Kill);
+        world.restore_cluster(&backup);
+        world.heal();
+        world.run_for(secs(5));
+        world.set_link(crew, link(20.0, 200));
+        world.start(crew);
+        world.run_for(ms(delay));
+        world.start(office);
+        world.wait_saved(edit);
+        world.settle();
+    }
+}
