@@ -177,16 +177,33 @@ impl Plan {
             (Vec::new(), (self.room_bytes / ENTRY_BYTES).saturating_sub(older.len()));
         for (_, (stub, ambiguous)) in trees.items.iter().filter(|(changed, _)| *changed > trees.from) {
             // A damaged change, and all before it, are left for a pull.
-            let changes = self.log.history(self.space, &self.ty, stub.id, &stub.held).map_while(Result::ok);
-            let changes = changes.take_while(|stored| stored.end > trees.from);
-            for StoredChange { offset, end, .. } in changes.filter(|stored| stored.end <= self.until) {
-                if let Ok(at) = older.binary_search_by_key(&end, |(end, _)| *end) {
-                    older[at].1.start = Some(offset);
+            let mut changes =
+                self.log.history(self.space, &self.ty, stub.id, &stub.held).map_while(Result::ok).peekable();
+            // The tree's only head after each change, as far back as its history is a straight line.
+            let mut head = stub.known.sole();
+            while let Some(StoredChange { offset, end, change, .. }) = changes.next_if(|stored| stored.end > trees.from)
+            {
+                let after = head.filter(|head| *head == change.id());
+                let before = changes.peek().map(|stored| stored.change.id());
+                head = before.filter(|before| after.is_some() && change.parents.sole() == Some(*before));
+                if end > self.until {
+                    continue;
+                }
+                let entry = if let Ok(at) = older.binary_search_by_key(&end, |(end, _)| *end) {
+                    &mut older[at].1
                 } else if let Some(left) = spare_entries.checked_sub(1) {
                     spare_entries = left;
-                    superseded.push((end, Entry::new(stub.id, (Some(offset), end), Tips::Unknown, *ambiguous)));
+                    let at = superseded.len();
+                    superseded.push((end, Entry::new(stub.id, (None, end), Tips::Unknown, *ambiguous)));
+                    &mut superseded[at].1
                 } else {
                     return false;
+                };
+                entry.start = Some(offset);
+                // With these the parent can go as a hint, and not as 32 bytes.
+                if let Some(after) = after {
+                    entry.tips = Tips::One(after);
+                    entry.replaced = u8::from(head.is_some());
                 }
             }
         }
