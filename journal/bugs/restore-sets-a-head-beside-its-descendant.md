@@ -39,4 +39,7 @@ Listing at removal showed a fault in a check. A `sync` ended after its edit was 
 
 **Not proved.** The first half is still a matter of asking at the right times. Two orders are suspected from reading the code, and no seed has shown them. A listed change may turn up saved beyond the heads that are being applied, and so release its listed children early. And after a restore without an era, an app may edit a pinned object whose heads have gone back, before the comparison.
 
+**Open.** A ninth way showed in seed 300273, one of the 14,000 that were run after the eighth fix. The restore is followed by `cluster open`, and the object is skipped. One tablet brings an ancestor back in the 20 ms before
+the edit's author asks where its changes lie, and the author then shows that ancestor beside its edit. The cause has not been traced further. `seeds::no_head_follows_another…` is expected to fail, and needs a scenario in its place.
+
 **Tests.** `orphans::…` in the simulator, with planted bugs for both halves. Every seed checks that no head follows another.
