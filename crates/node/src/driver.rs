@@ -174,21 +174,27 @@ pub(crate) enum Dial {
     Stream(LaneOf),
     /// With the copy's number.
     Copy(u64),
+    /// For the feed's notes to this node.
+    Relay(NodeIndex),
     /// From a node that the map leaves out.
     Former(NodeIndex),
 }
 
 impl Dial {
+    const RELAY: usize = u8::MAX as usize;
+
     pub fn id(self, serial: u64) -> DialId {
         DialId(match self {
             Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
             Self::Copy(number) => number << 8 | LANES.len() as u64,
+            Self::Relay(node) => serial << 24 | u64::from(node) << 8 | Self::RELAY as u64,
             Self::Former(node) => serial << 24 | u64::from(node) << 8 | (LANES.len() + 1) as u64,
         })
     }
 
     pub fn of(DialId(id): DialId) -> Option<Self> {
         match usize::from(id as u8) {
+            Self::RELAY => Some(Self::Relay((id >> 8) as NodeIndex)),
             kind if kind == LANES.len() => Some(Self::Copy(id >> 8)),
             kind if kind == LANES.len() + 1 => Some(Self::Former((id >> 8) as NodeIndex)),
             kind => Some(Self::Stream(((id >> 8) as NodeIndex, *LANES.get(kind)?))),

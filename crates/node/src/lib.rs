@@ -16,7 +16,7 @@
 //! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
-//! | `payloads`, `intake`, `sessions` | Work for devices. |
+//! | `payloads`, `intake`, `sessions`, `relay_links` | Work for devices. |
 //! | `copying`, `salvage`, `audit`, `scrub`, `restore`, `transition` | Work in the background. |
 //! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
 //! | `verify`, `sent_facts` | Checks from outside. |
@@ -36,6 +36,7 @@ mod node;
 mod payloads;
 mod protocol;
 mod ready;
+mod relay_links;
 mod replication;
 mod restore;
 mod salvage;

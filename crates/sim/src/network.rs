@@ -168,6 +168,13 @@ impl World {
         self.network.wire_bytes.get(&host.into()).copied().unwrap_or(0)
     }
 
+    /// The connections between nodes that their callers have open, each by a number that no other ever has.
+    pub fn links_between_nodes(&self) -> BTreeSet<usize> {
+        let pipes = self.nodes.iter().flat_map(|node| self.machines[node.0].conns.values());
+        let dialled = pipes.filter(|pipe| pipe.0.is_multiple_of(2) && self.nodes.contains(&self.ends(**pipe).1));
+        dialled.map(|pipe| pipe.0).collect()
+    }
+
     /// The bytes that a machine has handed to its sockets, and that they have not yet taken.
     pub fn queued_bytes(&self, host: Host) -> usize {
         let pipes = self.machines[host.0].conns.values();

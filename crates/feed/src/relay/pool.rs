@@ -17,6 +17,8 @@ use crate::config::Config;
 /// A node that has not reported for this long gets no devices, and after the second time it is not counted on.
 const DOUBT: Duration = Duration::from_millis(600);
 const ANSWER: Duration = Duration::from_secs(3);
+/// An invitation may first need a link. This allows for a dial that has lost a packet, or waits behind a crowd's.
+const DIAL: Duration = Duration::from_millis(1500);
 /// The nodes of a cluster that restarts come up seconds apart. So for this long after its own start, an owner goes on
 /// waiting for the relays that it has invited, and does not start a whole crowd by itself.
 const STARTING: Duration = Duration::from_secs(10);
@@ -47,6 +49,7 @@ pub(crate) struct Guest<'a> {
 #[derive(Debug, Default)]
 struct Member {
     load: Load,
+    /// When it last reported, or when it should have had its invitation.
     heard_at: Now,
     /// Where its copy begins, in this node's count.
     begins: Count,
@@ -205,7 +208,7 @@ impl Pool {
         self.wanted.sort_by_key(|node| self.members.get(node).is_none_or(|it| it.load.duty == Duty::Invited));
         self.wanted.truncate(self.size);
         for node in &self.wanted {
-            self.members.entry(*node).or_insert_with(|| Member { heard_at: now, ..Member::default() });
+            self.members.entry(*node).or_insert_with(|| Member { heard_at: now + DIAL, ..Member::default() });
         }
         self.divide(now);
     }

@@ -170,6 +170,11 @@ impl Ledger {
         self.layout.nodes().map(|node| node.index).filter(|index| *index != self.index)
     }
 
+    /// Which of those has this key. A node that has left has no peers.
+    pub fn peer_with_id(&self, id: &DeviceId) -> Option<NodeIndex> {
+        self.layout.index_of(id).filter(|index| *index != self.index && !self.is_removed())
+    }
+
     /// Notes that a loss is made up for, if it is.
     pub fn review_loss(&mut self) {
         self.lossy &= !self.owed.is_empty() || self.layout.is_sealed();

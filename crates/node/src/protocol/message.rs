@@ -80,7 +80,7 @@ pub(crate) enum Message {
     WantHistory { request: u64, tree: TreeName, held: Heads },
     /// Shipper: the oldest of those changes, or `None` if it cannot read them.
     History { request: u64, batch: Option<Batch>, more: bool },
-    /// Shipper: a note from its feed to the follower's, about relaying a hot space.
+    /// Both, on a connection of their own: a note from one feed to the other, about relaying a hot space.
     Relay(Bytes),
     /// Both: a step in comparing digests.
     Audit(audit::Note),

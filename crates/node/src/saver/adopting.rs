@@ -79,6 +79,9 @@ impl Saver {
             (space, place.owners().to_vec(), !place.is_holder(self.ledger.me()))
         });
         self.tell(Notice::Left(left.collect()));
+        let is_gone = |node| self.ledger.is_removed() || self.ledger.peers().all(|peer| peer != node);
+        self.relay_links.close_with(&mut self.ready, is_gone);
+        self.take_relay_events();
         self.tell(Notice::Visit);
         self.payloads.enter_stage(&self.ledger, self.now);
     }

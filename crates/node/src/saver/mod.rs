@@ -6,6 +6,7 @@
 mod adopting;
 mod installing;
 mod outputs;
+mod relaying;
 mod report;
 mod restoring;
 mod routing;
@@ -43,6 +44,7 @@ use crate::{
     log::Log,
     payloads::Payloads,
     ready::Ready,
+    relay_links::RelayLinks,
     replication::{Replication, Replies},
     restore::{Former, Handover},
     salvage::Salvage,
@@ -69,6 +71,7 @@ pub struct Saver {
     intake: Intake,
     barriers: Barriers,
     serving: Serving,
+    relay_links: RelayLinks,
     payloads: Payloads,
     salvage: Salvage,
     handover: Handover,
@@ -112,6 +115,7 @@ impl Saver {
             intake: Intake::default(),
             barriers: Barriers::default(),
             serving: Serving::default(),
+            relay_links: RelayLinks::default(),
             payloads: Payloads::new(files.clone(), &config, &log, &ledger, now),
             salvage: Salvage::new(&log, &mut ready, now)?,
             handover: Handover::default(),
@@ -169,6 +173,9 @@ impl Saver {
                     self.taking.dialled(&self.ledger, &mut self.ready, number, conn, peer, self.now)
                 }
                 Some(Dial::Former(index)) => self.former.dialled(&mut self.ready, conn, (index, peer), self.now),
+                Some(Dial::Relay(_)) => {
+                    self.relay_links.dialled(&mut self.ready, conn, self.ledger.peer_with_id(&peer), now)
+                }
                 None => self.ready.close(conn),
             }
         } else if is_admin || is_peer || self.make_room() {
@@ -206,6 +213,10 @@ impl Saver {
         self.now = now;
         match Dial::of(dial) {
             Some(Dial::Stream(lane)) => self.replication.dial_failed(lane, self.now),
+            Some(Dial::Relay(peer)) => {
+                self.relay_links.dial_failed(peer, now);
+                self.take_relay_events();
+            }
             Some(Dial::Copy(number)) => {
                 self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
             }
@@ -221,6 +232,8 @@ impl Saver {
         }
         self.stirred = true;
         self.replication.closed(conn, self.now);
+        self.relay_links.closed(conn);
+        self.take_relay_events();
         self.giving.closed(conn);
         self.capabilities.remove(&conn);
         if self.former.closed(conn) {
@@ -244,6 +257,8 @@ impl Saver {
     /// Closes every connection but the operator's.
     fn fall_silent(&mut self) {
         self.close_links();
+        self.relay_links.close_with(&mut self.ready, |_| true);
+        self.take_relay_events();
         let admin = self.ledger.layout.map.admin;
         for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| **id != admin).map(|(conn, _)| *conn)) {
             self.ready.close(conn);

@@ -23,6 +23,7 @@ impl Saver {
     /// A frame has arrived that is [not the feed's](Incoming::sides). Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
         self.now = now;
+        let Some(incoming) = self.take_relay_frame(conn, incoming) else { return };
         let Some(incoming) = self.put_off_frame(conn, incoming) else { return };
         let understood = if let Some(&id) = self.devices.get(&conn) {
             if incoming.is_offer() {
@@ -53,10 +54,14 @@ impl Saver {
             self.hear_of_copy(conn, incoming.0)
         };
         if !understood {
-            tracing::debug!(?conn, "closing a connection that has broken the protocol");
-            self.ready.close(conn);
-            self.closed(conn, now);
+            self.close_broken(conn);
         }
+    }
+
+    pub(super) fn close_broken(&mut self, conn: ConnId) {
+        tracing::debug!(?conn, "closing a connection that has broken the protocol");
+        self.ready.close(conn);
+        self.closed(conn, self.now);
     }
 
     fn hear_device(&mut self, conn: ConnId, id: DeviceId, frame: Frame) -> bool {
@@ -247,7 +252,6 @@ impl Saver {
                 self.audit.history(log, ready, conn, records.pop(), now)
             }
             Message::Audit(note) => self.audit.hear(log, ledger, conn, lane.0, note, now),
-            Message::Relay(note) => self.tell(Notice::FromNode(lane.0, note)),
             message => return follower.arrived(message, records),
         }
         true

@@ -5,7 +5,7 @@ use instep_model::{DeviceId, SpaceId};
 use instep_wire::{ConnId, Now, ToDevice};
 
 use super::Saver;
-use crate::{ledger::Ledger, map::Lane, protocol::Message, ready::Released, sessions::Served};
+use crate::{ledger::Ledger, ready::Released, sessions::Served};
 
 /// What waits for the feed.
 #[derive(Default)]
@@ -89,12 +89,7 @@ impl Saver {
             feed.hear(notice, now);
         }
         feed.visit(&mut self.source(), now);
-        // A note for a node that is out of reach is dropped. The feed hears of the lost link after the next turn.
-        while let Some((peer, note)) = feed.poll_relay() {
-            if let Some(shipper) = self.replication.links().shippers.get(&(peer, Lane::Kept)) {
-                self.ready.send(shipper.conn, &Message::Relay(note));
-            }
-        }
+        self.send_relay_notes(feed);
         if std::mem::take(&mut self.serving.is_sweep_due) {
             let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
             self.barriers.forget(|space| !followed.contains_key(space));

@@ -112,7 +112,6 @@ impl Saver {
             self.audit.forget(conn);
             if lane == Lane::Kept {
                 self.payloads.lose_holder(&self.ledger, peer);
-                self.tell(Notice::NodeLost(peer));
             }
         }
 
@@ -149,6 +148,8 @@ impl Saver {
         self.move_payloads();
         if beat {
             self.on_beat();
+            self.relay_links.keep_time(&mut self.ready, now);
+            self.take_relay_events();
             let take_used = |keys: &mut _| _ = self.intake.take_used(keys);
             let claims = Claims { take_used: &take_used, has_old_logs: self.salvage.log_bytes() > 0 };
             self.payloads.free_orphans(

@@ -4,6 +4,7 @@ mod changing_owner;
 mod crowds;
 mod far_devices;
 mod lagging;
+mod links;
 mod serving;
 mod spreading;
 

@@ -11,7 +11,7 @@ use crate::{
 };
 
 impl Feed {
-    /// The next message for another node's feed. Call it before a visit ends. Without a link to that node, drop the message.
+    /// The next message for another node's feed. Call it before a visit ends. If it is lost, say so with a [`crate::Notice::NodeLost`].
     pub fn poll_relay(&mut self) -> Option<(NodeIndex, Bytes)> {
         self.relays.outbox.pop_front().map(|(node, space, note)| (node, instep_wire::encode(&(space, note))))
     }

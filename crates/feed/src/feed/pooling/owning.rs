@@ -5,6 +5,7 @@ use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{End, Fetch, PayloadMessage, RequestId, ToDevice};
 
+use super::relaying::is_closed;
 use crate::{
     feed::Feed,
     history::Reach,
@@ -67,7 +68,8 @@ impl Feed {
 
     pub(super) fn tend_supplies(&mut self, source: &mut impl Source, is_flush: bool) {
         for key in self.relays.supplies.keys().copied().collect::<Vec<_>>() {
-            if self.tend_supply(source, key, is_flush).is_err() {
+            // The relay may not have heard yet that the space is closed.
+            if is_closed(source, key.0) || self.tend_supply(source, key, is_flush).is_err() {
                 self.end_supply(key);
             }
         }

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The copy of a closed space may have changes and members that its owners have lost, and no device is there to serve.
-fn is_closed(source: &mut impl Source, space: SpaceId) -> bool {
+pub(super) fn is_closed(source: &mut impl Source, space: SpaceId) -> bool {
     source.is_closed_to(space, &DeviceId::default())
 }
 
