@@ -8,13 +8,14 @@ use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntGaugeVec
 
 const BUCKETS_S: [f64; 12] = [0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.25, 1.0, 5.0, 30.0];
 
-/// How long the driver's own work takes.
+/// How long the driver's own work takes, and how much of it there is.
 #[derive(Clone)]
 pub(crate) struct Timings {
     saving: Histogram,
     serving: Histogram,
     visits: Histogram,
     jobs: HistogramVec,
+    peer_messages: IntCounter,
 }
 
 impl Timings {
@@ -28,6 +29,7 @@ impl Timings {
             serving: plain("instep_serving_turn_seconds", "The same for the thread that serves devices."),
             visits: plain("instep_visit_seconds", "Times for which the serving thread has kept the saving one out."),
             jobs: HistogramVec::new(jobs, &["kind"]).expect(valid),
+            peer_messages: IntCounter::new("instep_peer_messages_total", "Messages sent to peers.").expect(valid),
         }
     }
 
@@ -45,6 +47,10 @@ impl Timings {
 
     pub(crate) fn job(&self, kind: &str, took: Duration) {
         self.jobs.with_label_values(&[kind]).observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn sent_to_peer(&self, messages: usize) {
+        self.peer_messages.inc_by(messages as u64);
     }
 
     pub(crate) fn core_busy_s(&self) -> f64 {
@@ -75,6 +81,7 @@ pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> p
         registry.register(Box::new(histogram.clone()))?;
     }
     registry.register(Box::new(timings.jobs.clone()))?;
+    registry.register(Box::new(timings.peer_messages.clone()))?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
     TextEncoder::new().encode_to_string(&registry.gather())

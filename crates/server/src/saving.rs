@@ -220,6 +220,7 @@ impl Saving {
             }
         }
         for (conn, frames) in frames {
+            self.threads.timings.sent_to_peer(frames.len());
             self.open.entry(conn).and_modify(|link| link.lock().send_now(frames));
         }
         closed.iter().for_each(|conn| drop(self.open.remove(conn)));
