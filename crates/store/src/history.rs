@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Mutex};
 
-use instep_model::{Change, ChangeId, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{Change, ChangeId, Heads, SpaceId, TreeId, TypeName, codec::Reader};
 
 use crate::{
     Error, Offset, Result, Side, StoreOf, Tip,
@@ -12,6 +12,9 @@ use crate::{
     record::{Address, Link},
     scrub::Suspects,
 };
+
+/// The most records that are read to find a tree's earlier heads.
+const MOST_RETRACED: usize = 1 << 18;
 
 /// A change read back from a history, checked against its checksum and its id.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -60,6 +63,32 @@ impl<'a> Walk<'a> {
             self.failed |= stored.is_err();
             Some(stored)
         })
+    }
+
+    /// In a node's log, the tree's heads with the changes that end by `offset`, and where the last of those ends. `None` if there
+    /// is none, or the walk is too long.
+    pub fn heads_at(self, offset: Offset) -> Result<Option<(Heads, Offset)>> {
+        // A record leaves out many heads. Those follow from the last one that has them, and the changes since.
+        let (mut since, mut changed) = (Vec::new(), None);
+        for visited in self.take(MOST_RETRACED) {
+            let Visited { end, link, bytes, .. } = visited?;
+            if end > offset {
+                continue;
+            }
+            let changed = *changed.get_or_insert(end);
+            let Some(heads) = Address::read(&mut Reader::new(&bytes[HEADER_BYTES..]))?.heads else {
+                since.push(link);
+                continue;
+            };
+            let heads = if heads.is_empty() { Heads::one(link.id) } else { heads };
+            if since.is_empty() {
+                return Ok(Some((heads, changed)));
+            }
+            let parents = BTreeSet::from_iter(since.iter().flat_map(|link| link.parents.iter()));
+            let all = heads.iter().chain(since.iter().map(|link| &link.id));
+            return Ok(Some((all.filter(|id| !parents.contains(id)).copied().collect(), changed)));
+        }
+        Ok(None)
     }
 
     fn read(&self, offset: Offset) -> Result<Visited> {

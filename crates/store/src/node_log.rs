@@ -5,7 +5,7 @@ mod accord;
 use std::ops::Range;
 
 use instep_disk::Job;
-use instep_model::{Change, Kind, Payload, Root, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Heads, Kind, Payload, Root, SpaceId, TreeId, TypeName};
 use smallvec::SmallVec;
 
 use crate::{
@@ -82,6 +82,22 @@ impl DurableLog {
         tip: &Tip,
     ) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
         Walk::apart(self.log.view(), space, ty, tree, tip.last).changes()
+    }
+
+    /// The heads that the tree of `stub` had when the log was indexed up to `offset`, and where its last change then ended. `None`
+    /// if it had none, or they lie hundreds of thousands of its changes back.
+    #[inline]
+    pub fn heads_at(
+        &self,
+        space: SpaceId,
+        ty: &TypeName,
+        stub: Stub,
+        offset: Offset,
+    ) -> Result<Option<(Heads, Offset)>> {
+        if stub.changed <= offset {
+            return Ok(Some((stub.known, stub.changed)));
+        }
+        Walk::apart(self.log.view(), space, ty, stub.id, stub.held.last).heads_at(offset)
     }
 }
 

@@ -159,7 +159,7 @@ pub struct Address<'a> {
     pub tree: TreeId,
     nonce: Option<Nonce>,
     /// The tree's heads with this change. Empty if they are the change alone, and `None` if they are left out.
-    heads: Option<Heads>,
+    pub heads: Option<Heads>,
 }
 
 impl<'a> Address<'a> {

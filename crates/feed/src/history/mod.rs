@@ -15,4 +15,4 @@ pub(crate) use chunks::{Excerpt, SLICE_BITS};
 pub(crate) use copying::{copy_in, copy_out};
 pub(crate) use entry::{Entry, SOME_HEADS, Tips, find};
 pub(crate) use rebuilding::Older;
-pub(crate) use recent::{Detail, History, Reach, SPARE_ENTRIES};
+pub(crate) use recent::{Detail, History, Reach, SMALLEST_RECORD_BYTES, SPARE_ENTRIES};

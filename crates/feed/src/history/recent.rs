@@ -19,6 +19,11 @@ pub(crate) const SPARE_ENTRIES: u64 = 16;
 /// A relay leaves a device to the owners if it lacks the content of more than this many changes for it.
 const FEW_PULLS: u64 = 1024;
 
+/// About the least that a change takes in a node's log.
+pub(crate) const SMALLEST_RECORD_BYTES: u64 = 256;
+/// It takes this many entries to tell how often a type changes.
+const SAMPLE_ENTRIES: u64 = 64;
+
 /// For how many sweeps what has proved too much is not tried again.
 const REFUSAL_SWEEPS: u32 = 60;
 
@@ -130,6 +135,24 @@ impl History {
     /// How many entries end after `from`, and no later than `to`.
     pub fn count(&self, from: Offset, to: Offset) -> u64 {
         if from >= self.changed.min(to) { 0 } else { (self.entries.after(to) - self.entries.after(from)) as u64 }
+    }
+
+    /// [`History::count`], with a guess for the changes from before the history. It is 0 only if there are none.
+    pub fn estimate(&self, from: Offset, to: Offset) -> u64 {
+        let older_bytes = self.from.min(to).saturating_sub(from);
+        if older_bytes == 0 {
+            return self.count(from, to);
+        }
+        let older = match self.count(self.from, self.changed) {
+            entries @ SAMPLE_ENTRIES.. => older_bytes / ((self.changed - self.from) / entries).max(1),
+            _ => (older_bytes / SMALLEST_RECORD_BYTES).min(self.states.back().map_or(0, |(_, state)| state.trees)),
+        };
+        older.max(1) + self.count(from, to)
+    }
+
+    /// The earliest offset from which the history has all up to the cut at `to`, within so many `entries`.
+    pub fn earliest_edge(&self, to: Offset, entries: u64) -> Offset {
+        self.earlier(to, entries, Detail::Heads).max(self.rebuilt.0)
     }
 
     /// Whether the type has changed after `from`, and no later than `to`, or may have.

@@ -106,6 +106,7 @@ impl Copy {
         self.add_pending(space)?;
         let stint = self.stints.last().ok_or(Malformed("a cut before the stream began"))?;
         reached.cut.position(stint.owner).into_iter().for_each(|own| stint.note_boot(own.boot));
+        space.log = stint.log();
         let (offset, last) = (stint.shift(reached.offset), space.cuts.newest());
         if last.is_none_or(|last| last.offset < offset) {
             let mut cut = last.map(|last| last.cut.clone()).unwrap_or_default();

@@ -9,6 +9,8 @@ use instep_model::NodeIndex;
 use instep_store::Offset;
 use instep_wire::{BootId, Cut, Position};
 
+use crate::space::{LogId, SourceLog, locate};
+
 /// A cursor from before so many changes of owner is left to the owners.
 const MOST_STINTS: usize = 64;
 
@@ -28,6 +30,11 @@ impl Stint {
         if self.boots.iter().all(|(known, _)| *known != boot) {
             self.boots.push((boot, Offset::MAX));
         }
+    }
+
+    pub fn log(&self) -> SourceLog {
+        let id = LogId { node: self.owner, boot: self.boots.last().map(|(boot, _)| *boot).unwrap_or_default() };
+        SourceLog { id, from: self.from, base: self.base, boots: self.boots.clone() }
     }
 
     /// The place in the copy of an offset in the owner's log.
@@ -55,8 +62,7 @@ impl Stints {
         let mut end = Offset::MAX;
         self.0.iter().rev().find_map(|stint| {
             let last = std::mem::replace(&mut end, stint.base.saturating_sub(1));
-            let position = cursor.position(stint.owner)?;
-            let offset = position.offset.min(stint.boots.iter().find(|(boot, _)| *boot == position.boot)?.1);
+            let offset = locate(cursor, stint.owner, &stint.boots)?;
             (offset >= stint.from).then(|| stint.shift(offset).min(last))
         })
     }

@@ -176,7 +176,7 @@ impl Ring {
         let advance = match self.fill(turn, &mut draft, is_ready) {
             Ok(advance) => advance,
             Err(Halt::Waits(key)) => {
-                turn.runs.foresee(key);
+                turn.runs.foresee(*key);
                 Advance::AwaitsJob
             }
             Err(Halt::Fails(failure)) => return Err(failure),

@@ -2,19 +2,22 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
 
 use instep_model::SpaceId;
-use instep_store::Store;
+use instep_store::{Offset, Store};
 use instep_wire::{Channel, Codebook, ConnId, Now};
 
 use super::{
     codebooks::Codebooks,
     content, heads,
-    key::{Form, Key},
+    key::{Form, Key, Stubs},
+    merging::{self, Merging},
     run::Run,
+    stubs,
 };
 use crate::{
     config::Config,
@@ -23,7 +26,7 @@ use crate::{
     jobs::{Awaited, Ended, Jobs, Work},
     origin::Visit,
     seam::Source,
-    space::Spaces,
+    space::{Space, Spaces},
 };
 
 /// How long a run is kept: one that was made on the spot, and one that took a job.
@@ -43,7 +46,7 @@ pub(crate) struct Encoding;
 impl Work for Encoding {
     type Key = Key;
     type Waiter = (ConnId, Channel);
-    type Outcome = Run;
+    type Outcome = instep_store::Result<Run>;
 
     const LABEL: &'static str = "encode a run of the feed";
     const JOBS: usize = 4;
@@ -59,6 +62,7 @@ pub(crate) struct Runs {
     pub made_in_jobs: u64,
     pub jobs: Jobs<Encoding>,
     codebooks: Codebooks,
+    merging: Merging,
 }
 
 impl Runs {
@@ -69,17 +73,33 @@ impl Runs {
         }
     }
 
+    /// The key of the stored run with a type's content from the start of a `span` of the owner's log, and not beyond its end.
+    /// Without one, the device gets heads and pulls the content.
+    pub fn stored_content(
+        &mut self,
+        _space: &Space,
+        _place: usize,
+        _span: Range<Offset>,
+        _piece_bytes: usize,
+    ) -> Option<Key> {
+        None
+    }
+
     /// The run for `key`, unless it takes a job.
     pub fn get(
         &mut self,
         key: &Key,
-        history: &History,
+        space: &Space,
         visit: &mut Visit<'_>,
         (config, now): (&Config, Now),
     ) -> Result<Option<Arc<Run>>, Failure> {
         if let Some(run) = self.kept.get(key) {
             return Ok(Some(run.clone()));
         }
+        if key.form.log().is_some() || key.stubs().is_some() {
+            return Ok(None);
+        }
+        let history = &space.types[key.place];
         if let Some(training) = self.codebooks.note(key, history, config.codebook_changes, now) {
             self.jobs.want(training);
         }
@@ -88,7 +108,7 @@ impl Runs {
         }
         let entries = history.excerpt(key.from, key.to);
         let run = match key.form {
-            Form::Heads(slice) => heads::encode(&entries, slice, history.state_at(key.to), key.piece_bytes),
+            Form::Heads(slice) => heads::encode(None, &entries, slice, history.state_at(key.to), key.piece_bytes),
             _ if entries.iter().map(Entry::content_bytes).sum::<usize>() > FEW_CONTENT_BYTES => return Ok(None),
             _ => {
                 // A read here tells the store of any damage.
@@ -128,6 +148,7 @@ impl Runs {
     /// Drops all that was made of the chosen spaces.
     pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
         self.codebooks.forget(&is_chosen);
+        self.merging.forget(&is_chosen);
         self.jobs.forget(|key| is_chosen(&key.space));
         self.ages.iter_mut().for_each(|ages| ages.retain(|(_, key)| !is_chosen(&key.space)));
         let dropped = self.kept.extract_if(.., |key, _| is_chosen(&key.space));
@@ -152,9 +173,12 @@ pub(crate) fn plan(
         // A part of a chunk serves few devices.
         let effort = if entries.is_a_chunk() { instep_wire::Effort::Thorough } else { instep_wire::Effort::Quick };
         match key.form {
-            Form::Heads(slice) => heads::encode(&entries, slice, state, key.piece_bytes),
+            Form::Heads(slice) => heads::encode(None, &entries, slice, state, key.piece_bytes),
             Form::Content(_) => content::encode(&entries, &key, (effort, codebook), read),
             Form::Codebook => Run { codebook: Some(content::learn(&entries, read).into()), ..Run::default() },
+            Form::Merged(..) | Form::Stubs(..) | Form::Stored(_) => {
+                unreachable!("these are not made from a history alone")
+            }
         }
     }
 }
@@ -174,17 +198,47 @@ impl Runs {
             awaited.extend(waiters.into_iter().map(with_outcome));
         };
         while let Some(Ended { key, waiters, outcome }) = self.jobs.take_ended(now) {
-            match outcome {
-                None => release(waiters, None),
+            let warn = |error: &_| tracing::warn!(%error, "cannot read the store for a run of the feed");
+            match outcome.and_then(|run| run.inspect_err(warn).ok()) {
+                None => {
+                    release(self.merging.give_up(&key), None);
+                    release(waiters, None);
+                }
                 Some(run) if key.form == Form::Codebook => self.codebooks.adopt(&key, run.codebook),
                 Some(run) => {
                     self.made_in_jobs += 1;
                     self.tidy(budget_bytes, now);
-                    release(waiters, Some((key.clone(), self.keep(key, run, Made::InJob, now))));
+                    let run = self.keep(key.clone(), run, Made::InJob, now);
+                    self.merging.take_stubs(&key, &run, &mut self.jobs);
+                    release(waiters, Some((key, run)));
                 }
             }
         }
         while let Some((key, waiters)) = self.jobs.next_in_line() {
+            if let Some(stubs_key) = key.stubs() {
+                let Some(stubs) = self.merging.stubs_for(&key).or_else(|| self.kept.get(&stubs_key).cloned()) else {
+                    self.jobs.want(stubs_key.clone());
+                    self.merging.wait(stubs_key, key, waiters);
+                    continue;
+                };
+                match spaces.peek(key.space).and_then(|space| merging::plan(&key, space, stubs)) {
+                    Some(work) => self.jobs.start((key, waiters), now, move || Ok(work())),
+                    None => release(waiters, None),
+                }
+                continue;
+            }
+            if let Form::Stubs(log, slice) = key.form {
+                let history = spaces.peek(key.space).and_then(|space| space.types.get(key.place));
+                match history.filter(|history| !history.is_copy).zip(source.store(key.space).ok()) {
+                    Some((history, store)) => {
+                        let stubs = Stubs { log, slice, from: key.from, to: key.to };
+                        let work = stubs::plan(stubs, key.space, &history.ty, store);
+                        self.jobs.start((key, waiters), now, work);
+                    }
+                    None => release(self.merging.give_up(&key), None),
+                }
+                continue;
+            }
             let history = spaces.peek(key.space).and_then(|space| space.types.get(key.place));
             // Its entries may have been trimmed away while it was in line.
             let is_whole = |history: &&History| match key.form.detail() {
@@ -195,7 +249,7 @@ impl Runs {
                 Some(history) => {
                     let codebook = self.codebooks.for_run(&key, now);
                     let work = plan(key.clone(), history, source.store(key.space).ok(), codebook);
-                    self.jobs.start((key, waiters), now, work);
+                    self.jobs.start((key, waiters), now, move || Ok(work()));
                 }
                 None => release(waiters, None),
             }

@@ -3,12 +3,17 @@
 use instep_model::{DeviceId, Prefix, SpaceId};
 use instep_store::Offset;
 
-use crate::history::{Detail, SLICE_BITS};
+use crate::{
+    history::{Detail, SLICE_BITS},
+    space::LogId,
+};
 
 /// A slice has at most about this many entries. That bounds a job, and what a device of its own keeps in the cache.
-const SLICE_ENTRIES: u64 = 8192;
+pub(super) const SLICE_ENTRIES: u64 = 8192;
 
 /// What a run is made of: the entries of one type after `from`, up to `to`.
+///
+/// A *stored* run is made from an owner's store alone. Its offsets are those of that owner's [log](Form::log), on a relay too.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
     pub to: Offset,
@@ -28,13 +33,57 @@ pub(crate) enum Form {
     Content(Option<DeviceId>),
     /// No pieces, but the codebook that is learned from the changes.
     Codebook,
+    /// As `Heads`, from these stubs and the history after them. Its `from` is a place in their log.
+    Merged(Slice, Stubs),
+    /// Stored: the trees in one slice that changed, as they were at `to`.
+    Stubs(LogId, Slice),
+    /// Stored: the changes in log order.
+    #[expect(dead_code, reason = "no job makes these yet")]
+    Stored(LogId),
+}
+
+/// What tells one run of stubs from another of its type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Stubs {
+    pub log: LogId,
+    pub slice: Slice,
+    pub from: Offset,
+    pub to: Offset,
+}
+
+impl Key {
+    /// The key of the stubs that it is merged from, if it is.
+    pub fn stubs(&self) -> Option<Self> {
+        let Form::Merged(_, Stubs { log, slice, from, to }) = self.form else { return None };
+        Some(Self { form: Form::Stubs(log, slice), from, to, piece_bytes: 0, ..*self })
+    }
+
+    /// The same for the next slice, if it is for one that is not the last.
+    pub fn next_slice(&self) -> Option<Self> {
+        let form = match self.form {
+            Form::Heads(slice) => Form::Heads(slice.next()?),
+            Form::Stubs(log, slice) => Form::Stubs(log, slice.next()?),
+            Form::Merged(slice, stubs) if slice.last() < stubs.slice.last() => Form::Merged(slice.next()?, stubs),
+            Form::Merged(slice, stubs) => Form::Merged(slice.next()?, Stubs { slice: stubs.slice.next()?, ..stubs }),
+            Form::Content(_) | Form::Codebook | Form::Stored(_) => return None,
+        };
+        Some(Self { form, ..*self })
+    }
 }
 
 impl Form {
     pub fn detail(self) -> Detail {
         match self {
-            Self::Heads(_) => Detail::Heads,
-            Self::Content(_) | Self::Codebook => Detail::Content,
+            Self::Heads(_) | Self::Merged(..) | Self::Stubs(..) => Detail::Heads,
+            Self::Content(_) | Self::Codebook | Self::Stored(_) => Detail::Content,
+        }
+    }
+
+    /// The log that it is made from, if it is stored.
+    pub fn log(self) -> Option<LogId> {
+        match self {
+            Self::Stubs(log, _) | Self::Stored(log) => Some(log),
+            Self::Heads(_) | Self::Merged(..) | Self::Content(_) | Self::Codebook => None,
         }
     }
 }

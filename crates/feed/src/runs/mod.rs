@@ -6,12 +6,16 @@
 mod cache;
 mod codebooks;
 mod content;
+mod grid;
 mod heads;
 mod key;
+mod merging;
 mod run;
+mod stubs;
 
 pub(crate) use cache::Runs;
 #[cfg(test)]
 pub(crate) use cache::plan;
+pub(crate) use grid::merged_heads;
 pub(crate) use key::{Form, Key, Slice};
 pub(crate) use run::{Piece, Run};

@@ -128,7 +128,11 @@ impl Session {
     }
 
     pub(super) fn changes_to(&self, space: &Space, goal: &Mark) -> u64 {
-        self.tracks.iter().zip(&space.types).map(|(track, history)| history.count(track.heads, goal.offset)).sum()
+        self.tracks.iter().zip(&space.types).map(|(track, history)| history.estimate(track.heads, goal.offset)).sum()
+    }
+
+    fn is_before_history(&self, space: &Space) -> bool {
+        self.tracks.iter().zip(&space.types).any(|(track, history)| track.is_before(history))
     }
 
     /// The round's next frame, unless it has to wait or has been through all types.
@@ -139,6 +143,10 @@ impl Session {
             {
                 round.aim_at(shared, Aim::Content);
                 round.is_to_share = false;
+            }
+            // A relay can no longer ask for what lay before a cut of its last stream.
+            if round.walk.goal.offset < turn.space.log.base && self.is_before_history(turn.space) {
+                round.aim_at(turn.space.cuts.newest().cloned().ok_or(End::Unavailable)?, Aim::Content);
             }
             // A goal has to hold all that the device has been shown.
             if std::mem::take(&mut round.is_untold) && self.furthest <= round.walk.goal.offset {
@@ -240,7 +248,7 @@ impl Session {
                 Ok(Some(fed.message(self.channel, &turn.space.types[place].ty)))
             }
             Err(Halt::Waits(key)) if !turn.runs.jobs.is_crowded() => {
-                turn.runs.jobs.wait(key, (self.conn, self.channel));
+                turn.runs.jobs.wait(*key, (self.conn, self.channel));
                 self.waiting = Some(place);
                 Ok(None)
             }

@@ -54,6 +54,6 @@ impl Session {
     /// How many changes the selected types lack, up to `goal`.
     fn owed_changes(&self, space: &Space, goal: instep_store::Offset) -> u64 {
         let selected = self.tracks.iter().zip(&space.types).filter(|(track, _)| track.selected);
-        selected.map(|(track, history)| history.count(track.trailing.unwrap_or(track.heads), goal)).sum()
+        selected.map(|(track, history)| history.estimate(track.trailing.unwrap_or(track.heads), goal)).sum()
     }
 }

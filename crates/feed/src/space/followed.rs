@@ -6,7 +6,10 @@ use instep_model::{SetHash, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Cut, End, Now, TypeState};
 
-use super::cuts::{Cuts, Mark};
+use super::{
+    cuts::{Cuts, Mark},
+    log::{LogId, SourceLog},
+};
 use crate::{history::History, seam::Source};
 
 /// A cut of a quiet space is taken anew after this time, so that cursors name the owners as they are.
@@ -22,6 +25,8 @@ pub(crate) struct Space {
     pub types: Vec<History>,
     places: BTreeMap<TypeName, usize>,
     pub cuts: Cuts,
+    /// As of the newest cut.
+    pub log: SourceLog,
     /// The types that have changed since the last cut, and when one last did.
     unstated: Vec<usize>,
     pub changed_at: Now,
@@ -44,6 +49,7 @@ impl Space {
             types,
             places,
             cuts,
+            log: SourceLog::default(),
             unstated,
             changed_at: now,
             ready_until,
@@ -73,7 +79,11 @@ impl Space {
             let (digest, trees) = (store.digest(self.id, &history.ty), store.summary(self.id, &history.ty).trees);
             history.note_state(TypeState { digest, trees });
         }
-        self.cuts.push(offset, source.cut(self.id, offset), now);
+        let cut = source.cut(self.id, offset);
+        if let Some(own) = cut.position(source.me()) {
+            self.log.id = LogId { node: own.node, boot: own.boot };
+        }
+        self.cuts.push(offset, cut, now);
         Ok(())
     }
 

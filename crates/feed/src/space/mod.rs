@@ -3,11 +3,13 @@
 mod cuts;
 mod extending;
 mod followed;
+mod log;
 mod placing;
 mod spaces;
 
 pub(crate) use cuts::{FLUSH, Mark};
 pub(crate) use extending::Extending;
 pub(crate) use followed::{MEMBERS, Space};
+pub(crate) use log::{LogId, SourceLog, locate};
 pub(crate) use placing::Placing;
 pub(crate) use spaces::Spaces;

@@ -1,5 +1,7 @@
 //! Taking types from their cursors to a cut, frame by frame. Sessions and rings both do that.
 
+mod content;
+mod heads;
 mod round;
 mod track;
 mod turn;

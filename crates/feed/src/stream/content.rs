@@ -1,0 +1,121 @@
+//! A track's content, which comes in log order and moves the heads with it, unless it trails them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use instep_store::Offset;
+use instep_wire::Cut;
+
+use super::{
+    track::{Halt, Track, piece_after},
+    turn::Turn,
+};
+use crate::{
+    history::Detail,
+    runs::{Form, Key, Run},
+    space::Mark,
+};
+
+/// The stored run that a track's content goes on in. It is at `cursor` in the owner's log, and on its way to `limit`.
+pub(super) struct Stored {
+    key: Key,
+    cursor: Offset,
+    limit: Offset,
+}
+
+impl Track {
+    /// The next piece of content, and the offset of the state that goes with it. Sets the run that is its `source`.
+    pub(super) fn content(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        (place, goal): (usize, &Mark),
+        piece_bytes: usize,
+        source: &mut Option<Arc<Run>>,
+    ) -> Result<(Bytes, Option<Offset>), Halt> {
+        let history = &turn.space.types[place];
+        let (from, to) = self.trailing.map_or((self.heads, goal.offset), |trailing| (trailing, self.heads));
+        let from = if history.reaches(from, Detail::Content) { from.min(to) } else { to };
+        let form = Form::Content(None);
+        let (space, end) = (history.space, history.content_end(from, to));
+        // A run that has been begun goes on, so that a crowd shares all its pieces.
+        let begun =
+            self.run.as_ref().map(|(key, _)| key).filter(|key| {
+                matches!(key.form, Form::Content(_)) && (key.from..key.to).contains(&from) && key.to <= to
+            });
+        let begun = begun.filter(|key| key.piece_bytes <= piece_bytes && history.reaches(key.from, Detail::Content));
+        let mut key =
+            begun.cloned().unwrap_or(Key { space, place, form, from: history.least(from), to: end, piece_bytes });
+        // The link would run dry while a job made the next chunk's.
+        if let Some((from, to)) = history.next_chunk(key.to, to).filter(|_| begun.is_none()) {
+            turn.runs.foresee(Key { from, to, form, ..key });
+        }
+        let mut run = self.run(turn, &key)?;
+        if key.form == Form::Content(None) && turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes))
+        {
+            key.form = Form::Content(turn.reader);
+            run = self.run(turn, &key)?;
+        }
+        *source = Some(run.clone());
+        let piece = piece_after(&run, from);
+        let (batch, through) = (piece.batch.clone(), piece.through);
+        let is_last = !turn.space.types[place].has_changed(through.max(from), to);
+        let cut = (!is_last).then(|| turn.cut_after(piece)).transpose()?;
+        Ok((batch, self.pass_content(cut.map(|cut| (through, cut)), goal)))
+    }
+
+    /// The stored run with the next content, which is from before the history, and the track's place in the owner's log.
+    pub(super) fn stored_key(
+        &self,
+        turn: &mut Turn<'_, '_>,
+        (place, goal): (usize, &Mark),
+        piece_bytes: usize,
+    ) -> Option<Stored> {
+        let log = &turn.space.log;
+        let (cursor, limit) = match self.trailing.zip(self.cursor.content.as_ref()) {
+            Some((trailing, cut)) => {
+                (log.place_of_reader(trailing, cut)?, log.place_of_reader(self.heads, &self.cursor.heads)?)
+            }
+            None => (log.place_of_reader(self.heads, &self.cursor.heads)?, log.place_of(goal.offset)?),
+        };
+        if cursor >= limit {
+            return None;
+        }
+        let key = turn.runs.stored_content(turn.space, place, cursor..limit, piece_bytes)?;
+        Some(Stored { key, cursor, limit })
+    }
+
+    /// [`Track::content`], from a stored run.
+    pub(super) fn stored_content(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        Stored { key, cursor, limit }: &Stored,
+        goal: &Mark,
+        source: &mut Option<Arc<Run>>,
+    ) -> Result<(Bytes, Option<Offset>), Halt> {
+        let run = self.run(turn, key)?;
+        let piece = piece_after(&run, *cursor);
+        // On a relay, a place from before its stream has no offset. The cursor alone then says where the track is.
+        let through = turn.space.log.offset_of(piece.through).unwrap_or(self.trailing.unwrap_or(self.heads));
+        let cut = (piece.through < *limit).then(|| turn.cut_after(piece)).transpose()?;
+        *source = Some(run.clone());
+        Ok((piece.batch.clone(), self.pass_content(cut.map(|cut| (through, cut)), goal)))
+    }
+
+    /// Moves past a piece of content, which ends at this offset and cut unless it is the last. Gives the offset of the state that
+    /// goes with it.
+    fn pass_content(&mut self, end: Option<(Offset, Cut)>, goal: &Mark) -> Option<Offset> {
+        if self.trailing.is_some() {
+            self.trailing = end.as_ref().map(|(through, _)| *through);
+            self.cursor.content = end.map(|(_, cut)| cut);
+            return None;
+        }
+        let Some((through, cut)) = end else {
+            self.reach(goal);
+            return Some(self.heads);
+        };
+        self.heads = through;
+        self.stated = false;
+        self.cursor.heads.advance(&cut);
+        None
+    }
+}

@@ -1,0 +1,109 @@
+//! A track's heads, which come in order of id and as at a cut.
+//!
+//! A device that is cut off has some trees at that cut and the others at its cursor. It then gets the others first, and after
+//! them what has changed since in those that it had.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use instep_model::Prefix;
+use instep_store::Offset;
+use instep_wire::End;
+
+use super::{
+    track::{Halt, Track, piece_after},
+    turn::Turn,
+};
+use crate::{
+    history::Detail,
+    runs::{Form, Key, Piece, Slice, merged_heads},
+    space::Mark,
+};
+
+/// Stubs are asked for this many slices ahead, since a relay has to fetch them.
+const STUBS_AHEAD: usize = 3;
+
+/// Heads on their way.
+#[derive(Debug, Clone)]
+pub(super) struct Span {
+    goal: Arc<Mark>,
+    /// If the device had the trees before some prefix at a later cut than the others: that prefix, and whether the
+    /// others have been sent.
+    resumed: Option<(Prefix, bool)>,
+    /// The offsets that its runs are made from and to, if the history has them all.
+    bounds: Option<(Offset, Offset)>,
+    /// About how many changes it stands for.
+    pub changes: u64,
+}
+
+impl Span {
+    fn new(goal: Arc<Mark>, resumed: Option<(Prefix, bool)>) -> Self {
+        Self { goal, resumed, bounds: None, changes: 0 }
+    }
+}
+
+impl Track {
+    /// The next piece of heads, and the offset of the state that goes with it.
+    pub(super) fn heads(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        place: usize,
+        goal: &Arc<Mark>,
+        piece_bytes: usize,
+    ) -> Result<(Bytes, Option<Offset>), Halt> {
+        let history = &turn.space.types[place];
+        // A relay can no longer ask for what lay before a cut of its last stream.
+        self.span.take_if(|span| span.goal.offset < turn.space.log.base && !history.reaches(self.heads, Detail::Heads));
+        let resumed = self.partial.map(|(prefix, _)| (prefix, false));
+        let span = self.span.get_or_insert_with(|| Span::new(goal.clone(), resumed));
+        let (goal, resumed) = (span.goal.clone(), span.resumed);
+        self.stated = false;
+        if !history.has_changed(self.heads, goal.offset) {
+            self.reach(&goal);
+            return Ok((Bytes::new(), Some(self.heads)));
+        }
+        let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
+        span.bounds.take_if(|(from, to)| !history.reaches(*from, Detail::Heads) || !history.fits(*from, *to));
+        let key = if history.reaches(self.heads, Detail::Heads) && history.fits(self.heads, goal.offset) {
+            let bounds = || (history.shared_start(self.heads, goal.offset), history.least(goal.offset));
+            let (from, to) = *span.bounds.get_or_insert_with(bounds);
+            span.changes = history.count(from, to);
+            let form = Form::Heads(Slice::of(next, span.changes));
+            Key { space: turn.space.id, place, form, from, to, piece_bytes }
+        } else {
+            span.changes = history.estimate(self.heads, goal.offset);
+            let cursor = turn.space.log.place_of_reader(self.heads, &self.cursor.heads);
+            let key = cursor.and_then(|cursor| merged_heads(turn.space, place, cursor, goal.offset, next));
+            Key { piece_bytes, ..key.ok_or(End::Unavailable)? }
+        };
+        let run = self.run(turn, &key)?;
+        foresee(turn, &key);
+        let Piece { batch, through, .. } = next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had));
+        let next = through.checked_add(1).map(Prefix);
+        match (next.filter(|next| resumed.is_none_or(|(end, is_second)| !is_second || *next < end)), resumed) {
+            (Some(next), _) => {
+                self.partial.get_or_insert((next, goal.offset)).0 = next;
+                self.cursor.partial.get_or_insert_with(|| (next, goal.cut.clone())).0 = next;
+            }
+            (None, Some((end, false))) => {
+                self.heads = self.partial.take().map_or(self.heads, |(_, offset)| offset);
+                if let Some((_, cut)) = self.cursor.partial.take() {
+                    self.cursor.heads.advance(&cut);
+                }
+                self.span = Some(Span::new(goal, Some((end, true))));
+            }
+            (None, _) => self.reach(&goal),
+        }
+        Ok((batch.clone(), self.stated.then_some(self.heads)))
+    }
+}
+
+/// Asks for what follows the run for `key`. The link would run dry while jobs made it.
+fn foresee(turn: &mut Turn<'_, '_>, key: &Key) {
+    if let Some(next) = key.next_slice() {
+        turn.runs.foresee(next);
+    }
+    for stubs in std::iter::successors(key.stubs(), Key::next_slice).skip(1).take(STUBS_AHEAD) {
+        turn.runs.foresee(stubs);
+    }
+}
