@@ -8,11 +8,14 @@ use anyhow::Result;
 use bytes::Bytes;
 use instep_compare::{AskId, Comparison, Index};
 use instep_model::{Heads, Prefix, Since, SpaceId, TreeId, TypeName, chunk_count};
+use instep_payload::{Flight, Window};
 use instep_wire::{Channel, Fetch, Item, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, ToNode};
 use tokio::time::Instant;
 
 /// The most requests for content in flight.
 const WINDOW: usize = 8;
+/// A pull is sized for an answer of about this length.
+pub const PULL_BYTES: usize = 96 << 10;
 /// The most asks of comparisons in flight, over all types, as on a real device.
 const ASKS: usize = 48;
 /// How long to wait before asking again for a part that the node lacks.
@@ -52,6 +55,11 @@ pub struct Downloads<I = Nothing> {
     wanted: VecDeque<Want>,
     asked: BTreeMap<RequestId, Want>,
     last_request: RequestId,
+    /// A real device's window. A pull is long, so more of them would use up the nodes' room for requests, and be sent again.
+    pull_window: Window,
+    pull_flights: BTreeMap<RequestId, Flight>,
+    /// The zero of that window's times.
+    epoch: Instant,
     /// Nothing is asked before this, because the node said to come back later.
     pub paused_until: Option<Instant>,
 }
@@ -65,6 +73,9 @@ impl<I: Index> Downloads<I> {
             wanted: VecDeque::new(),
             asked: BTreeMap::new(),
             last_request,
+            pull_window: Window::new((WINDOW * PULL_BYTES) as u64),
+            pull_flights: BTreeMap::new(),
+            epoch: Instant::now(),
             paused_until: None,
         }
     }
@@ -127,6 +138,13 @@ impl<I: Index> Downloads<I> {
         };
         self.wanted.retain(keep);
         self.asked.retain(|_, want| keep(want));
+        self.end_lost_flights();
+    }
+
+    fn end_lost_flights(&mut self) {
+        for (_, flight) in self.pull_flights.extract_if(.., |request, _| !self.asked.contains_key(request)) {
+            self.pull_window.lost(flight);
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -138,6 +156,7 @@ impl<I: Index> Downloads<I> {
         while let Some((_, want)) = self.asked.pop_last() {
             self.put_back(want);
         }
+        self.end_lost_flights();
     }
 
     fn put_back(&mut self, want: Want) {
@@ -178,12 +197,15 @@ impl<I: Index> Downloads<I> {
         }
         let Some((want, message)) = next else { return Ok(None) };
         self.last_request = request;
+        if matches!(want, Want::Pull(..)) {
+            self.pull_flights.insert(request, self.pull_window.sent(PULL_BYTES as u64, self.epoch.elapsed()));
+        }
         self.asked.insert(request, want);
         Ok(Some(message))
     }
 
     fn next_want(&mut self) -> Option<Want> {
-        let want = self.wanted.pop_front()?;
+        let want = self.wanted.pop_front_if(|want| !matches!(want, Want::Pull(..)) || self.pull_window.has_room())?;
         let Want::Pages { ty, trees, next } = want else { return Some(want) };
         let (first, last) = Fetch::page(next, trees);
         if let Some(next) = last.0.checked_add(1) {
@@ -195,6 +217,12 @@ impl<I: Index> Downloads<I> {
     /// Takes in a message, if it answers a request.
     pub fn answered(&mut self, message: ToDevice) -> Result<Option<Got>> {
         let Some(want) = request_of(&message).and_then(|request| self.asked.remove(&request)) else { return Ok(None) };
+        if let ToDevice::Pulled { request, batch, .. } = &message
+            && let Some(flight) = self.pull_flights.remove(request)
+        {
+            self.pull_window.answered(flight, batch.len() as u64, self.epoch.elapsed());
+        }
+        self.end_lost_flights();
         Ok(match (want, message) {
             (Want::Ask(number, ask), ToDevice::Compared { answer, .. }) => {
                 let Some((index, comparison)) = self.comparisons.get_mut(&number) else { return Ok(None) };

@@ -9,15 +9,13 @@ use instep_wire::Fetch;
 use instep_wire::limits::PULL_TREES;
 
 use crate::play::chronicle::Chronicle;
-use crate::play::downloads::Downloads;
+use crate::play::downloads::{Downloads, PULL_BYTES};
 use crate::record::Time;
 
 /// A range is fetched as a page if nothing is held of at least this many of its trees, and of four fifths of them.
 const PAGE_TREES: usize = 16;
 /// A page leaves out trees with more changes than this.
 const PAGE_HISTORY: u64 = 64;
-/// A pull is sized for an answer of about this length.
-const PULL_BYTES: usize = 96 << 10;
 
 /// Content that the feed does not bring.
 pub enum Lack {
