@@ -127,6 +127,11 @@ impl Node {
         }
     }
 
+    /// [`Feed::set_busy_percent`].
+    pub fn set_busy_percent(&mut self, percent: u8) {
+        self.feed.set_busy_percent(percent);
+    }
+
     /// What it can tell of itself.
     pub fn report(&self) -> Report<'_> {
         Report { saver: &self.saver, feed: &self.feed }

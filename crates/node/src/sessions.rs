@@ -73,10 +73,12 @@ impl Barriers {
                 barrier.passed_at = now;
                 barrier.waiting_since = now;
             }
-            let patience = || if replication.has_quorum(ledger, &place, now) { STALE } else { QUORUM_WAIT };
             let waited = now.saturating_sub(barrier.waiting_since);
+            // Heartbeats pass barriers too, so a node that has been cut off for a while need not find that out anew.
+            let is_overdue = waited >= QUORUM_WAIT || barrier.passed > 0 && now >= barrier.passed_at + QUORUM_WAIT;
+            let is_cut_off = || is_overdue && !replication.has_quorum(ledger, &place, now);
             barrier.hopeless = barrier.passed < barrier.wanted
-                && (replication.awaits_co_owner(ledger, &place, now) || waited >= QUORUM_WAIT && waited >= patience());
+                && (replication.awaits_co_owner(ledger, &place, now) || waited >= STALE || is_cut_off());
             news |= barrier.hopeless;
             if barrier.passed >= barrier.wanted {
                 self.awaited.remove(&space);

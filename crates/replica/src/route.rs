@@ -236,7 +236,7 @@ impl Route {
         }
     }
 
-    /// The relays that the device has lately been sent to in vain.
+    /// The relays that the device has lately been sent to in vain, or has found slow.
     pub fn failed_relays(&self, now: Now) -> Vec<NodeIndex> {
         self.failed_relays.iter().filter(|(_, at)| now < *at + GRUDGE).map(|(relay, _)| *relay).collect()
     }
@@ -322,6 +322,13 @@ impl Route {
     /// Holds it against `node` if it is the relay that the device was sent to.
     fn note_vain_trip(&mut self, node: NodeIndex, now: Now) {
         if self.sent_to.take_if(|relay| *relay == node).is_some() {
+            self.avoid(node, now);
+        }
+    }
+
+    /// Asks not to be sent to `node` for a while, if it is a relay.
+    pub fn avoid(&mut self, node: NodeIndex, now: Now) {
+        if !self.owners.contains(&node) {
             self.failed_relays.push_front((node, now));
             self.failed_relays.truncate(FAILED_RELAYS);
         }

@@ -360,6 +360,15 @@ impl World {
         self.machines[node.0].serving_cost = Some(cost);
     }
 
+    /// Tells a node how busy it is, as its driver would.
+    pub fn set_busy_percent(&mut self, node: Host, percent: u8) {
+        self.machines[node.0].call_process(|process| {
+            if let Process::Node(node) = process {
+                node.set_busy_percent(percent);
+            }
+        });
+    }
+
     fn act(&mut self, host: Host, action: Action) {
         match action {
             Action::Dial(dial, node) => {

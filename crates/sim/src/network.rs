@@ -91,6 +91,8 @@ pub(crate) struct Network {
     wire_bytes: BTreeMap<Host, usize>,
     /// Until when a machine's link lets nothing through, and how far apart what it has held back then arrives.
     stalls: BTreeMap<Host, (Now, Duration)>,
+    /// Until when the links are busy that a machine's connections share on their way to it.
+    shared_downlinks: BTreeMap<Host, Now>,
 }
 
 impl World {
@@ -182,6 +184,11 @@ impl World {
         pipes.map(|pipe| pipe.unreported_bytes + pipe.waiting.iter().map(Bytes::len).sum::<usize>()).sum()
     }
 
+    /// Has the frames that come to a machine take turns on its link, where each connection would have all of its rate.
+    pub fn share_downlink(&mut self, host: impl Into<Host>) {
+        self.network.shared_downlinks.insert(host.into(), self.now);
+    }
+
     /// Lets the socket take as many waiting frames as it has room for.
     fn transmit(&mut self, id: PipeId) {
         let (from, to) = self.ends(id);
@@ -194,6 +201,11 @@ impl World {
             let delay = path.delay + self.jitter(0..path.jitter.as_micros() as u64 + 1);
             let (pipe, len) = (&mut self.network.pipes[id.0], frame.len());
             let mut at = pipe.busy_until.max(self.now);
+            if let Some(busy_until) = self.network.shared_downlinks.get_mut(&to) {
+                let bits = 8.0 * (len + FRAMING_BYTES) as f64;
+                at = at.max(*busy_until);
+                *busy_until = at + Duration::from_secs_f64(bits / self.machines[to.0].link.bits_per_second as f64);
+            }
             pipe.busy_until = at + Duration::from_secs_f64((len + FRAMING_BYTES) as f64 / bytes_per_second);
             let step = ARRIVING_EVERY.max(Duration::from_secs_f64(PACKET_BYTES as f64 / bytes_per_second));
             while at + step < pipe.busy_until {

@@ -2,24 +2,18 @@
 //!
 //! Silence alone does not say whether the node or the link is at fault, or whether the node only has nothing to send yet.
 //! So the device asks its node and a second one for an echo, and leaves if only the second answers. It never leaves for
-//! a node that it has not heard, so a link that is down causes no change of node. A node that answers but only trickles
-//! is left in the same way.
+//! a node that it has not heard, so a link that is down causes no change of node. A node that answers but is slow
+//! is raced against another.
 
 use std::time::Duration;
 
-use crate::Now;
+use crate::{Backoff, Now, race::Race};
 
 /// Longer than TCP takes to send a lost packet again, unless it has to wait for its timer.
 const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 const PATIENCE_ROUND_TRIPS: u32 = 4;
 /// By then the patience is that of [`crate::limits::node_silence`].
 const MOST_DOUBLINGS: u32 = 3;
-
-/// A node that fills less than this share of the link, for this many times the patience, is left for one that answers.
-const TRICKLE_SHARE: f64 = 0.125;
-const TRICKLE_PATIENCES: u32 = 6;
-/// No node fills a very fast link, so anything above this is no trickle.
-const TRICKLE_BYTES_PER_S: f64 = 300e3;
 
 /// How a dial is made.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -44,10 +38,30 @@ pub enum Remedy {
     Redial,
     /// Close the connection, and go on at the node that has been heard.
     Leave,
+    /// Dial the [rival](StallWatch::rival), unless it is connected.
+    DialRival,
+    /// Ask it for a [sounding](crate::ToNode::Sound).
+    Race {
+        /// The sounding's length.
+        sounding_bytes: u32,
+    },
+    /// It has won. Go on there, and ask not to be sent back.
+    Switch,
+}
+
+/// What a node owes a device that has room for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Debt {
+    /// The start of the stream.
+    Start,
+    /// Its first round, which should fill the link.
+    Round,
+    /// Answers to fetches, or a later round.
+    Answers,
 }
 
 /// What a device knows while a node owes it something.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Signs {
     /// When the last byte came from that node.
     pub heard_at: Now,
@@ -59,8 +73,14 @@ pub struct Signs {
     pub queue: Duration,
     /// All that the device has received so far.
     pub received_bytes: u64,
-    /// The best rate that the link is known for, while a round has begun and the device has room for it.
-    pub expected_bytes_per_s: Option<f64>,
+    /// `None` while it may be the device that sets the pace.
+    pub debt: Option<Debt>,
+    /// The best rate that the link is known for.
+    pub best_bytes_per_s: Option<f64>,
+    /// Whether the [rival](StallWatch::rival) is connected.
+    pub is_rival_up: bool,
+    /// When the last sounding came.
+    pub sounded_at: Now,
     /// Whether the link is now thin or long. Silence then says little.
     pub is_thin: bool,
 }
@@ -70,8 +90,7 @@ pub struct Signs {
 pub struct StallWatch {
     /// Since when the present node has owed something.
     owed_since: Option<Now>,
-    /// Since when its pace has been watched, and what had been received by then.
-    paced: Option<(Now, u64)>,
+    race: Race,
     asked: Option<(Now, Doubt)>,
     /// Each doubles the patience, so that a crowd does not chase around nodes that are all overloaded.
     moves: u32,
@@ -81,7 +100,6 @@ pub struct StallWatch {
 enum Doubt {
     Silent,
     AllSilent,
-    Slow,
 }
 
 impl StallWatch {
@@ -90,26 +108,39 @@ impl StallWatch {
         self.asked.map(|(at, _)| at)
     }
 
-    /// Whether that was for a trickle. It may be the link that has become slower, so expect less of that from now on, and
-    /// count another node as heard only if it gives a quick [sounding](crate::ToNode::Sound).
-    pub fn is_trickling(&self) -> bool {
-        matches!(self.asked, Some((_, Doubt::Slow)))
+    /// The place of the node to be raced, among those that could take over.
+    pub fn rival(&self) -> usize {
+        self.race.rival()
     }
 
     /// Stops watching until the stream has been asked for at another node.
     pub fn suspend(&mut self) {
-        *self = Self { moves: self.moves, ..Self::default() };
+        self.owed_since = None;
+        self.asked = None;
+        self.race.suspend();
     }
 
     /// Call it as soon as the node owes something, and then again until it says to wait.
     pub fn remedy(&mut self, signs: Signs, now: Now) -> Remedy {
-        let patience = self.doubled(LEAST_PATIENCE.max(PATIENCE_ROUND_TRIPS * signs.round_trip)) + signs.queue;
-        let heard_at = signs.heard_at.max(*self.owed_since.get_or_insert(now));
-        self.asked.take_if(|(at, doubt)| *doubt != Doubt::Slow && (heard_at >= *at || signs.is_thin));
-        if self.asked.is_none() && self.is_too_slow(signs, TRICKLE_PATIENCES * patience, now) {
-            self.asked = Some((now, Doubt::Slow));
-            return Remedy::Ask;
+        let patience = LEAST_PATIENCE.max(PATIENCE_ROUND_TRIPS * signs.round_trip);
+        let doubled = Backoff::doubling(patience, MOST_DOUBLINGS).after(self.moves);
+        let silence_due = match self.judge_silence(&signs, doubled + signs.queue, now) {
+            Remedy::Wait(due) => due,
+            remedy => return remedy,
+        };
+        match self.race.remedy(&signs, patience + signs.queue, now) {
+            Remedy::Wait(due) => Remedy::Wait(due.into_iter().chain(silence_due).min()),
+            remedy => remedy,
         }
+    }
+
+    fn judge_silence(&mut self, signs: &Signs, patience: Duration, now: Now) -> Remedy {
+        let heard_at = signs.heard_at.max(*self.owed_since.get_or_insert(now));
+        // An echo that is late too shows a stall of the link, and the pace across that says nothing of the node.
+        if self.asked_at().is_some_and(|at| now > at + patience / 2) {
+            self.race.suspend();
+        }
+        self.asked.take_if(|(at, _)| heard_at >= *at || signs.is_thin);
         let due = self.asked_at().unwrap_or(heard_at) + patience;
         let (asked, remedy) = match self.asked {
             None if signs.is_thin => return Remedy::Wait(None),
@@ -122,26 +153,9 @@ impl StallWatch {
             }
             Some((at, Doubt::Silent)) => (Some((at, Doubt::AllSilent)), Remedy::Redial),
             Some((_, Doubt::AllSilent)) => return Remedy::Wait(None),
-            Some((_, Doubt::Slow)) => (None, Remedy::Wait(Some(now))),
         };
         self.asked = asked;
         remedy
-    }
-
-    fn doubled(&self, patience: Duration) -> Duration {
-        crate::Backoff::doubling(patience, MOST_DOUBLINGS).after(self.moves)
-    }
-
-    /// Judges the pace once in each `span`.
-    fn is_too_slow(&mut self, signs: Signs, span: Duration, now: Now) -> bool {
-        let Some(expected) = signs.expected_bytes_per_s.filter(|_| self.moves < MOST_DOUBLINGS) else {
-            self.paced = None;
-            return false;
-        };
-        let (since, before) = *self.paced.get_or_insert((now, signs.received_bytes));
-        self.paced.take_if(|_| now >= since + span).is_some()
-            && ((signs.received_bytes - before) as f64)
-                < (TRICKLE_SHARE * expected).min(TRICKLE_BYTES_PER_S) * (now - since).as_secs_f64()
     }
 }
 
@@ -151,30 +165,8 @@ mod tests {
 
     fn remedy(watch: &mut StallWatch, heard_ms: u64, other_ms: u64, now_ms: u64) -> Remedy {
         let ms = Now::from_millis;
-        watch.remedy(Signs { heard_at: ms(heard_ms), other_heard_at: Some(ms(other_ms)), ..SIGNS }, ms(now_ms))
-    }
-
-    const SIGNS: Signs = Signs {
-        heard_at: Now::ZERO,
-        other_heard_at: None,
-        round_trip: Duration::from_millis(60),
-        queue: Duration::ZERO,
-        received_bytes: 0,
-        expected_bytes_per_s: None,
-        is_thin: false,
-    };
-
-    #[test]
-    fn a_node_that_only_trickles_is_left_within_two_seconds_and_one_that_half_fills_the_link_is_not() {
-        let left_at = |bytes_per_ms: u64| {
-            let mut watch = StallWatch::default();
-            (0..60_000).step_by(50).find(|ms| {
-                let (now, received_bytes) = (Now::from_millis(*ms), ms * bytes_per_ms);
-                let signs = Signs { heard_at: now, other_heard_at: Some(now), received_bytes, ..SIGNS };
-                watch.remedy(Signs { expected_bytes_per_s: Some(2.5e6), ..signs }, now) == Leave
-            })
-        };
-        assert_eq!([100, 1250].map(left_at), [Some(1750), None]);
+        let signs = Signs { heard_at: ms(heard_ms), round_trip: ms(60), ..Signs::default() };
+        watch.remedy(Signs { other_heard_at: Some(ms(other_ms)), ..signs }, ms(now_ms))
     }
 
     fn until(ms: u64) -> Remedy {

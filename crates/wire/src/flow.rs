@@ -62,6 +62,7 @@ pub struct Downlink {
     busy_at: Option<Now>,
     rise: Option<Rise>,
     best_bytes_per_s: f64,
+    sounded_at: Now,
     received_bytes: u64,
 }
 
@@ -80,6 +81,8 @@ struct Span {
     total: usize,
     /// When it had become long enough. It still takes what comes together with that arrival.
     ended_at: Option<Now>,
+    /// The bytes per second of the one before.
+    last_rate: f64,
 }
 
 impl Downlink {
@@ -108,14 +111,20 @@ impl Downlink {
         self.bytes_per_s.unwrap_or(self.first_window_bytes() as f64)
     }
 
-    /// The highest that the measured rate has been since [`Downlink::forget_best`], if that was not thin.
+    /// The highest rate that the link has kept up since the last sounding, if that was not thin.
     pub fn best_bytes_per_s(&self) -> Option<f64> {
         Some(self.best_bytes_per_s).filter(|rate| *rate >= BROAD_BYTES_PER_S)
     }
 
-    /// Expects no more of the link than it does now.
-    pub fn forget_best(&mut self) {
+    /// Takes in that a sounding has come. Either the link has become slower, or another node is about to show its rate again.
+    pub fn sounded(&mut self, now: Now) {
         self.best_bytes_per_s = 0.0;
+        self.sounded_at = now;
+    }
+
+    /// When that last happened.
+    pub fn sounded_at(&self) -> Now {
+        self.sounded_at
     }
 
     /// All that has arrived.
@@ -154,12 +163,16 @@ impl Downlink {
         let before = std::mem::replace(&mut self.arrived_at, now);
         self.slow_since.1 += bytes;
         self.received_bytes += bytes as u64;
-        self.best_bytes_per_s = self.best_bytes_per_s.max(self.bytes_per_s.unwrap_or(0.0));
         let (rise, most) = self.allowed_rise(bytes, round_trip);
         let lengths = [SHORT_SPAN.max(round_trip / 16), LONG_SPAN];
-        for (Span { since, total, ended_at }, span) in self.spans.iter_mut().zip(lengths) {
+        for (Span { since, total, ended_at, last_rate }, span) in self.spans.iter_mut().zip(lengths) {
             if ended_at.take_if(|at| now > *at + TOGETHER).is_some() {
-                (*since, *total) = (before, 0);
+                // An arrival that is late, or on another connection, makes one span look too quick, but not two in a row.
+                let rate = *total as f64 / before.saturating_sub(*since).max(span).as_secs_f64();
+                self.best_bytes_per_s = self.best_bytes_per_s.max(rate.min(*last_rate));
+                *last_rate = rate;
+                *since = before;
+                *total = 0;
             }
             *total += bytes;
             let took = now.saturating_sub(*since);

@@ -48,8 +48,8 @@ pub const DEVICE_SILENCE: Duration = Duration::from_secs(15);
 pub const LONGEST_DIAL: Duration = Duration::from_secs(30);
 /// While a frame is not whole, the transport tells of its bytes at most this often.
 pub const ARRIVING_EVERY: Duration = Duration::from_millis(100);
-/// A sounding fits TCP's first window.
-pub const SOUNDING_BYTES: usize = 12_000;
+/// The length of a sounding. The shortest fits TCP's first window.
+pub const SOUNDING_BYTES: std::ops::RangeInclusive<u32> = 12_000..=512 << 10;
 /// The thinnest link that has to work: 20 kbit/s.
 pub const LEAST_BYTES_PER_S: f64 = 2500.0;
 /// About the most that a link delivers at once.

@@ -174,7 +174,7 @@ pub enum ToDevice {
         /// What it answers.
         request: RequestId,
     },
-    /// Answers [`crate::ToNode::Sound`] with [`crate::limits::SOUNDING_BYTES`] of no meaning, ahead of all streams.
+    /// Answers [`crate::ToNode::Sound`] with bytes of no meaning, ahead of all streams.
     Sounding(Bytes),
     /// Asks a member for large payloads that no node has. The next comes only after its [`crate::ToNode::Found`].
     Sought {

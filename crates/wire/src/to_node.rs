@@ -149,8 +149,14 @@ pub enum ToNode {
     /// Says whether nothing has happened for a while. The node then leaves out two beats and heartbeats in three, until
     /// it has something else to send. See [`crate::limits::HUSHED_BEAT`].
     Hush(bool),
-    /// Asks for a `Sounding`, whose time shows whether the link is fast. A node gives one a second at most.
-    Sound,
+    /// Asks for a `Sounding`, whose time shows whether the link has room beside another node's stream. It is answered once a
+    /// second at most, after a barrier, and only by a node that has time for a further catch-up.
+    Sound {
+        /// The space of that stream.
+        space: SpaceId,
+        /// Within [`crate::limits::SOUNDING_BYTES`].
+        bytes: u32,
+    },
     /// Answers [`crate::ToDevice::Sought`].
     Found {
         /// The space.
@@ -198,7 +204,7 @@ pub struct Opening {
     pub has_samples: bool,
     /// If the device has many types: these, in place of their cursors.
     pub groups: crate::Groups,
-    /// The relays that the device was sent to in vain. It is sent to none of them, and with
+    /// The relays that the device was sent to in vain, or has found slow. It is sent to none of them, and with
     /// [`FAILED_RELAYS`](crate::limits::FAILED_RELAYS) to no relay at all.
     pub failed_relays: Vec<NodeIndex>,
     /// Whether its round trips take over [`FAR_ROUND_TRIP`](crate::limits::FAR_ROUND_TRIP), so that it asks not to be

@@ -12,4 +12,4 @@ mod state;
 
 pub(crate) use frames::Means;
 pub(crate) use scheduler::{Class, Scheduler};
-pub(crate) use state::Connection;
+pub(crate) use state::{Connection, Question, Topic};

@@ -21,6 +21,20 @@ use crate::{
 /// A device counts as widening for this long after its last page.
 const WIDENING: Duration = Duration::from_secs(3);
 
+/// Something that a device has asked beside its streams, and that waits for a barrier.
+#[derive(Debug)]
+pub(crate) struct Question {
+    pub space: SpaceId,
+    pub barrier: u64,
+    pub topic: Topic,
+}
+
+#[derive(Debug)]
+pub(crate) enum Topic {
+    /// So many bytes of one.
+    Sounding(u32),
+}
+
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub id: ConnId,
@@ -36,6 +50,8 @@ pub(crate) struct Connection {
     pub ends: BTreeMap<Channel, End>,
     /// In order of rank.
     pub requests: VecDeque<Request>,
+    pub questions: Vec<Question>,
+    pub next_sounding_at: Now,
     /// The steps of comparisons that jobs are answering. While there are any, it makes no frames.
     pub answers: Vec<(Channel, u64)>,
     /// Whether its comparisons wait for a job to be free.
@@ -66,6 +82,8 @@ impl Connection {
             sessions: Sessions::default(),
             ends: BTreeMap::new(),
             requests: VecDeque::new(),
+            questions: Vec::new(),
+            next_sounding_at: Now::ZERO,
             answers: Vec::new(),
             is_in_line: false,
             awaits_part: false,

@@ -8,7 +8,7 @@ use instep_wire::{
     limits::{ASKED_MEMBERS, CHANNELS, LOCATED_CHANGES, OPEN_REQUESTS, PULL_TREES},
 };
 
-use super::{pooling::Welcome, state::Feed};
+use super::{pooling::Welcome, state::Feed, waiting::Waiter};
 use crate::{
     connection::Connection,
     origin::Origin,
@@ -96,7 +96,7 @@ impl Feed {
                     session.hold();
                 }
                 connection.sessions.insert(channel, session);
-                self.waiting.add(space, barrier, (conn, channel));
+                self.waiting.add(space, barrier, Waiter::Session(conn, channel));
                 return Ok(());
             }
             ToNode::Cursors { channel, cursors } => {
@@ -131,7 +131,7 @@ impl Feed {
                 if let Some(session) = connection.sessions.get_mut(&channel) {
                     let barrier = origin.barrier(session.space);
                     session.sync(token, barrier);
-                    self.waiting.add(session.space, barrier, (conn, channel));
+                    self.waiting.add(session.space, barrier, Waiter::Session(conn, channel));
                 }
                 return Ok(());
             }
@@ -155,6 +155,10 @@ impl Feed {
                 let end = || connection.ends.get(&channel).cloned().unwrap_or(End::Unavailable);
                 let places = session.ok_or_else(end).and_then(|it| origin.places((it.space, &ty), device, &trees));
                 connection.push(&ToDevice::Located { channel, places });
+                return Ok(());
+            }
+            ToNode::Sound { space, bytes } => {
+                self.ask_for_sounding(source, conn, space, bytes);
                 return Ok(());
             }
             ToNode::Matched { channel } => {

@@ -4,6 +4,7 @@ mod asking;
 mod figures;
 mod outcomes;
 mod pooling;
+mod questions;
 mod riding;
 mod state;
 mod timers;

@@ -2,7 +2,7 @@
 
 use instep_wire::{Channel, ConnId, End, Fetch, ToDevice};
 
-use super::state::Feed;
+use super::{state::Feed, waiting::Waiter};
 use crate::{
     failure::{Failure, Stop},
     jobs::{Awaited, Ended},
@@ -100,7 +100,7 @@ impl Feed {
             && let Some(barrier) = session.preparation_ended()
         {
             let space = session.space;
-            self.waiting.add(space, barrier, (conn, channel));
+            self.waiting.add(space, barrier, Waiter::Session(conn, channel));
             self.waiting.has_more = true;
         }
     }

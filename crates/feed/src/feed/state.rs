@@ -213,6 +213,9 @@ impl Feed {
             self.waiting.forget(space);
             self.spaces.forget(space);
         }
+        for connection in self.connections.values_mut() {
+            connection.questions.retain(|question| !spaces.contains_key(&question.space));
+        }
         self.desk.forget(|space| spaces.contains_key(space));
         self.runs.forget(|space| spaces.contains_key(space));
         self.placing.forget(|key| spaces.contains_key(&key.0));

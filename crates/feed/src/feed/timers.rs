@@ -33,7 +33,9 @@ impl Feed {
 
     /// It is time for [`Feed::next_wake`], or one of its jobs has run.
     pub fn tick(&mut self, now: Now) {
-        (self.now, self.is_stirred) = (now, true);
+        self.now = now;
+        self.is_stirred = true;
+        self.relays.probe(now);
     }
 
     /// The time since memory and loads were last measured, if that is due again.

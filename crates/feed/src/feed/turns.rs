@@ -52,6 +52,11 @@ impl Feed {
         }
     }
 
+    /// Whether a crowd waits for turns in any class.
+    pub(crate) fn is_crowded(&self) -> bool {
+        Class::ALL.into_iter().any(|class| self.scheduler.len(class) >= CROWD)
+    }
+
     /// The least urgent kind of work for which there is room on all links together, and with the sockets' threads.
     pub(crate) fn lowest_class(&self) -> Class {
         match self.ports.held_bytes() / self.config.all_links_bytes.div_ceil(2).max(1) {

@@ -5,7 +5,10 @@
 
 use instep_wire::{Channel, ConnId, End, Now, ToDevice};
 
-use super::state::{Errand, Feed};
+use super::{
+    state::{Errand, Feed},
+    waiting::Waiter,
+};
 use crate::{
     connection::Class,
     origin::Origin,
@@ -65,8 +68,11 @@ impl Feed {
         self.spaces.begin_large(|space| source.last_changes(space), now);
         let origin = &mut Origin { node: source, relays: &mut self.relays };
         let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
-        for (conn, channel) in self.waiting.take_decided(is_decided) {
-            self.pass_barriers(source, conn, channel);
+        for waiter in self.waiting.take_decided(is_decided) {
+            match waiter {
+                Waiter::Session(conn, channel) => self.pass_barriers(source, conn, channel),
+                Waiter::Questions(conn) => self.answer_questions(source, conn),
+            }
         }
         let is_flush = self.next_flush.take_if(|time| *time <= now).is_some();
         if is_flush {

@@ -1,4 +1,4 @@
-//! The sessions that wait for barriers, in the order in which those pass.
+//! The sessions and questions that wait for barriers, in the order in which those pass.
 //!
 //! Only the oldest barrier of each space is asked about, so a crowd costs nothing while it waits. The node needs that
 //! time for the peers whose answers the crowd is waiting for.
@@ -11,7 +11,11 @@ use instep_wire::{Channel, ConnId};
 /// The most sessions let through in one turn.
 const AT_ONCE: usize = 32;
 
-type Waiter = (ConnId, Channel);
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Waiter {
+    Session(ConnId, Channel),
+    Questions(ConnId),
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Waiting {

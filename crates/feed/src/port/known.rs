@@ -28,7 +28,8 @@ impl KnownKeys {
     pub(crate) fn note(&self, device: DeviceId, message: &ToDevice) -> bool {
         let is_member = match message {
             ToDevice::Verdicts { verdicts, .. } => verdicts.iter().any(|(_, verdict)| *verdict == Verdict::Saved),
-            other => matches!(other, ToDevice::Started { .. } | ToDevice::Payload(PayloadMessage::Want { .. })),
+            ToDevice::Started { .. } | ToDevice::Sounding(_) | ToDevice::Payload(PayloadMessage::Want { .. }) => true,
+            _ => false,
         };
         if is_member && !self.sets.read().unwrap_or_else(PoisonError::into_inner)[0].contains(&device) {
             let [newer, older] = &mut *self.sets.write().unwrap_or_else(PoisonError::into_inner);

@@ -26,7 +26,7 @@ use beats::Beats;
 use hush::Hush;
 use instep_wire::{
     Channel, Fragmenter, Frame, Now, PayloadMessage, ToDevice, ToNode,
-    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT, SOUNDING_BYTES},
+    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT},
 };
 pub use known::KnownKeys;
 pub use load::Load;
@@ -188,8 +188,6 @@ struct State {
     bulk_bytes: usize,
     unwritten_bytes: usize,
     opened_at: Now,
-    /// When it next gives a sounding.
-    sounding_at: Now,
     heard_at: Now,
     sent_at: Now,
     /// The feed has found no room, and waits to be called when there is.
@@ -242,11 +240,6 @@ impl Port {
                 flow.frame_bytes = (frame_bytes as usize).clamp(LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
             }
             ToNode::Mark => self.lock().marks.push_back(now),
-            ToNode::Sound if now < self.lock().sounding_at => {}
-            ToNode::Sound => {
-                self.lock().sounding_at = now + HEARTBEAT;
-                self.push_frame(Frame::of(&ToDevice::Sounding(vec![0; SOUNDING_BYTES].into())), true);
-            }
             ToNode::Hush(is_hushed) => self.lock().hush = is_hushed.then(Hush::default),
             ToNode::Begun(ref beginnings) => self.lock().unfinished.note_begun(beginnings),
             _ => return Some(message),
@@ -361,6 +354,7 @@ impl Port {
             message,
             ToDevice::Verdicts { .. }
                 | ToDevice::Located { .. }
+                | ToDevice::Sounding(_)
                 | ToDevice::Ended { why: instep_wire::End::NotAMember, .. }
                 | ToDevice::Map(_)
                 | ToDevice::Payload(PayloadMessage::Want { .. })

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use instep_wire::Now;
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -35,6 +36,8 @@ pub(crate) struct Load {
     pub bytes_per_s: u64,
     /// How near the whole node is to its limit, by its threads, its processors, its timers or its devices that are behind.
     pub busy_percent: u8,
+    /// See [`Starvation`].
+    pub starved_percent: u8,
 }
 
 instep_wire::extensible!(Load);
@@ -108,9 +111,63 @@ impl Strain {
     }
 }
 
+/// The share of the time in which a node gets no processor, whether its host, a quota or other programs have it.
+///
+/// Such a node may keep its devices in step and look idle, and yet have a fraction of the others' room for a crowd. The share
+/// is that of its timers which are late. They are irregular, since a fixed period would fall in step with a quota's.
+#[derive(Debug, Default)]
+pub(crate) struct Starvation {
+    probe_at: Option<Now>,
+    probes: u64,
+    share: f64,
+}
+
+impl Starvation {
+    /// A thread that has a processor wakes well within this.
+    const LATE: Duration = Duration::from_millis(1);
+    const LEAST_GAP: Duration = Duration::from_millis(20);
+    const GAP_SPREAD: Duration = Duration::from_millis(40);
+    /// The share is a running mean over about so many probes.
+    const PROBES: f64 = 32.0;
+    /// Its multiples spread most evenly between 0 and 1.
+    const GOLDEN_RATIO: f64 = 0.618_033_988_75;
+
+    pub fn probe_at(&self) -> Option<Now> {
+        self.probe_at
+    }
+
+    pub fn probe(&mut self, now: Now) {
+        if let Some(planned) = self.probe_at {
+            let Some(lateness) = now.checked_sub(planned) else { return };
+            self.share += (f64::from(lateness > Self::LATE) - self.share) / Self::PROBES;
+        }
+        self.probes += 1;
+        let gap = Self::LEAST_GAP + Self::GAP_SPREAD.mul_f64((self.probes as f64 * Self::GOLDEN_RATIO).fract());
+        self.probe_at = Some(now + gap);
+    }
+
+    pub fn percent(&self) -> u8 {
+        (100.0 * self.share) as u8
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_runs_for_three_tenths_of_each_period_shows_that_within_three_seconds() {
+        for period_us in [10_000, 20_000, 50_000] {
+            let (mut starvation, mut now) = (Starvation::default(), Now::ZERO);
+            while now < Now::from_secs(3) {
+                starvation.probe(now);
+                let planned_us = starvation.probe_at().unwrap().as_micros() as u64 + 1;
+                let is_running = planned_us % period_us < period_us * 3 / 10;
+                now = Now::from_micros(if is_running { planned_us } else { planned_us.next_multiple_of(period_us) });
+            }
+            assert!((45..75).contains(&starvation.percent()), "{period_us}: {starvation:?}");
+        }
+    }
 
     #[test]
     fn falling_behind_does_not_make_a_space_look_cool() {

@@ -24,6 +24,8 @@ use crate::{seam::Standing, space::Space};
 
 /// An owner that makes no progress for this long, beyond twice what its barriers take, is raced by the next.
 const QUIET: Duration = Duration::from_millis(500);
+/// With no word from any owner for this long, three rosters of each are missing. No device then waits here for a barrier.
+const CUT_OFF: Duration = Duration::from_millis(700);
 /// A relay whose copy may be this old gives no beats, and one that has heard from no owner gives its devices up.
 const STALE: Duration = Duration::from_secs(3);
 /// How long it keeps them without a cut while entries come. The owners are then overloaded: they would not catch up sooner
@@ -225,7 +227,13 @@ impl Mirror {
     pub fn standing(&self, barrier: Option<u64>) -> Standing {
         let is_fresh = self.is_filled() && self.now < self.barriers.fresh_at + STALE;
         let has_passed = barrier.map_or(is_fresh, |barrier| self.barriers.passed >= barrier);
-        if has_passed { Standing::Ready } else { Standing::Waiting }
+        if has_passed {
+            Standing::Ready
+        } else if barrier.is_some() && self.now >= self.heard_at.max(self.wanted_at) + CUT_OFF {
+            Standing::Ended(End::Unavailable)
+        } else {
+            Standing::Waiting
+        }
     }
 
     /// When it asked for the last barrier that has passed.

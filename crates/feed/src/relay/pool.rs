@@ -32,6 +32,15 @@ const STAY: Duration = Duration::from_secs(15);
 const HOT_FOR: Duration = Duration::from_secs(1);
 const HOT_PERCENT: u64 = 60;
 const HOT_ABOVE_MEDIAN: u64 = 15;
+/// A node is starved if it lacks a processor for this share of the time, and this far above the pool's median. It takes no
+/// devices either, but keeps those that it has.
+const STARVED_PERCENT: u64 = 35;
+const STARVED_ABOVE_MEDIAN: u64 = 25;
+
+/// Whether a node with these figures has time for a further catch-up.
+pub(crate) fn has_time(busy_percent: u8, starved_percent: u8) -> bool {
+    u64::from(busy_percent) < HOT_PERCENT && u64::from(starved_percent) < STARVED_PERCENT
+}
 
 /// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
 pub(crate) type Count = i64;
@@ -56,13 +65,14 @@ struct Member {
     /// About how many devices have been sent to it and not yet arrived.
     coming: u64,
     hot_since: Option<Now>,
+    is_starved: bool,
     /// How many in a thousand of its devices it hands on at each report.
     shedding: u64,
 }
 
 impl Member {
-    fn is_hot(&self) -> bool {
-        self.hot_since.is_some()
+    fn takes_devices(&self) -> bool {
+        self.hot_since.is_none() && !self.is_starved
     }
 
     fn may_be_starting(&self, awaited_until: Now, now: Now) -> bool {
@@ -219,14 +229,30 @@ impl Pool {
         (OWNERS as u64, (OWNERS + self.wanted.len()) as u64)
     }
 
-    /// Divides the devices among the nodes that are neither hot nor in doubt.
+    /// The median of a figure over the nodes that have reported and have one.
+    fn median(&self, figure: impl Fn(&Load) -> Option<u8>) -> Option<u64> {
+        let loads = self.members.values().map(|member| &member.load).filter(|load| **load != Load::default());
+        let mut figures = Vec::from_iter(loads.filter_map(figure));
+        figures.sort_unstable();
+        figures.get(figures.len().saturating_sub(1) / 2).copied().map(u64::from)
+    }
+
+    fn relays_busy_percent(&self) -> Option<u64> {
+        self.median(|load| (load.duty != Duty::Owner).then_some(load.busy_percent))
+    }
+
+    /// Whether most of its relays have time for a further catch-up. `None` if it has no relays.
+    pub fn have_relays_time(&self) -> Option<bool> {
+        Some(self.relays_busy_percent()? < HOT_PERCENT)
+    }
+
+    /// Divides the devices among the nodes that are neither hot, starved nor in doubt.
     fn divide(&mut self, now: Now) {
-        let relays = self.members.values().filter(|it| it.load.duty != Duty::Owner && it.load != Load::default());
-        let mut busy: Vec<_> = relays.map(|it| u64::from(it.load.busy_percent)).collect();
-        busy.sort_unstable();
-        let median = busy.get(busy.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        let hot_from = HOT_PERCENT.max(median + HOT_ABOVE_MEDIAN);
+        let hot_from = HOT_PERCENT.max(self.relays_busy_percent().unwrap_or(0) + HOT_ABOVE_MEDIAN);
+        let usually_starved = self.median(|load| Some(load.starved_percent)).unwrap_or(0);
+        let starved_from = STARVED_PERCENT.max(usually_starved + STARVED_ABOVE_MEDIAN);
         for member in self.members.values_mut() {
+            member.is_starved = u64::from(member.load.starved_percent) >= starved_from;
             member.hot_since =
                 (u64::from(member.load.busy_percent) >= hot_from).then(|| member.hot_since.unwrap_or(now));
             let has_lasted = member.hot_since.is_some_and(|since| now >= since + HOT_FOR);
@@ -234,9 +260,9 @@ impl Pool {
         }
         let (owner, relay) = self.owners_part();
         let is_counted_on = |it: &Member| now < it.heard_at + DOUBT || it.may_be_starting(self.awaited_until, now);
-        let cool = self.serving().filter(|(_, it)| !it.is_hot() && is_counted_on(it));
+        let cool = self.serving().filter(|(_, it)| it.takes_devices() && is_counted_on(it));
         let parts: u64 = cool.map(|(_, it)| if it.load.duty == Duty::Owner { owner } else { relay }).sum();
-        let devices = self.members.values().filter(|it| !it.is_hot()).map(|it| it.load.devices);
+        let devices = self.members.values().filter(|it| it.takes_devices()).map(|it| it.load.devices);
         self.share = devices.fold(0, u64::saturating_add).saturating_mul(relay).div_ceil(parts.max(1));
     }
 
@@ -255,11 +281,11 @@ impl Pool {
         self.members.get(&self.me).map_or(0, |own| self.excess(own))
     }
 
-    /// A device has arrived here. Says whether it should go on to a relay. A hot node passes on all who come, since a crowd
-    /// would be over before it began to shed.
+    /// A device has arrived here. Says whether it should go on to a relay. A hot or starved node passes on all who come, since
+    /// a crowd would be over before it began to shed.
     pub fn arrive(&mut self) -> bool {
         self.members.entry(self.me).and_modify(|own| own.load.devices += 1);
-        self.spare() > 0 || self.members.get(&self.me).is_some_and(Member::is_hot)
+        self.spare() > 0 || self.members.get(&self.me).is_some_and(|own| !own.takes_devices())
     }
 
     /// Takes a device off this node, and names the relay for it. That is the one with the least to do,
@@ -270,11 +296,12 @@ impl Pool {
         if guest.is_far || self.kept.contains_key(&guest.device) || guest.failed_relays.len() >= FAILED_RELAYS {
             return None;
         }
-        let most = self.share.saturating_add(self.share / 8);
+        let is_starved = self.members.get(&self.me).is_some_and(|own| own.is_starved);
+        let most = if is_starved { u64::MAX } else { self.share.saturating_add(self.share / 8) };
         let open = self.serving().filter(|(node, _)| !guest.failed_relays.contains(node)).filter_map(|(node, it)| {
             let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
             let devices = it.load.devices.saturating_add(it.coming);
-            let has_room = node != self.me && !it.is_hot() && devices < most && now < it.heard_at + DOUBT;
+            let has_room = node != self.me && it.takes_devices() && devices < most && now < it.heard_at + DOUBT;
             let burden = devices.saturating_add(1).saturating_mul(100 + u64::from(it.load.busy_percent));
             (has_room && it.begins <= count && (is_filled || is_swamped)).then_some((!is_filled, burden, node))
         });
@@ -315,7 +342,7 @@ mod tests {
                 for node in (0..9).filter(|node| *node < 3 || *node != 4 && wanted.contains(node)) {
                     let (devices, busy_percent) = (self.devices[node as usize], self.busy_percent[node as usize]);
                     let duty = if node < 3 { Duty::Owner } else { RELAY };
-                    let load = Load { duty, devices, bytes_per_s: devices * each, busy_percent };
+                    let load = Load { duty, devices, bytes_per_s: devices * each, busy_percent, starved_percent: 0 };
                     [0, 1, 2, node as usize].iter().for_each(|to| self.pools[*to].hear(node, load, 0, self.now));
                 }
                 for pool in &mut self.pools[..3] {

@@ -6,7 +6,7 @@ use instep_model::{NodeIndex, SpaceId};
 use instep_wire::Now;
 
 use super::{
-    load::Strain,
+    load::{Starvation, Strain},
     mirror::{Forwarded, Mirror},
     note::{Asked, Note, Outbox},
     pool::Pool,
@@ -29,6 +29,7 @@ pub(crate) struct Relays {
     /// When the loads are next reported.
     pub report_at: Now,
     pub strain: Strain,
+    pub starvation: Starvation,
     /// What all spaces took at the last measurement.
     pub bytes_per_s: u64,
 }
@@ -49,7 +50,17 @@ impl Relays {
     }
 
     pub fn next_wake(&self) -> Option<Now> {
-        (self.pools.len() + self.supplies.len() + self.mirrors.len() > 0).then_some(self.report_at)
+        let wake = self.starvation.probe_at().map_or(self.report_at, |at| at.min(self.report_at));
+        (self.pools.len() + self.supplies.len() + self.mirrors.len() > 0).then_some(wake)
+    }
+
+    /// Takes in that the feed has been woken. Only a node of a pool finds out how promptly.
+    pub fn probe(&mut self, now: Now) {
+        if self.pools.is_empty() {
+            self.starvation = Starvation::default();
+        } else {
+            self.starvation.probe(now);
+        }
     }
 
     pub fn wants_visit(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::NodeIndex;
-use instep_wire::{Approach, ConnId, Now, ToNode, limits::SOUNDING_BYTES};
+use instep_wire::{Approach, ConnId, Now, ToNode};
 
 use super::{Connection, Links, Net, THIN_BYTES_PER_S};
 
@@ -85,15 +85,6 @@ impl Links {
         self.downlink.doubtful_round_trip(self.round_trip)
     }
 
-    /// Takes in the answer to [`Net::sound`].
-    pub fn sounded(&mut self, conn: ConnId, now: Now) {
-        let sending = Duration::from_secs_f64(SOUNDING_BYTES as f64 / THIN_BYTES_PER_S);
-        let link = self.open.get_mut(&conn).filter(|link| now < link.sounding_at + link.path.round_trip() + sending);
-        if let Some(link) = link {
-            link.broad_at = now;
-        }
-    }
-
     /// When a connection that has not answered since a change of network is given up.
     pub(super) fn answer_by(&self, link: &Connection) -> Option<Now> {
         let since = link.woken_at?.max(link.heard).max(link.due_at(link.place()));
@@ -116,15 +107,6 @@ impl Net<'_> {
             link.path.call(self.clock.now);
             self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
         }
-    }
-
-    /// Asks `node` for a sounding, if it is connected and has not been asked `since` then.
-    pub(super) fn sound(&mut self, node: NodeIndex, since: Now) {
-        let Some((conn, _)) = self.links.to(node).filter(|(_, link)| link.up && link.sounding_at < since) else {
-            return;
-        };
-        self.links.open.entry(conn).and_modify(|link| link.sounding_at = self.clock.now);
-        self.put_frame(conn, instep_wire::encode(&ToNode::Sound));
     }
 
     /// Replaces whatever connection there is to `node` with a hurried dial, unless it has been heard or dialled `since`.

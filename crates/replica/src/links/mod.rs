@@ -105,9 +105,6 @@ pub(crate) struct Connection {
     is_hushed: bool,
     /// The subscriptions that the node's joint beats are for.
     pub idle_channels: BTreeSet<Channel>,
-    /// When a sounding was last asked for, and when one last came as only a fast link brings it.
-    sounding_at: Now,
-    broad_at: Now,
     lane: Option<Lane>,
     /// When lanes may next be dialled for it.
     lanes_at: Now,
@@ -138,8 +135,6 @@ impl Connection {
             stirred: now,
             is_hushed: false,
             idle_channels: BTreeSet::new(),
-            sounding_at: Now::ZERO,
-            broad_at: Now::ZERO,
             lane: None,
             lanes_at: now,
         }
@@ -329,6 +324,10 @@ impl Links {
         }
         self.review(now);
         true
+    }
+
+    pub fn sounded(&mut self, now: Now) {
+        self.downlink.sounded(now);
     }
 
     pub fn echoed(&mut self, conn: ConnId, arrived_at: Duration, now: Now) {

@@ -1,17 +1,18 @@
-//! Racing a stream that has stalled against another node. [`StallWatch`] has the rule.
+//! Racing a stream that has stalled, or is slow, against another node. [`StallWatch`] has the rule.
 
-use instep_model::NodeIndex;
-use instep_wire::{ConnId, Remedy, Signs, StallWatch};
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::{ConnId, Debt, Remedy, Signs, StallWatch, ToNode};
 
-use super::{Connection, Net};
+use super::Net;
 
 /// A node that owes a space more than a heartbeat.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Debtor {
     pub node: NodeIndex,
     pub conn: ConnId,
-    /// Whether the space has room for all that the link could bring, and has asked for it.
-    pub is_hungry: bool,
+    pub space: SpaceId,
+    /// `None` unless the space has room for all that the link could bring, and has asked for it.
+    pub debt: Option<Debt>,
 }
 
 /// What a space is to do about its node.
@@ -22,38 +23,35 @@ pub(crate) enum Stall {
     Leave {
         next: Option<NodeIndex>,
     },
+    /// This node has won a race.
+    Switch(NodeIndex),
 }
 
 impl Net<'_> {
-    /// Acts on the silence of a node. The `others` could take over from it, in this order.
+    /// Acts on the silence or the pace of a node. The `others` could take over from it, in this order.
     pub fn watch_for_stall(&mut self, watch: &mut StallWatch, debtor: Debtor, others: &[NodeIndex]) -> Stall {
-        let Debtor { node, conn, is_hungry } = debtor;
+        let Debtor { node, conn, space, debt } = debtor;
         let (now, Some(heard_at)) = (self.clock.now, self.links.silent_since(conn)) else { return Stall::Stay };
-        // A trickle may be the link's doing, unless another node gets a burst across it.
-        let is_trickling = watch.is_trickling();
-        let sign = |link: &Connection| if is_trickling { link.broad_at } else { link.heard };
-        let heard = |other| Some(sign(self.links.to(other).filter(|(_, link)| link.up)?.1));
+        let heard = |other| Some(self.links.to(other).filter(|(_, link)| link.up)?.1.heard);
         let heard = Vec::from_iter(others.iter().filter_map(|other| Some((*other, heard(*other)?))));
         loop {
             let downlink = &self.links.downlink;
+            let rival = others.get(watch.rival()).and_then(|rival| self.links.to(*rival)).filter(|(_, link)| link.up);
+            let rival = rival.map(|(conn, link)| (conn, link.node));
             let signs = Signs {
                 heard_at,
                 other_heard_at: heard.iter().map(|(_, at)| *at).max(),
                 round_trip: self.links.doubtful_round_trip(),
                 queue: self.links.queue_beside(conn, now),
                 received_bytes: downlink.received_bytes(),
-                expected_bytes_per_s: downlink.best_bytes_per_s().filter(|_| is_hungry && heard_at <= now),
+                debt: debt.filter(|_| heard_at <= now + self.links.lag()),
+                best_bytes_per_s: downlink.best_bytes_per_s(),
+                is_rival_up: rival.is_some(),
+                sounded_at: downlink.sounded_at(),
                 is_thin: self.links.is_thin(),
             };
             let asked_at = watch.asked_at().unwrap_or_default();
-            let remedy = watch.remedy(signs, now);
-            if let Some(since) = watch.asked_at().filter(|_| watch.is_trickling()) {
-                if let Some(other) = others.first() {
-                    self.sound(*other, since);
-                }
-                self.links.downlink.forget_best();
-            }
-            match remedy {
+            match watch.remedy(signs, now) {
                 Remedy::Wait(None) => return Stall::Stay,
                 Remedy::Wait(Some(until)) => {
                     self.clock.wake(until);
@@ -67,6 +65,21 @@ impl Net<'_> {
                 Remedy::Redial => {
                     for other in others.iter().take(2) {
                         self.dial_afresh(*other, asked_at);
+                    }
+                }
+                Remedy::DialRival => {
+                    if let Some(conn) = others.get(watch.rival()).and_then(|rival| self.dial(*rival)) {
+                        self.using(conn);
+                    }
+                }
+                Remedy::Race { sounding_bytes } => {
+                    if let Some((conn, _)) = rival {
+                        self.send(conn, &ToNode::Sound { space, bytes: sounding_bytes });
+                    }
+                }
+                Remedy::Switch => {
+                    if let Some((_, winner)) = rival {
+                        return Stall::Switch(winner);
                     }
                 }
                 Remedy::Leave => {

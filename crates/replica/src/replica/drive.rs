@@ -72,7 +72,10 @@ impl Replica {
                 space.monitor_mut().count_received(bytes);
                 space.take_verdicts(&mut self.core, conn, &verdicts);
             }
-            ToDevice::Sounding(_) => self.core.links.sounded(conn, now),
+            ToDevice::Sounding(_) => {
+                self.core.links.sounded(now);
+                self.agenda.stir_all();
+            }
             ToDevice::Echo { at_us } => self.core.links.echoed(conn, Duration::from_micros(at_us), now),
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };

@@ -34,7 +34,7 @@ mod steps;
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{ChangeId, NodeIndex, SpaceId, TypeName};
-use instep_wire::{ConnId, End, Now, PayloadKey, StallWatch, ToDevice, ToNode, Verdict};
+use instep_wire::{ConnId, Debt, End, Now, PayloadKey, StallWatch, ToDevice, ToNode, Verdict};
 
 pub use self::inbox::{HEADS_JOB, PREPARE_JOB};
 use self::{
@@ -407,13 +407,26 @@ impl Stream {
         }
         let has_room = subscription.inbox.bytes() < HUNGRY_BYTES && !core.is_blocked();
         let Line { node, conn, .. } = subscription.line;
-        let debtor = Debtor { node, conn, is_hungry: self.following().is_some() && is_flowing && has_room };
+        let debt = match self.following() {
+            None => Debt::Start,
+            Some(following) if following.beat().is_none() => Debt::Round,
+            Some(_) => Debt::Answers,
+        };
+        let debtor = Debtor { node, conn, space: self.space, debt: (is_flowing && has_room).then_some(debt) };
         let others = self.route.alternatives(node);
-        if let Stall::Leave { next } = core.net().watch_for_stall(&mut self.route.stall, debtor, &others) {
-            self.end_session(core);
-            if let Some(next) = next {
-                self.route.turn_to(next);
+        let next = match core.net().watch_for_stall(&mut self.route.stall, debtor, &others) {
+            Stall::Stay => return,
+            Stall::Leave { next } => next,
+            Stall::Switch(winner) => {
+                tracing::debug!(space = ?self.space, node, winner, "turning to a quicker node");
+                self.route.avoid(node, core.clock.now);
+                Some(winner)
             }
+        };
+        self.end_session(core);
+        self.route.stall.suspend();
+        if let Some(next) = next {
+            self.route.turn_to(next);
         }
     }
 }

@@ -104,9 +104,26 @@ fn a_node_that_only_trickles_is_left() {
 }
 
 #[test]
+fn a_node_that_fills_a_quarter_of_the_link_is_left_for_a_quicker_one() {
+    let cost = cost_of(|world, _, node| world.set_link(node, link(5.0, 1)));
+    assert!(cost < secs(2), "{cost:?}");
+}
+
+#[test]
+fn a_device_stays_if_the_other_nodes_are_busy_too() {
+    let (mut world, reader, node) = returning(20.0, 60);
+    for other in world.nodes().to_vec() {
+        world.set_link(other, link(5.0, 1));
+        world.set_busy_percent(other, 90);
+    }
+    assert_eq!(world.run_until(secs(20), |world| serving(world, reader) != node), None);
+}
+
+#[test]
 fn a_link_that_becomes_thin_in_a_catch_up_keeps_its_node() {
-    for megabits in [1.5, 0.2] {
+    for megabits in [9.0, 5.0, 3.0, 1.5, 0.2] {
         let (mut world, reader, node) = returning(20.0, 60);
+        world.share_downlink(reader);
         world.set_link(reader, link(megabits, 60));
         assert_eq!(world.run_until(secs(20), |world| serving(world, reader) != node), None, "{megabits} Mbit/s");
     }

@@ -10,7 +10,7 @@ use crate::{
     connection::Connection,
     feed::Feed,
     origin::Origin,
-    relay::{Duty, Guest, Load, Meter, Mirror, Note, Pool, Waiter, nodes_needed, widen},
+    relay::{Duty, Guest, Load, Meter, Mirror, Note, Pool, Waiter, has_time, nodes_needed, widen},
     seam::Source,
     session::Session,
 };
@@ -53,6 +53,15 @@ impl Feed {
     pub(super) fn is_swamped(&self, space: SpaceId) -> bool {
         let own = self.relays.pools.get(&space).map(Pool::own).unwrap_or_default();
         own.bytes_per_s > self.config.serve_bytes_per_s || own.busy_percent >= SWAMPED_PERCENT
+    }
+
+    /// Whether a device that came here would catch up at the speed of its link, on this node or on the relay that it named.
+    pub(crate) fn has_time_for_a_return(&self, space: SpaceId) -> bool {
+        let pool = self.relays.pools.get(&space);
+        let is_overrun = self.is_swamped(space) || pool.is_some_and(|pool| !pool.line.waiters.is_empty());
+        let has_time_itself =
+            has_time(self.relays.strain.percent(), self.relays.starvation.percent()) && !self.is_crowded();
+        !is_overrun && pool.and_then(Pool::have_relays_time).unwrap_or(has_time_itself)
     }
 
     /// Measures each space's load over the `elapsed` time, and begins a pool for those that need more nodes.
@@ -143,7 +152,8 @@ impl Feed {
         let duty = mirror.map_or(Duty::Owner, |mirror| space.map_or(Duty::Invited, |space| mirror.duty(space)));
         let busy_percent =
             if mirror.is_some_and(Mirror::is_late) { 100 } else { relays.strain.percent().max(pool.own_late_percent) };
-        let load = Load { duty, devices, bytes_per_s: pool.own_bytes_per_s, busy_percent };
+        let starved_percent = relays.starvation.percent();
+        let load = Load { duty, devices, bytes_per_s: pool.own_bytes_per_s, busy_percent, starved_percent };
         pool.hear(me, load, 0, now);
         let ranking = self.map.ranking(&id);
         let (owners, others) = ranking.split_at(OWNERS.min(ranking.len()));

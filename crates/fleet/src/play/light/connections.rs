@@ -68,6 +68,7 @@ struct User {
     interest: Interest,
     channel: Option<Channel>,
     requests: BTreeSet<RequestId>,
+    awaits_sounding: bool,
     /// `None` tells it only that the node has been heard.
     inbox: mpsc::UnboundedSender<Option<ToDevice>>,
 }
@@ -103,7 +104,10 @@ impl Connections {
         let mut shared = lock(&connection.shared);
         shared.last_user += 1;
         let user = shared.last_user;
-        shared.users.insert(user, User { interest, channel: None, requests: BTreeSet::new(), inbox: sender });
+        shared.users.insert(
+            user,
+            User { interest, channel: None, requests: BTreeSet::new(), awaits_sounding: false, inbox: sender },
+        );
         drop(shared);
         Some(Handle { connection, user, inbox })
     }
@@ -178,6 +182,7 @@ impl User {
     fn claims(&mut self, message: &ToDevice) -> bool {
         match (message, request_of(message)) {
             (ToDevice::Verdicts { space, .. }, _) => self.interest == Interest::Verdicts(*space),
+            (ToDevice::Sounding(_), _) => std::mem::take(&mut self.awaits_sounding),
             (_, Some(request)) => self.requests.remove(&request),
             _ => self.channel.is_some() && self.channel == message.channel(),
         }
@@ -190,6 +195,7 @@ impl Handle {
         let Some(user) = shared.users.get_mut(&self.user) else { return };
         match message {
             ToNode::Subscribe { channel, .. } => user.channel = Some(*channel),
+            ToNode::Sound { .. } => user.awaits_sounding = true,
             ToNode::Fetch { request, .. } | ToNode::Payload(PayloadMessage::Want { request, .. }) => {
                 user.requests.insert(*request);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::{Remedy, Signs, StallWatch, ToDevice, ToNode};
+use instep_wire::{Debt, Remedy, Signs, StallWatch, ToDevice, ToNode};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::connections::{Closed, Connections, Handle, Interest, is_recent};
@@ -55,8 +55,6 @@ pub struct Lines {
     space: SpaceId,
     link: Arc<Link>,
     round_trip: Duration,
-    /// The link's rate, unless a trickle has cast doubt on that since the last round ended.
-    expected_bytes_per_s: Option<f64>,
     is_thin: bool,
     route: Route,
     serving: Option<Line>,
@@ -64,6 +62,7 @@ pub struct Lines {
     is_told: bool,
     /// When that stream is given up, unless it has begun.
     start_by: Option<Instant>,
+    has_had_beat: bool,
     spare: Option<Line>,
     /// Whether a spare has been dialled beside the dial of `serving`. One that is refused is not dialled again.
     is_raced: bool,
@@ -76,6 +75,8 @@ pub struct Lines {
     stall: StallWatch,
     /// The zero of the times that `stall` is given.
     epoch: Instant,
+    /// When the last sounding came, in those times.
+    sounded_at: Duration,
     /// It outlives a wait, since setting one for each message would cost more than reading it.
     timer: Pin<Box<Sleep>>,
 }
@@ -90,11 +91,11 @@ impl Lines {
             space,
             link,
             round_trip,
-            expected_bytes_per_s: shape.bytes_per_s,
             is_thin: shape.bytes_per_s.is_some_and(|rate| rate < THIN.0) || round_trip > THIN.1,
             serving: None,
             is_told: false,
             start_by: None,
+            has_had_beat: false,
             spare: None,
             is_raced: false,
             dial_at: None,
@@ -102,6 +103,7 @@ impl Lines {
             is_homing: false,
             stall: StallWatch::default(),
             epoch: Instant::now(),
+            sounded_at: Duration::ZERO,
             timer: Box::pin(sleep(Duration::ZERO)),
         }
     }
@@ -136,6 +138,7 @@ impl Lines {
     pub fn started(&mut self, is_catching_up: bool) {
         let Some(node) = self.node() else { return };
         self.start_by = None;
+        self.has_had_beat = false;
         self.route.served_by(node);
         let is_owner = self.route.is_owner(node);
         self.home_at = (is_owner && node != self.route.home()).then(end_of_visit);
@@ -146,7 +149,13 @@ impl Lines {
 
     /// The stream has reached a beat.
     pub fn worked(&mut self) {
+        self.has_had_beat = true;
         self.route.worked();
+    }
+
+    /// The relays that it asks not to be sent to.
+    pub fn slow_relays(&self) -> Vec<NodeIndex> {
+        self.route.slow_relays()
     }
 
     /// The node cannot serve the device.
@@ -184,7 +193,11 @@ impl Lines {
                     Ok(None) => {}
                     Err(_) => self.failed(),
                 },
-                heard = hear(&mut self.spare) => drop(self.spare.take_if(|_| heard.is_err())),
+                heard = hear(&mut self.spare) => match heard {
+                    Ok(Some(ToDevice::Sounding(_))) => self.sounded_at = self.epoch.elapsed(),
+                    Ok(_) => {}
+                    Err(_) => self.spare = None,
+                },
                 () = &mut self.timer, if due.is_some() => {}
             }
         }
@@ -206,7 +219,7 @@ impl Lines {
             (Some(_), Some(owed)) if self.is_told => self.tend_stall(owed, now),
             (Some(_), Some(_)) => None,
             (Some(_), None) => {
-                (self.stall, self.expected_bytes_per_s) = (StallWatch::default(), self.link.shape().bytes_per_s);
+                self.stall = StallWatch::default();
                 self.tend_homing(now)
             }
         };
@@ -235,18 +248,24 @@ impl Lines {
 
     fn tend_stall(&mut self, owed: Owed, now: Instant) -> Option<Instant> {
         let (line, epoch) = (self.serving.as_ref()?, self.epoch);
+        let debt = match owed {
+            _ if self.start_by.is_some() => Debt::Start,
+            Owed::Round if !self.has_had_beat => Debt::Round,
+            Owed::Round | Owed::Answers => Debt::Answers,
+        };
         let signs = Signs {
             queue: Duration::ZERO,
             heard_at: line.connection.heard_at()? - epoch,
             other_heard_at: self.spare.as_ref().and_then(|line| line.connection.heard_at()).map(|at| at - epoch),
             round_trip: self.round_trip,
             received_bytes: self.link.received_bytes(),
-            expected_bytes_per_s: self.expected_bytes_per_s.filter(|_| owed == Owed::Round && self.start_by.is_none()),
+            debt: Some(debt),
+            best_bytes_per_s: self.link.shape().bytes_per_s.filter(|_| !self.is_thin),
+            is_rival_up: self.spare.as_ref().is_some_and(|line| is_up(line) && Some(line.node) == self.rival()),
+            sounded_at: self.sounded_at,
             is_thin: self.is_thin,
         };
-        let remedy = self.stall.remedy(signs, now - epoch);
-        self.expected_bytes_per_s.take_if(|_| self.stall.is_trickling());
-        match remedy {
+        match self.stall.remedy(signs, now - epoch) {
             Remedy::Wait(until) => return until.map(|at| epoch + at),
             Remedy::Ask => {
                 self.ready_next(now);
@@ -255,8 +274,20 @@ impl Lines {
             }
             Remedy::Redial => self.spare = self.dial_alternative(1),
             Remedy::Leave => return self.take_spare(now),
+            Remedy::DialRival => self.spare = self.dial_alternative(self.stall.rival()),
+            Remedy::Race { sounding_bytes } => {
+                self.spare.as_mut()?.connection.send(&ToNode::Sound { space: self.space, bytes: sounding_bytes });
+            }
+            Remedy::Switch => {
+                self.route.avoid(line.node);
+                return self.take_spare(now);
+            }
         }
         self.tend_stall(owed, now)
+    }
+
+    fn rival(&self) -> Option<NodeIndex> {
+        self.route.alternatives().nth(self.stall.rival())
     }
 
     fn tend_homing(&mut self, now: Instant) -> Option<Instant> {

@@ -256,6 +256,7 @@ impl Actor {
                 is_awaited: self.catching_up,
                 goal: self.goal.clone(),
                 has_samples: !unplaced.is_empty(),
+                failed_relays: self.lines.slow_relays(),
                 ..Opening::default()
             },
         });

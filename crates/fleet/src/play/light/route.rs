@@ -17,6 +17,8 @@ pub struct Route {
     detour: Vec<NodeIndex>,
     /// The node that last served the space, if that was no owner.
     relay: Option<NodeIndex>,
+    /// The relays that have lost a race, the latest first.
+    slow_relays: Vec<NodeIndex>,
     /// The attempts since things last worked, and when the first ended.
     failing: Option<(usize, Instant)>,
 }
@@ -24,7 +26,7 @@ pub struct Route {
 impl Route {
     pub fn new(mut owners: [NodeIndex; OWNERS]) -> Self {
         owners.shuffle(&mut rand::rng());
-        Self { owners, turn: 0, detour: Vec::new(), relay: None, failing: None }
+        Self { owners, turn: 0, detour: Vec::new(), relay: None, slow_relays: Vec::new(), failing: None }
     }
 
     /// Puts new owners in the places of those that have gone.
@@ -62,6 +64,18 @@ impl Route {
 
     pub fn served_by(&mut self, node: NodeIndex) {
         self.relay = Some(node).filter(|node| !self.is_owner(*node));
+    }
+
+    /// Asks not to be sent to `node` again, if it is a relay.
+    pub fn avoid(&mut self, node: NodeIndex) {
+        if !self.is_owner(node) {
+            self.slow_relays.insert(0, node);
+            self.slow_relays.truncate(instep_wire::limits::FAILED_RELAYS);
+        }
+    }
+
+    pub fn slow_relays(&self) -> Vec<NodeIndex> {
+        self.slow_relays.clone()
     }
 
     /// Forgets past failures.

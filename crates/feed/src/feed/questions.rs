@@ -1,0 +1,62 @@
+//! What devices ask beside their streams. Each question waits for a barrier of its own, and its answer goes ahead of all streams.
+
+use std::time::Duration;
+
+use instep_model::SpaceId;
+use instep_wire::{ConnId, ToDevice, limits::SOUNDING_BYTES};
+
+use super::{state::Feed, waiting::Waiter};
+use crate::{
+    connection::{Question, Topic},
+    origin::Origin,
+    seam::{Source, Standing},
+};
+
+/// The least time between two soundings on one connection.
+const SOUNDING_PAUSE: Duration = Duration::from_secs(1);
+
+impl Feed {
+    /// Takes a device's request for a sounding. A node that would serve it no better says nothing, and so does one that is
+    /// cut off, since it passes no barrier.
+    pub(super) fn ask_for_sounding(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, bytes: u32) {
+        let has_time = self.has_time_for_a_return(space);
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        if has_time && self.now >= connection.next_sounding_at {
+            connection.next_sounding_at = self.now + SOUNDING_PAUSE;
+            self.ask(source, conn, space, Topic::Sounding(bytes.min(*SOUNDING_BYTES.end())));
+        }
+    }
+
+    fn ask(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, topic: Topic) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let barrier = Origin { node: source, relays: &mut self.relays }.barrier(space);
+        connection.questions.push(Question { space, barrier, topic });
+        self.waiting.add(space, barrier, Waiter::Questions(conn));
+    }
+
+    /// Answers those of a connection's questions whose barriers are decided.
+    pub(super) fn answer_questions(&mut self, source: &mut impl Source, conn: ConnId) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let (device, origin) = (connection.device, &mut Origin { node: source, relays: &mut self.relays });
+        for question in std::mem::take(&mut connection.questions) {
+            let space = question.space;
+            let is_admitted = match origin.standing(space, Some(question.barrier)) {
+                Standing::Waiting => {
+                    connection.questions.push(question);
+                    continue;
+                }
+                Standing::Ready => {
+                    origin.is_member(space, &device) == Ok(true) && !origin.node.is_closed_to(space, &device)
+                }
+                Standing::Ended(_) => false,
+            };
+            match question.topic {
+                Topic::Sounding(bytes) if is_admitted => {
+                    connection.push(&ToDevice::Sounding(vec![0; bytes as usize].into()));
+                }
+                Topic::Sounding(_) => {}
+            }
+        }
+        self.schedule(conn);
+    }
+}

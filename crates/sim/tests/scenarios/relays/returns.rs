@@ -1,0 +1,73 @@
+//! Devices that come back to a node which cannot serve them well.
+
+use std::time::Duration;
+
+use instep_sim::{Crash, Host, Tablet, ms, secs};
+
+use super::HotSpace;
+use crate::link;
+
+impl HotSpace {
+    /// Has a reader come back to the node that last served it.
+    fn reconnect(&mut self, reader: Tablet) {
+        self.world.reconnect(reader);
+        self.world.call(reader, |replica, now| replica.wake(now));
+    }
+
+    /// Goes on writing while `node` runs for 3 ms in 10.
+    fn starve_for(&mut self, node: Host, time: Duration) {
+        for period in 0..time.as_millis() / 10 {
+            if period % 5 == 0 {
+                self.world.edit(self.writer, self.objects[0]);
+            }
+            self.world.set_paused(node, true);
+            self.world.run_for(ms(7));
+            self.world.set_paused(node, false);
+            self.world.run_for(ms(3));
+        }
+    }
+}
+
+/// How long a reader takes to get in step, 1.5 s after a `mishap` of its relay or its owner.
+fn return_after(is_relayed: bool, mishap: fn(&mut HotSpace, Host)) -> Duration {
+    let mut hot = HotSpace::new();
+    let is_on_a_relay = |reader: &Tablet| hot.relayed().iter().any(|(other, _)| other == reader);
+    let reader = *hot.readers.iter().find(|reader| is_on_a_relay(reader) == is_relayed).unwrap();
+    let node = hot.world.nodes()[hot.node_of(reader).unwrap()];
+    hot.world.set_link(reader, link(20.0, 60));
+    hot.world.isolate(reader);
+    hot.write_for(1);
+    mishap(&mut hot, node);
+    hot.write_for(1);
+    hot.world.run_for(ms(500));
+    hot.reconnect(reader);
+    hot.world.sync(reader)
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_its_peers_costs_a_return_little_more_than_a_dead_one() {
+    for is_relayed in [true, false] {
+        let dead = return_after(is_relayed, |hot, node| hot.world.crash(node, Crash::Kill));
+        let cut_off = return_after(is_relayed, |hot, node| {
+            let peers = Vec::from_iter(hot.world.nodes().iter().copied().filter(|peer| *peer != node));
+            hot.world.separate(node, &peers);
+        });
+        assert!(cut_off < dead + ms(400), "{cut_off:?}, not {dead:?}; on a relay: {is_relayed}");
+    }
+}
+
+#[test]
+fn a_starved_relay_keeps_the_devices_that_are_in_step_and_takes_no_return() {
+    let mut hot = HotSpace::new();
+    hot.write_for(5);
+    let (reader, relay) = hot.relayed()[0];
+    let node = hot.world.nodes()[relay];
+    hot.starve_for(node, secs(4));
+    assert_eq!(hot.node_of(reader), Some(relay));
+    hot.world.isolate(reader);
+    hot.starve_for(node, secs(2));
+    hot.reconnect(reader);
+    hot.starve_for(node, ms(500));
+    assert!(hot.node_of(reader).is_some_and(|node| node != relay), "{:?}", hot.spread());
+    hot.world.settle();
+}
