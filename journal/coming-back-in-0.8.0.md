@@ -1,10 +1,11 @@
 # Coming back in 0.8.0: the baseline
 
 Commit **120d00ee** is 0.8.0 with [light devices that cost what real ones do](honest-light-devices.md). Its nodes and devices are those of
-0.8.0, but for the option `--history-kib`. Later work on the catch-up is measured against it.
+0.8.0, but for the option `--history-kib`. The tables below are of that commit. Later work on the catch-up is measured against its child **05f3fbe2**, which
+only gives the pulls of light devices the window of real ones.
 
 ```sh
-git checkout 120d00ee
+git checkout 05f3fbe2
 cargo build --release --locked -p instep -p instep-fleet --bins
 tools/coming-back.sh night-hundredth     # and so on, as in the tables
 ```
@@ -64,8 +65,16 @@ At half size, twice the absence takes ten times as long, where the link needs 26
 allowed. Their links need 13 and 21 s. The nodes used 2,445 and 2,675 core-seconds, and never more than 12 cores.
 
 `quiet-night` also fails the check of its light devices. They received what the real ones did, 32.4 against 32.8 MB, but sent 19.4 MB against 7.9.
-So its times and CPU may be too high. The cause is not found. The likeliest is that a light device sends its whole window of pulls again after
-`Later`, where a real one only replaces those that are answered.
+So its times and CPU may be too high. Both kinds send requests again that a full node has answered with `Later`, and light devices are put off more often.
+
+| runner | sent: real; light | p50; p99 | CPU |
+|---|---|---|---|
+| 120d00ee | 7.9; 19.4 MB | 233; 274 s | 75; 72 |
+| 05f3fbe2: pulls use the product's window, and not eight at a time | 7.7; 13.9 MB | 179; 229 s | 71; 67 |
+
+**That still fails the check.** The rest is comparisons. Nodes that counted requests by kind, with a tenth of the crowd and of their room for requests, showed equal pulls and equal answered asks.
+But the median light device had 282 asks put off, and the median real one 89. Both follow the same rule, and why they differ was not found. It was not that real devices take their links for thin and ask for less.
+In that run the real devices alone took 68 s at the median and the light ones 85, so take about a fifth off this row before comparing with it.
 
 ## A sync beside a widening crowd
 

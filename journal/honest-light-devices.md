@@ -59,7 +59,7 @@ Mean MB for each device, with the nodes of 0.8.0. [The baseline](coming-back-in-
 | `night-hundredth.toml` | 51.76; 1.30 | 51.27; 1.17 |
 | `tunnel.toml` at half size, the longer absence | 64.62; 1.89 | 64.36; 1.29 (only the real ones write) |
 | `new-tablets.toml` at a third | 85.24; 0.27 | 84.15; 0.15 |
-| `quiet-night.toml` at a tenth | 32.79; 7.90 | 32.41; **19.39**, which fails the check and is open |
+| `quiet-night.toml` at a tenth | 32.98; 7.70 | 32.03; **13.92**, which [fails the check](coming-back-in-0.8.0.md#long-absences-and-new-tablets) and is open |
 
 Bytes are what is checked. The nodes' CPU for a light device was not measured apart from that for a real one.
 
