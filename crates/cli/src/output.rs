@@ -71,6 +71,13 @@ pub fn object_bar(doing: &'static str, total: u64) -> ProgressBar {
     bar(doing, total, "{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}")
 }
 
+/// A sign of life for work of unknown length, followed by its message.
+pub fn spinner(doing: &'static str) -> ProgressBar {
+    let spinner = bar(doing, 0, "{spinner} {prefix} {msg}");
+    spinner.enable_steady_tick(std::time::Duration::from_millis(100));
+    spinner
+}
+
 fn bar(doing: &'static str, total: u64, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are constants");
     ProgressBar::new(total).with_style(style).with_prefix(doing).with_finish(ProgressFinish::AndClear)

@@ -1,29 +1,29 @@
-//! `instep verify`: checks a stopped device's or node's folder.
+//! `instep verify`: checks a stopped device's or node's folder, or a backup.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use indicatif::{ProgressBar, ProgressFinish};
 use instep_api::Code;
+use instep_backup::Archive;
 use instep_device::{Error, Verified};
 use instep_disk::{Disk, RealDisk, ShadowDisk};
 use serde_json::json;
 
 use crate::{
     exit::failure,
-    output::{Format, count, plain},
+    output::{Format, count, plain, spinner},
     ownership::why_read_only,
 };
 
-/// Check a stopped device's or node's store against its hashes, signatures and digests
+/// Check a stopped device's or node's store, or a backup, against its hashes, signatures and digests
 ///
 /// Exits with 0 only if it finds no damage. What it cannot judge it lists as notes, and it then does not call the store sound.
 /// It writes nothing without --repair, so the folder can be read-only.
 #[derive(Args)]
 #[command(after_help = "Example:\n  instep verify tablet")]
 pub struct Verify {
-    /// A device's folder, or a node's data folder
+    /// A device's folder, a node's data folder, or a backup
     #[arg(env = "INSTEP_DEVICE")]
     dir: PathBuf,
     /// Drop whatever cannot be trusted, so that the next start fetches it again
@@ -39,8 +39,7 @@ pub struct Verify {
 impl Verify {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
-        let spinner = ProgressBar::new_spinner().with_message("verifying").with_finish(ProgressFinish::AndClear);
-        spinner.enable_steady_tick(Duration::from_millis(100));
+        let spinner = spinner("verifying");
         let (Verified { objects, changes, problems }, notes) = self.check()?;
         drop(spinner);
         let sound = problems.is_empty() && notes.is_empty();
@@ -55,9 +54,15 @@ impl Verify {
         let report =
             json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems, "notes": notes});
         let printed = self.format.print(&report, lines.join("\n"));
-        let advice = if self.repair { "it" } else { "after `instep verify --repair`, it" };
+        let advice = if ShadowDisk::over(&self.dir).is_ok_and(|disk| Archive::is_in(&disk)) {
+            "`instep cluster backup --full` takes everything again"
+        } else if self.repair {
+            "it fetches what it lacks at its next start"
+        } else {
+            "after `instep verify --repair`, it fetches what it lacks at its next start"
+        };
         let dir = self.dir.display();
-        ensure!(problems.is_empty(), "{dir} is damaged; {advice} fetches what it lacks at its next start");
+        ensure!(problems.is_empty(), "{dir} is damaged; {advice}");
         ensure!(sound || !self.strict, "{dir} may be damaged: see the notes");
         printed
     }
@@ -73,6 +78,9 @@ impl Verify {
         }
         let disk: Arc<dyn Disk> =
             if self.repair { Arc::new(RealDisk::open(&self.dir)?) } else { Arc::new(ShadowDisk::over(&self.dir)?) };
+        if Archive::is_in(&*disk) {
+            return check_backup(disk).with_context(|| format!("cannot verify {dir}"));
+        }
         if instep_node::is_node_folder(&*disk) {
             let report = instep_node::verify(disk);
             let mut report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
@@ -87,4 +95,17 @@ impl Verify {
             verified => Ok((verified.with_context(|| format!("cannot verify {dir}"))?, Vec::new())),
         }
     }
+}
+
+/// A backup has no index, so its counts include repeats.
+fn check_backup(disk: Arc<dyn Disk>) -> Result<(Verified, Vec<String>)> {
+    let archive = Archive::open(disk)?;
+    let (mut objects, mut changes) = (0, 0);
+    let problems = archive.verify(|offered| {
+        objects += offered.records.iter().filter(|it| it.nonce.is_some() && !it.ty.is_members()).count() as u64;
+        changes += offered.records.len() as u64;
+    })?;
+    let lacking = archive.lacking_payloads().count() as u64;
+    let note = (lacking > 0).then(|| format!("it lacks {} that no owner has given", count(lacking, "large payload")));
+    Ok((Verified { objects, changes, problems }, note.into_iter().collect()))
 }

@@ -1,5 +1,6 @@
 //! The operator's commands, run as an operator runs them, against real node processes.
 
+mod backups;
 mod restoring;
 mod zones_and_cuts;
 

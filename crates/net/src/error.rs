@@ -11,6 +11,10 @@ pub enum LinkError {
     /// The other end does not speak this protocol, or does not hold the expected key.
     #[error("TLS handshake failed: {0}")]
     Handshake(io::Error),
+    /// The address has another key than expected, which this map gives to a node. Whoever has the same admin and an older map
+    /// should go by this one.
+    #[error("it holds the key of another node, of map version {}", .0.version)]
+    OtherNode(Box<instep_model::ClusterMap>),
     /// The two ends have no version of the protocol in common.
     #[error(transparent)]
     Version(crate::Mismatch),
@@ -53,7 +57,7 @@ impl LinkError {
     /// Says on which of several ways it happened, unless it is the node's own doing.
     pub(crate) fn on_way(self, way: &str) -> Self {
         match self {
-            Self::Version(_) => self,
+            Self::Version(_) | Self::OtherNode(_) => self,
             _ => Self::Dial(io::Error::other(format!("{way}: {}", self.cause()))),
         }
     }

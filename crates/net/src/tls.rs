@@ -3,13 +3,13 @@
 
 use std::io;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use instep_model::{DeviceId, SecretKey};
+use instep_model::{ClusterMap, DeviceId, SecretKey};
 use instep_wire::limits::{FRAME_BYTES, LONGEST_DIAL};
-use instep_wire::{Approach, Hello, Protocol};
+use instep_wire::{Approach, Hello, Protocol, ToDevice, ToNode};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
@@ -18,6 +18,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
+use tokio::time::Instant;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::dial::first_greeted;
@@ -27,6 +28,8 @@ use crate::{Connection, Dialer, LinkError, SharedStream, Stream, Traffic, hello}
 /// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// How long a key that was not expected gets to show its map, beyond what the link has shown that it takes.
+const MAP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One key's end of any number of links. Clones share their byte counters.
 #[derive(Clone)]
@@ -132,6 +135,7 @@ impl Endpoint {
         peer: DeviceId,
         is_answered: &AtomicBool,
     ) -> Result<Connection, LinkError> {
+        let (began, other_node) = (Instant::now(), OnceLock::new());
         let greet = |stream| async {
             is_answered.store(true, Relaxed);
             // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
@@ -140,13 +144,33 @@ impl Endpoint {
             let connection = established(stream.map_err(hello::explain)?.into())?;
             if connection.peer != peer {
                 let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);
+                let patience = MAP_PATIENCE + 2 * began.elapsed();
+                if connection.protocol == Protocol::Device
+                    && let Ok(Some(map)) = tokio::time::timeout(patience, self.map_of(connection)).await
+                {
+                    other_node.get_or_init(|| map);
+                }
                 return Err(LinkError::Handshake(io::Error::other(mismatch)));
             }
             Ok(connection)
         };
-        match in_time(first_greeted(dialer.ways(address, self.approach), greet)).await {
-            Err(LinkError::TimedOut) => Err(LinkError::unanswered(dialer).unwrap_or(LinkError::TimedOut)),
-            outcome => outcome,
+        let outcome = in_time(first_greeted(dialer.ways(address, self.approach), greet)).await;
+        match (outcome, other_node.into_inner()) {
+            (Err(_), Some(map)) => Err(LinkError::OtherNode(map)),
+            (Err(LinkError::TimedOut), _) => Err(LinkError::unanswered(dialer).unwrap_or(LinkError::TimedOut)),
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Asks an unexpected key for a signed map that has it. It is told nothing else.
+    async fn map_of(&self, connection: Connection) -> Option<Box<ClusterMap>> {
+        let mut connection = self.say_hello(connection).await.ok()?;
+        connection.send(&[instep_wire::encode(&ToNode::WantMap)]).await.ok()?;
+        loop {
+            if let Ok(ToDevice::Map(map)) = instep_wire::decode(&connection.receive().await.ok()?) {
+                let is_its_own = map.node_with_id(&connection.peer).is_some() && map.is_signed_by(&map.admin);
+                return is_its_own.then(|| map.into());
+            }
         }
     }
 

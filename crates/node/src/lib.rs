@@ -12,16 +12,18 @@
 //!
 //! | Modules | Layer |
 //! |---|---|
-//! | `map`, `ledger`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
+//! | `map`, `ledger`, `backup_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
 //! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
 //! | `payloads`, `intake`, `sessions`, `relay_links` | Work for devices. |
-//! | `copying`, `salvage`, `audit`, `scrub`, `restore`, `transition` | Work in the background. |
+//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `restore`, `transition` | Work in the background. |
 //! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
 //! | `verify`, `sent_facts` | Checks from outside. |
 
 mod audit;
+mod backup;
+pub mod backup_protocol;
 mod copying;
 mod driver;
 mod durability;
@@ -49,6 +51,7 @@ mod status;
 mod transition;
 mod verify;
 
+pub use backup::NodeFolder;
 pub use driver::{Config, DialId, Error, Output};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
 pub use ledger::{Closure, LossId};

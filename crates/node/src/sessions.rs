@@ -53,7 +53,38 @@ pub(crate) struct Barriers {
     awaited: BTreeSet<SpaceId>,
 }
 
+/// How far a barrier has come.
+pub(crate) enum Outcome {
+    Waiting,
+    Passed,
+    /// Whoever waits had better try another owner.
+    Failed,
+}
+
 impl Barriers {
+    /// Begins a barrier.
+    pub fn ask(&mut self, ledger: &Ledger, replication: &mut Replication, space: SpaceId, now: Now) -> Round {
+        let (place, me) = (ledger.place(space), ledger.me());
+        let round = replication.begin_round(me, &place);
+        if place.is_owner(me) {
+            let barrier = self.spaces.entry(space).or_default();
+            barrier.wanted = round;
+            if self.awaited.insert(space) {
+                barrier.waiting_since = now;
+                barrier.hopeless = false;
+            }
+        }
+        round
+    }
+
+    pub fn outcome(&self, space: SpaceId, round: Round) -> Outcome {
+        match self.spaces.get(&space) {
+            Some(barrier) if round.max(barrier.least) <= barrier.passed => Outcome::Passed,
+            Some(barrier) if !barrier.hopeless => Outcome::Waiting,
+            _ => Outcome::Failed,
+        }
+    }
+
     /// Moves on the barriers that sessions wait for, or `all` of them. Returns whether one of the former is decided.
     pub fn advance(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, all: bool, now: Now) -> bool {
         let spaces: Vec<_> =
@@ -151,18 +182,8 @@ impl Source for Served<'_> {
     }
 
     fn barrier(&mut self, space: SpaceId) -> u64 {
-        let (place, me) = (self.ledger.place(space), self.ledger.me());
-        let round = self.replication.begin_round(me, &place);
         *self.stirred = true;
-        if place.is_owner(me) {
-            let barrier = self.barriers.spaces.entry(space).or_default();
-            barrier.wanted = round;
-            if self.barriers.awaited.insert(space) {
-                barrier.waiting_since = self.now;
-                barrier.hopeless = false;
-            }
-        }
-        round
+        self.barriers.ask(self.ledger, self.replication, space, self.now)
     }
 
     fn standing(&mut self, space: SpaceId, round: Option<u64>) -> Standing {

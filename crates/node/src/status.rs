@@ -3,7 +3,10 @@
 use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Closure, LossId};
+use crate::{
+    backup_protocol::{BackupReply, BackupRequest},
+    ledger::{Closure, LossId},
+};
 
 /// A node at one instant.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -303,6 +306,16 @@ pub enum AdminRequest {
     /// Lets devices into the closed spaces, if this names all the [losses](Closure::losses) that close them. One node is
     /// enough. Answered by [`AdminReply::Status`] once that is on its disk.
     Open(Vec<LossId>),
+    /// A step of a backup. Answered by [`AdminReply::Backup`].
+    Backup(BackupRequest),
+    /// Makes the connection's later offers a restore: their authors need only have been allowed at some time, and they are
+    /// taken only in closed spaces. It has no answer.
+    Restore {
+        /// The spaces to close first.
+        close: Vec<SpaceId>,
+        /// Large payloads that the sender lacks. Their changes are saved without them.
+        lacking: Vec<instep_wire::PayloadKey>,
+    },
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -314,6 +327,8 @@ pub enum AdminReply {
     Spaces(Vec<SpaceStatus>),
     /// Why the request was turned down.
     Refused(String),
+    /// A step of a backup.
+    Backup(BackupReply),
 }
 
 impl AdminRequest {
@@ -334,5 +349,6 @@ impl AdminReply {
 #[test]
 fn the_bytes_are_as_pinned() {
     let golden = instep_golden::Golden::default().add::<AdminRequest>().add::<AdminReply>();
+    let golden = golden.add::<crate::backup_protocol::Parcel>();
     golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/admin.txt"));
 }

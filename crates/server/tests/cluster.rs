@@ -75,7 +75,7 @@ fn a_grant_takes_few_bytes_however_many_members_there_are() {
     let client = cluster.client();
     assert_eq!(block_on(client.members_among(space, &crowd)).unwrap(), block_on(client.members(space)).unwrap());
     let client = cluster.client();
-    let before = block_on(client.set_role(space, &crowd[7..8], None)).unwrap();
+    let before = block_on(client.set_role(space, &crowd[7..8], None)).unwrap().before;
     assert_eq!(before.role(&crowd[7]), Some(Role::Reader));
     assert!(client.traffic().bytes_received() < 20_000, "{}", client.traffic().bytes_received());
     assert_eq!(block_on(client.members(space)).unwrap().iter().count(), crowd.len() - 1);

@@ -11,7 +11,7 @@ impl Machine {
         let process = self.process.as_mut()?;
         let counts = |process: &Process| match process {
             Process::Node(node) => Some((self.disk.syncs(), node.report().index_rebuilds())),
-            Process::Device(_) | Process::Operator(_) => None,
+            Process::Device(_) | Process::Operator(_) | Process::Command(_) => None,
         };
         let before = counts(process);
         let result = call(process);

@@ -6,8 +6,10 @@
 //! seed gives the same run, frame for frame.
 
 mod app;
+mod backups;
 mod batches;
 mod checks;
+mod command;
 mod durability;
 mod faults;
 mod fetches;
@@ -30,6 +32,8 @@ mod wiretap;
 mod world;
 
 pub use app::Tablet;
+pub use backups::{back_up, restore, restore_until};
+pub use command::{Meanwhile, Stage};
 pub use faults::Crash;
 pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};

@@ -50,6 +50,7 @@ pub(crate) enum Kind {
         beat: Duration,
     },
     Operator,
+    Command,
 }
 
 pub(crate) struct Machine {
@@ -255,6 +256,7 @@ impl World {
                 Process::Device(Box::new(opened.map_err(|error| error.to_string())?))
             }
             Kind::Operator => Process::Operator(Box::default()),
+            Kind::Command => Process::Command(Default::default()),
         })
     }
 

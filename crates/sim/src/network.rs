@@ -87,6 +87,8 @@ pub(crate) struct Network {
     pipes: Vec<Pipe>,
     /// Directions in which nothing passes.
     pub(crate) cuts: BTreeSet<(Host, Host)>,
+    /// The nodes of a rebuilt cluster, by the lost ones whose addresses they have.
+    pub(crate) successors: BTreeMap<Host, Host>,
     /// What each machine has sent and been sent, see [`World::wire_bytes`].
     wire_bytes: BTreeMap<Host, usize>,
     /// Until when a machine's link lets nothing through, and how far apart what it has held back then arrives.
@@ -126,6 +128,13 @@ impl World {
             return self.schedule(self.now + ms(500), Event::Handshake { from, life, dial, to, deadline });
         }
         self.machines[from.0].dials.remove(&dial);
+        if !silent
+            && self.try_replica(from).is_some()
+            && let Some(successor) = self.network.successors.get(&to).and_then(|node| self.try_node(*node))
+        {
+            let map = successor.status().map;
+            self.call(from, |replica, _| replica.learn_map(map));
+        }
         if silent || self.machines[to.0].process.is_none() {
             return self.input(from, Input::DialFailed(dial));
         }

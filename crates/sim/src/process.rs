@@ -1,4 +1,4 @@
-//! One face for the three kinds of state machine that a simulated machine can run.
+//! One face for the kinds of state machine that a simulated machine can run.
 
 use bytes::Bytes;
 use instep_disk::Job;
@@ -7,12 +7,13 @@ use instep_node::{DialId, Incoming, Node};
 use instep_replica::Replica;
 use instep_wire::{ConnId, Now};
 
-use crate::operator::Operator;
+use crate::{command::Inbox, operator::Operator};
 
 pub(crate) enum Process {
     Node(Box<Node>),
     Device(Box<Replica>),
     Operator(Box<Operator>),
+    Command(Inbox),
 }
 
 /// What a process asks of its machine.
@@ -65,6 +66,7 @@ impl Process {
                 Input::Tick => replica.tick(now),
             },
             Self::Operator(operator) => operator.handle(input, now),
+            Self::Command(inbox) => inbox.push_back(input),
         }
     }
 
@@ -89,6 +91,7 @@ impl Process {
                 instep_replica::Output::Event(event) => Action::Tell(event),
             },
             Self::Operator(operator) => operator.poll()?,
+            Self::Command(_) => return None,
         })
     }
 
@@ -97,6 +100,7 @@ impl Process {
             Self::Node(node) => Some(node.next_wake()),
             Self::Device(replica) => replica.next_wake(),
             Self::Operator(operator) => operator.next_wake(),
+            Self::Command(_) => None,
         }
     }
 }

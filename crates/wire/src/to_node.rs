@@ -182,6 +182,8 @@ pub enum ToNode {
         /// The subscription.
         channel: Channel,
     },
+    /// Asks for the node's `Map`. A device that finds an unknown key at a node's address learns so of a rebuilt cluster.
+    WantMap,
 }
 
 /// How a subscription's first round begins.

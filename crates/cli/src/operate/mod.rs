@@ -1,8 +1,10 @@
 //! The operator's commands: `cluster`, `node`, `space` and `demo`.
 
 mod cluster;
+mod connections;
 mod demo;
 mod device_list;
+mod journal;
 mod node;
 mod process;
 mod signals;

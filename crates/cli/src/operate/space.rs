@@ -7,11 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use instep_api::Code;
+use instep_backup::Intent;
 use instep_model::{DeviceId, Members, OWNERS, Role, SECRET_MARK, SpaceId};
-use instep_net::{Client, ClientError, read_cluster, read_key};
+use instep_net::{Client, ClientError, Edited, read_cluster, read_key};
 use serde_json::json;
 
 use super::device_list;
+use super::journal::JournalFolder;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
 use crate::exit::{bad_input, failure};
@@ -127,9 +129,9 @@ pub async fn run(command: Command) -> Result<()> {
                 RoleName::Writer => Role::Writer,
                 RoleName::Admin => Role::Admin,
             };
-            set_role(&access.client()?, whom, Some(role), reinstate).await
+            set_role(&access, whom, Some(role), reinstate).await
         }
-        Command::Revoke { whom, access } => set_role(&access.client()?, whom, None, false).await,
+        Command::Revoke { whom, access } => set_role(&access, whom, None, false).await,
         Command::List { access, format } => list_spaces(&access, format).await,
         Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }
@@ -140,6 +142,10 @@ impl Access {
         let mut client = Client::new(read_key(&self.admin)?, read_cluster(&self.cluster)?);
         client.patience = Duration::from_secs(self.timeout.into());
         Ok(client)
+    }
+
+    fn journal(&self, client: &Client) -> JournalFolder {
+        JournalFolder::beside([&self.admin, &self.cluster], client)
     }
 }
 
@@ -184,7 +190,8 @@ fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
     }
 }
 
-async fn set_role(client: &Client, whom: Whom, role: Option<Role>, reinstate: bool) -> Result<()> {
+async fn set_role(access: &Access, whom: Whom, role: Option<Role>, reinstate: bool) -> Result<()> {
+    let client = &access.client()?;
     let named = device_list::read(&whom.devices, whom.from.as_deref());
     let devices = named.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
     let map = client.map();
@@ -208,11 +215,17 @@ async fn set_role(client: &Client, whom: Whom, role: Option<Role>, reinstate: bo
     if role.is_none() {
         ensure_known(client, space, &devices, &members).await?;
     }
-    let before = match role {
+    let edited = match role {
         Some(role) if reinstate => client.reinstate(space, &devices, role).await,
         _ => client.set_role(space, &devices, role).await,
     };
-    let before = before.map_err(in_space(&whom.space))?;
+    let Edited { before, changes } = edited.map_err(in_space(&whom.space))?;
+    // A first grant limits nothing, and undoes no earlier entry.
+    let limited = Vec::from_iter(devices.iter().copied().filter(|device| role.is_none() || before.has_named(device)));
+    if !limited.is_empty() {
+        let name = before.name().unwrap_or_default();
+        access.journal(client).record(space, name, Intent::Limit { devices: limited, role }, changes)?;
+    }
     let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
     let (done, already) =
         if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };

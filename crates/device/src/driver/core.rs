@@ -74,6 +74,10 @@ impl Core {
                 (conn, LinkEvent::Frame(frame)) => self.replica.received(conn, frame, now),
                 (conn, LinkEvent::Arriving(bytes)) => self.replica.arriving(conn, bytes, now),
                 (conn, LinkEvent::Flushed(bytes)) => self.replica.sent(conn, bytes, now),
+                (conn, LinkEvent::Closed(instep_net::LinkError::OtherNode(map))) => {
+                    self.replica.closed(conn, now);
+                    self.replica.learn_map(*map);
+                }
                 (conn, LinkEvent::Closed(_)) => self.replica.closed(conn, now),
             }
         }

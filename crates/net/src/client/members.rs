@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use instep_model::limits::PARENTS;
 use instep_model::{
-    Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId, TypeName,
+    Change, ChangeId, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId, TypeName,
 };
 use instep_wire::limits::ASKED_MEMBERS;
 use instep_wire::{BatchReader, Channel, End, Fetch, Malformed, Record, ToDevice, ToNode};
@@ -15,6 +15,15 @@ use super::{Attempts, Client, ClientError, Session};
 /// How long one node may take for each step of reading a membership tree.
 const STEP: Duration = Duration::from_secs(8);
 const CHANNEL: Channel = 1;
+
+/// What a grant or a revocation has done.
+#[derive(Debug)]
+pub struct Edited {
+    /// Its devices, as they were before.
+    pub before: Members,
+    /// The edits that have been saved.
+    pub changes: Vec<ChangeId>,
+}
 
 impl Client {
     /// Creates a space with the cluster's admin key, and returns once that is saved. A repeat changes nothing.
@@ -43,23 +52,29 @@ impl Client {
 
     /// The members of a space, with every edit that was saved before the call.
     pub async fn members(&self, space: SpaceId) -> Result<Members, ClientError> {
-        Ok(self.membership(space, None).await?.0)
+        Ok(self.members_and_edits(space).await?.0)
+    }
+
+    /// [`Client::members`], and the ids of those edits.
+    pub async fn members_and_edits(&self, space: SpaceId) -> Result<(Members, BTreeSet<ChangeId>), ClientError> {
+        let admin = self.map().admin;
+        self.ask_an_owner(space, |session| pull_membership(session, space, admin)).await
     }
 
     /// [`Client::members`], of which only these `devices` are looked at. It takes no longer in a space with many.
     pub async fn members_among(&self, space: SpaceId, devices: &[DeviceId]) -> Result<Members, ClientError> {
-        Ok(self.membership(space, Some(devices)).await?.0)
+        Ok(self.membership(space, devices).await?.0)
     }
 
-    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved, with those devices as
-    /// they were before. A revocation lasts: a grant that names a revoked device fails, and changes nothing.
+    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved.
+    /// A revocation lasts: a grant that names a revoked device fails, and changes nothing.
     pub async fn set_role(
         &self,
         space: SpaceId,
         devices: &[DeviceId],
         role: Option<Role>,
-    ) -> Result<Members, ClientError> {
-        let (members, heads) = self.membership(space, Some(devices)).await?;
+    ) -> Result<Edited, ClientError> {
+        let (members, heads) = self.membership(space, devices).await?;
         let is_revoked = |device: &&DeviceId| members.has_named(device) && members.role(device).is_none();
         let revoked = Vec::from_iter(devices.iter().filter(is_revoked).copied());
         if role.is_some() && !revoked.is_empty() {
@@ -69,8 +84,8 @@ impl Client {
     }
 
     /// A grant by [`Client::set_role`] that also lets revoked devices in again.
-    pub async fn reinstate(&self, space: SpaceId, devices: &[DeviceId], role: Role) -> Result<Members, ClientError> {
-        let (members, heads) = self.membership(space, Some(devices)).await?;
+    pub async fn reinstate(&self, space: SpaceId, devices: &[DeviceId], role: Role) -> Result<Edited, ClientError> {
+        let (members, heads) = self.membership(space, devices).await?;
         self.edit(space, members, heads, devices, Some(role)).await
     }
 
@@ -81,7 +96,7 @@ impl Client {
         heads: Heads,
         devices: &[DeviceId],
         role: Option<Role>,
-    ) -> Result<Members, ClientError> {
+    ) -> Result<Edited, ClientError> {
         let root = Root::members(space, self.map().admin);
         let time_ms = clock_ms();
         let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();
@@ -92,31 +107,35 @@ impl Client {
             records.push(Record { ty: root.ty.clone(), nonce: None, change });
         }
         self.offer(space, &records).await?;
-        Ok(members)
+        Ok(Edited { before: members, changes: records.iter().map(|record| record.change.id()).collect() })
     }
 
     fn sign_edit(&self, root: &Root, parents: Heads, time_ms: u64, edit: MemberEdit) -> Result<Change, ClientError> {
         Ok(Change::sign(&self.key, root.id(), parents, time_ms, Kind::Opaque, edit.payload())?)
     }
 
-    async fn membership(&self, space: SpaceId, among: Option<&[DeviceId]>) -> Result<(Members, Heads), ClientError> {
+    async fn membership(&self, space: SpaceId, devices: &[DeviceId]) -> Result<(Members, Heads), ClientError> {
+        let admin = self.map().admin;
+        self.ask_an_owner(space, |session| ask_about(session, Members::new(space, admin), space, devices)).await
+    }
+
+    async fn ask_an_owner<T, F>(&self, space: SpaceId, ask: impl Fn(Session) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
         let mut attempts = Attempts::new(self, space);
         loop {
             let node = attempts.node();
-            let (session, admin) = (self.session(&node), self.map().admin);
-            let membership = match among {
-                Some(devices) => ask_about(session, Members::new(space, admin), space, devices).await,
-                None => pull_membership(session, space, admin).await,
-            };
-            match membership {
-                Ok(membership) => return Ok(membership),
+            match ask(self.session(&node)).await {
+                Ok(answer) => return Ok(answer),
                 Err(error) => attempts.failed(node, error).await?,
             }
         }
     }
 }
 
-fn clock_ms() -> u64 {
+/// The time of day, as changes have it.
+pub fn clock_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }
 
@@ -157,11 +176,11 @@ async fn pull_membership(
     mut session: Session,
     space: SpaceId,
     admin: DeviceId,
-) -> Result<(Members, Heads), ClientError> {
+) -> Result<(Members, BTreeSet<ChangeId>), ClientError> {
     let (mut members, mut heads) = (Members::new(space, admin), Heads::default());
     let (channel, ty, tree) = (CHANNEL, TypeName::members(), members.tree());
     subscribe(&mut session, space);
-    let mut seen = BTreeSet::from([tree.as_change()]);
+    let mut seen = BTreeSet::new();
     let mut rest = None;
     for request in 0.. {
         match session.receive_within(STEP).await? {
@@ -186,7 +205,7 @@ async fn pull_membership(
                     }
                 }
                 if answered > 0 {
-                    return members.name().map(|_| (members.clone(), heads)).ok_or(ClientError::NoSuchSpace);
+                    return members.name().map(|_| (members.clone(), seen)).ok_or(ClientError::NoSuchSpace);
                 }
             }
             _ => continue,

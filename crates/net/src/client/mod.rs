@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
+pub use members::{Edited, clock_ms};
 pub use session::Session;
 
 use crate::{Dialer, Endpoint, LinkError, Stopwatch, TcpDialer, Traffic};
@@ -104,6 +105,12 @@ impl Client {
     /// The newest map that the client has seen.
     pub fn map(&self) -> ClusterMap {
         self.map.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// [`Client::map`], if that is newer than `version`.
+    pub fn map_after(&self, version: u64) -> Option<ClusterMap> {
+        let map = self.map.lock().unwrap_or_else(PoisonError::into_inner);
+        (map.version > version).then(|| map.clone())
     }
 
     /// The bytes that the client and its clones have moved.

@@ -207,7 +207,12 @@ impl Session {
                     }
                 }
                 LinkEvent::Flushed(_) => self.moved = Instant::now(),
-                LinkEvent::Closed(cause) => return Err(cause.into()),
+                LinkEvent::Closed(cause) => {
+                    if let LinkError::OtherNode(map) = &cause {
+                        self.client.learn(map);
+                    }
+                    return Err(cause.into());
+                }
             }
         }
     }

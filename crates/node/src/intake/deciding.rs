@@ -54,6 +54,8 @@ struct Terms<'a> {
     /// See [`Intake::outdating`].
     outdated: Option<Verdict>,
     most_types: usize,
+    /// Whether `cluster restore` offers it, in a closed space.
+    is_restore: bool,
 }
 
 impl Intake {
@@ -69,12 +71,17 @@ impl Intake {
     ) {
         let Admitted { conn, standing, cleared, offered, foresight, second_copies } = admitted;
         let space = cleared.space();
+        let is_restore = self.restorers.has(conn);
+        if is_restore && !ledger.is_closed(space) {
+            return self.answers.rebuff_all(conn, space, offered, Rebuff::Unavailable);
+        }
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
         let mut run = Run { space, start: log.end(), records: std::mem::take(&mut self.run_buffer) };
         let outdated = standing.and_then(|seen| self.outdating(log, conn, space, seen));
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
-        let most_types = TYPES_PER_SPACE * if standing.is_some_and(Standing::brings_back) { OWNERS } else { 1 };
-        let terms = Terms { conn, cleared, outdated, most_types };
+        let brings_back = is_restore || standing.is_some_and(Standing::brings_back);
+        let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
+        let terms = Terms { conn, cleared, outdated, most_types, is_restore };
         for batch in offered.batches() {
             log.warm(space, done, offered.records[done..].iter());
             let plan = log.plan(space, batch, foresight.from(done));
@@ -84,9 +91,11 @@ impl Intake {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
-                    let large: Vec<_> = batch.iter().filter_map(|record| record.large_payload(space)).collect();
+                    let is_lacking = |key: &_| self.restorers.lacks(conn, key);
+                    let large = batch.iter().filter_map(|record| record.large_payload(space));
+                    let large = Vec::from_iter(large.filter(|key| !is_lacking(key)));
                     let taken = if large.is_empty() || !second_copies.is_empty() {
-                        let logged = run.log(log, payloads, &new).map_err(|_| Rebuff::Unavailable);
+                        let logged = run.log(log, payloads, &new, is_lacking).map_err(|_| Rebuff::Unavailable);
                         logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
                     } else if self.loads.contains_key(&conn) {
                         self.uploads.park(payloads, (conn, space, standing), batch, large, now)
@@ -143,7 +152,7 @@ impl Intake {
         plan: Plan<'a>,
         now: Now,
     ) -> Result<Outcome<'a>> {
-        let Terms { conn, cleared, outdated, most_types } = terms;
+        let Terms { conn, cleared, outdated, most_types, is_restore } = terms;
         let space = cleared.space();
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
@@ -155,7 +164,7 @@ impl Intake {
         let records = || new.iter().map(|(record, _)| *record).chain(orphan);
         let admin = ledger.layout.map.admin;
         let sender = self.loads.get(&conn).map(|load| load.sender);
-        let (is_from_admin, is_closed) = (sender == Some(admin), ledger.is_closed(space));
+        let (is_from_admin, is_closed) = (sender == Some(admin), is_restore || ledger.is_closed(space));
         // The space has been closed since this offer came. The admin's own edits help to check its members.
         if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
             return Ok(Outcome::Now(Verdict::Unavailable));
@@ -169,7 +178,8 @@ impl Intake {
                 || (is_passed_on || self.vouched.voucher(space, members, record).is_some())
                     && members.ever_allowed(&change.author, ty)
         };
-        if !records().all(is_permitted) {
+        let was_permitted = |Record { ty, change, .. }: &Record| is_restore && members.is_valid(change, ty);
+        if !records().all(|record| was_permitted(record) || is_permitted(record)) {
             return refuse(Refusal::NotPermitted);
         }
         // A change of the members stands alone, so that all of a batch is judged by the same members.

@@ -17,6 +17,7 @@ mod answers;
 mod deciding;
 mod gathering;
 mod isolation;
+mod restorers;
 mod room;
 mod run;
 mod second_copies;
@@ -36,6 +37,7 @@ use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
+use restorers::Restorers;
 use room::Doubts;
 pub(crate) use room::RoomAnswer;
 use uploads::Uploads;
@@ -101,6 +103,7 @@ struct Load {
 #[derive(Default)]
 pub(crate) struct Intake {
     pub answers: Answers,
+    pub restorers: Restorers,
     gathering: Gathering,
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
@@ -316,6 +319,7 @@ impl Intake {
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
+        self.restorers.remove(conn);
         self.uploads.closed(conn);
         std::mem::take(&mut self.uploads.dropped)
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::SpaceId;
 use instep_store::{Offset, Result};
-use instep_wire::Record;
+use instep_wire::{PayloadKey, Record};
 
 use crate::{
     log::{BATCH_BYTES, Basis, Log},
@@ -20,17 +20,30 @@ pub(super) struct Run {
 
 impl Run {
     /// Logs the new changes of a batch. Several are shipped as a run of their own.
-    pub fn log(&mut self, log: &mut Log, payloads: &mut Payloads, new: &[(&Record, Basis)]) -> Result<()> {
+    /// Their large payloads are here, but for any that a restore `is_lacking`.
+    pub fn log(
+        &mut self,
+        log: &mut Log,
+        payloads: &mut Payloads,
+        new: &[(&Record, Basis)],
+        is_lacking: impl Fn(&PayloadKey) -> bool,
+    ) -> Result<()> {
         let is_whole = new.len() > 1;
         if new.is_empty() {
             return Ok(());
         } else if is_whole {
             self.end(log, false);
         }
+        let mut lacking = Vec::new();
         log.append_batch(self.space, new, None, |record, start| {
             record.encode(&mut self.records);
-            record.large_payload(self.space).inspect(|key| payloads.note_logged(key, start));
+            match record.large_payload(self.space) {
+                Some(key) if is_lacking(&key) => lacking.push((key, start)),
+                Some(key) => payloads.note_logged(&key, start),
+                None => {}
+            }
         })?;
+        log.arrivals.payloads.extend(lacking);
         if is_whole || self.records.len() >= BATCH_BYTES {
             self.end(log, is_whole);
         }

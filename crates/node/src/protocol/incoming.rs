@@ -25,9 +25,9 @@ impl Incoming {
     pub fn sides(self) -> Sides {
         match self.0 {
             Frame::Device(message @ ToNode::Payload(PayloadMessage::Want { .. })) => Sides::Feed(message.into()),
-            Frame::Device(ToNode::Recall { .. } | ToNode::Found { .. } | ToNode::Admin(_) | ToNode::Payload(_)) => {
-                Sides::Saver(self)
-            }
+            Frame::Device(
+                ToNode::Recall { .. } | ToNode::Found { .. } | ToNode::Admin(_) | ToNode::WantMap | ToNode::Payload(_),
+            ) => Sides::Saver(self),
             Frame::Device(message) => Sides::Feed(message.into()),
             _ => Sides::Saver(self),
         }

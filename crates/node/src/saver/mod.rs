@@ -32,6 +32,7 @@ use turn::Timers;
 
 use crate::{
     audit::Audit,
+    backup::Backups,
     copying::{Giving, Taking},
     driver::{Config, Dial, DialId, Error, Output},
     durability::{
@@ -83,6 +84,7 @@ pub struct Saver {
     installing: Option<Installing>,
     scrub: Scrub,
     audit: Audit,
+    backups: Backups,
     map_change: MapChange,
     timers: Timers,
     disk_watch: DiskWatch,
@@ -125,6 +127,7 @@ impl Saver {
             taking: Taking::new(disk.clone(), files),
             scrub: Scrub::new(&config, &log, now),
             audit: Audit::default(),
+            backups: Backups::default(),
             map_change: MapChange::default(),
             timers: Timers::new(now),
             disk_watch: DiskWatch::new(disk, now),
@@ -248,6 +251,7 @@ impl Saver {
     fn forget_device(&mut self, conn: ConnId) {
         if self.devices.remove(&conn).is_some() {
             self.strangers.remove(&conn);
+            self.backups.closed(conn);
             self.tell(Notice::Closed(conn));
             let keys = self.intake.closed(conn);
             self.forget_source(conn, keys);

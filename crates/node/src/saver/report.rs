@@ -262,6 +262,7 @@ impl Saver {
                 self.former.trust(&self.log, &mut self.ledger, &mut self.ready, &mut self.replication, id, self.now);
                 Ok(status(self))
             }
+            Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.ledger;
                 if ledger.may_be_given_up(node) && ledger.pledges.given_up.insert(node) {

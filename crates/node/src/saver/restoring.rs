@@ -55,6 +55,21 @@ impl Saver {
         self.end_sessions(Vec::from_iter(closed));
     }
 
+    pub(super) fn close_for_restore(&mut self, mut spaces: Vec<instep_model::SpaceId>) {
+        spaces.retain(|space| !self.ledger.is_closed(*space));
+        for space in spaces {
+            returning::close_by_name(&self.log, &mut self.ledger, &mut self.ready, space, self.now);
+        }
+        self.enforce_closure();
+    }
+
+    pub(super) fn serve_backups(&mut self) {
+        let Self { log, ledger, ready, replication, barriers, .. } = self;
+        for (conn, reply) in self.backups.advance(log, ledger, ready, replication, barriers, self.now) {
+            self.replies.admin(conn, instep_wire::encode(&crate::status::AdminReply::Backup(reply)));
+        }
+    }
+
     /// Answers a former node. Returns false if the key is none.
     pub(super) fn answer_former_node(&mut self, conn: ConnId, id: DeviceId, note: Note) -> bool {
         let now = self.now;

@@ -17,6 +17,7 @@ use crate::{
         incoming::{Frame, Incoming},
     },
     replication::{Clearance, Rebuff, Welcome},
+    status::AdminRequest,
 };
 
 impl Saver {
@@ -99,10 +100,8 @@ impl Saver {
                 }
                 self.intake.answers.replies.recalled(conn, space, request);
             }
-            Frame::Device(ToNode::Admin(request)) => {
-                self.serving.requests.push((conn, id, request));
-                self.tell(Notice::Visit);
-            }
+            Frame::Device(ToNode::Admin(request)) => return self.hear_operator(conn, id, request),
+            Frame::Device(ToNode::WantMap) => self.replies.map(conn, self.ledger.layout.map.clone()),
             Frame::Device(ToNode::Payload(answer)) => {
                 self.payloads.fetcher.received_from(conn, |other| self.devices.get(&other) == Some(&id), answer, now);
             }
@@ -138,6 +137,24 @@ impl Saver {
                 return self.answer_former_node(conn, id, *note);
             }
             Frame::Device(_) | Frame::Peer(..) | Frame::Piece(_) => return false,
+        }
+        true
+    }
+
+    /// Backups and restores keep their order with the connection's other frames. Other requests need the feed's figures.
+    fn hear_operator(&mut self, conn: ConnId, id: DeviceId, request: bytes::Bytes) -> bool {
+        match (id == self.ledger.layout.map.admin).then(|| AdminRequest::read(&request)) {
+            Some(Ok(AdminRequest::Backup(request))) => {
+                return self.backups.hear(&mut self.ready, &self.payloads.files, conn, request);
+            }
+            Some(Ok(AdminRequest::Restore { close, lacking })) => {
+                self.close_for_restore(close);
+                self.intake.restorers.add(conn, lacking);
+            }
+            _ => {
+                self.serving.requests.push((conn, id, request));
+                self.tell(Notice::Visit);
+            }
         }
         true
     }

@@ -92,7 +92,7 @@ impl Saver {
         self.send_relay_notes(feed);
         if std::mem::take(&mut self.serving.is_sweep_due) {
             let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
-            self.barriers.forget(|space| !followed.contains_key(space));
+            self.barriers.forget(|space| !followed.contains_key(space) && !self.backups.awaits_barrier(space));
             self.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
         }
     }

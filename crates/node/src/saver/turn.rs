@@ -172,6 +172,7 @@ impl Saver {
         self.watch_losses();
 
         let passed = self.barriers.advance(&self.log, &self.ledger, &self.replication, beat, self.now);
+        self.serve_backups();
         for (conn, message) in self.intake.answers.replies.take().into_iter().chain(self.replies.take()) {
             self.tell(Notice::Send(conn, message.into()));
         }

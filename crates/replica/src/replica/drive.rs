@@ -330,7 +330,9 @@ impl Replica {
         }
     }
 
-    fn learn_map(&mut self, map: ClusterMap) {
+    /// Goes by this map from now on, if it is newer and the admin has signed it. Drivers pass on one that an unknown key has shown
+    /// at a node's address, as those of a rebuilt cluster do.
+    pub fn learn_map(&mut self, map: ClusterMap) {
         let core = &mut self.core;
         if map.version <= core.config.map.version || !map.is_signed_by(&core.config.map.admin) {
             return;

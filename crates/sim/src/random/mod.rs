@@ -3,6 +3,7 @@
 //! Each seed turns on a random subset of the kinds of fault. With all of them always on, the system would spend its time
 //! down, and never reach the states that need one fault several times over.
 
+mod backups;
 mod behind;
 mod payloads;
 mod pledged;
@@ -117,7 +118,11 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let check_percent = run.pick(&[100, 10, 10]);
     let mut dwells = run.pick(&[0, 1]);
     let can_hold_streams = shipment_bytes.is_some() && run.world.options.far_behind_bytes.is_some();
+    let backup = (seed % 16 == 6).then(|| SimDisk::new(seed));
     for step in 0..steps {
+        if let Some(dest) = backup.as_ref().filter(|_| step % 10 == 9) {
+            run.try_backup(dest);
+        }
         if can_hold_streams && step % 50 == 10 {
             run.return_far_behind();
         }
@@ -155,6 +160,9 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     }
     if seed % 7 == 3 {
         run.refuse_and_retry();
+    }
+    if let Some(dest) = &backup {
+        run.lose_the_cluster_and_restore(dest);
     }
     run.outcome(converged_in)
 }

@@ -16,7 +16,7 @@ struct Backups {
 }
 
 impl World {
-    fn nodes_in_map(&self) -> Vec<Host> {
+    pub(super) fn nodes_in_map(&self) -> Vec<Host> {
         self.nodes.iter().copied().filter(|node| self.is_in_map(*node)).collect()
     }
 
@@ -34,10 +34,13 @@ impl World {
 }
 
 impl Run {
+    pub(super) fn may_lose_the_cluster(&self) -> bool {
+        !self.world.record.cluster_restored && self.world.machines.iter().all(|it| !it.corrupted && !it.has_bad_sectors)
+    }
+
     /// Plays it all, from a world at rest to another.
     pub(super) fn restore_across_maps(&mut self) {
-        if self.world.record.cluster_restored || self.world.machines.iter().any(|it| it.corrupted || it.has_bad_sectors)
-        {
+        if !self.may_lose_the_cluster() {
             return;
         }
         self.count(format_args!("RestoreAcrossMaps"));
@@ -76,7 +79,7 @@ impl Run {
         }
     }
 
-    fn work_a_little(&mut self) {
+    pub(super) fn work_a_little(&mut self) {
         for _ in 0..8 {
             self.work();
             let pause = self.up_to(&[1, 50, 500]);
@@ -128,6 +131,11 @@ impl Run {
         self.world.wait_until("the restored nodes are ready", secs(60), |world| {
             nodes.iter().all(|node| world.try_node(*node).is_some_and(|node| node.status().ready))
         });
+        self.check_nothing_new_is_saved(&before);
+    }
+
+    /// `before` has, in order, all that had been written when the cluster was lost.
+    pub(super) fn check_nothing_new_is_saved(&mut self, before: &[ChangeId]) {
         self.world.run_for(secs(3));
         let saved = self.world.record.saved.iter().find(|change| before.binary_search(change).is_err());
         assert_eq!(saved, None, "a restored cluster has saved a new change before it was opened");

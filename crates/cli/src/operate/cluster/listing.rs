@@ -53,6 +53,15 @@ impl Listing {
         }
     }
 
+    /// [`Listing::keep`], if only these `spaces` have been shown since the last.
+    pub fn keep_only(mut self, spaces: &BTreeSet<SpaceId>, folder: &ClusterFolder) {
+        let earlier = Some(Self::shown(folder)).filter(|earlier| earlier.losses == self.losses).unwrap_or_default();
+        let shown = spaces | &earlier.checkable_spaces;
+        self.is_complete &= self.checkable_spaces.is_subset(&shown);
+        self.checkable_spaces = &self.checkable_spaces & &shown;
+        self.keep(folder);
+    }
+
     /// The one that was shown last, which is empty if none ever was.
     pub fn shown(folder: &ClusterFolder) -> Self {
         fs::read(folder.0.join(FILE)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()

@@ -1,10 +1,13 @@
 //! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
 
+mod backup;
 mod listing;
 mod lost_payloads;
 mod open;
 mod proposing;
+mod rebuild;
 mod reshape;
+mod restore;
 mod status;
 mod up;
 
@@ -14,7 +17,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use instep_model::{ClusterMap, NodeIndex, NodeInfo};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster};
 
 use self::reshape::Reshape;
@@ -42,6 +45,15 @@ pub enum Command {
     Up(up::Up),
     /// Show each node, how far behind it is, and which spaces lack a copy
     Status(status::Show),
+    /// Add what the running cluster has saved since the last run to a backup; safe to interrupt and repeat
+    #[command(after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod")]
+    Backup(backup::Backup),
+    /// Add the changes of backups, or of stopped nodes' folders, to the running cluster; safe to interrupt and repeat
+    #[command(after_help = "Example:\n  instep cluster restore prod /mnt/backup/prod\n  instep cluster open prod")]
+    Restore(restore::Restore),
+    /// Give a lost cluster new, empty nodes with new keys, to restore into
+    #[command(after_help = "Example:\n  instep cluster rebuild prod a.example:7400 b.example:7400 c.example:7400")]
+    Rebuild(rebuild::Rebuild),
     /// Let devices into the spaces that a restore, or a loss of data on two of their owners, has closed
     #[command(
         after_help = "A backup has forgotten later revocations. Check `instep space members` and revoke again first."
@@ -127,6 +139,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Up(up) => return up::run(up).await,
         Command::Status(show) => return status::run(show).await,
+        Command::Backup(backup) => return backup::run(backup).await,
+        Command::Restore(restore) => return restore::run(restore).await,
+        Command::Rebuild(rebuild) => return rebuild::run(rebuild).await,
         Command::Open { folder, accept_loss } => return open::run(&folder.files(), accept_loss).await,
         Command::AddNode { folder, address, waiting } => (folder, Reshape::Add(address), false, waiting),
         Command::RemoveNode { folder, index, loss, waiting } => {
@@ -139,16 +154,23 @@ pub async fn run(command: Command) -> Result<()> {
     reshape::run(&folder.files(), change, accept_loss, !waiting.no_wait).await
 }
 
-/// Writes the files of a new cluster with a node at each `HOST:PORT[@ZONE]`.
-pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
+/// A first map with a node at each `HOST:PORT[@ZONE]`, numbered from `first`, and their new keys.
+fn first_map(admin: &SecretKey, places: &[String], first: NodeIndex) -> Result<(ClusterMap, Vec<SecretKey>)> {
     let keys: Vec<_> = places.iter().map(|_| generate_key()).collect();
-    let nodes =
-        (0..=NodeIndex::MAX).zip(places.iter().zip(&keys)).map(|(index, (place, key))| node_at(place, index, key.id()));
-    let admin = generate_key();
-    let map = ClusterMap::new(&admin, nodes.collect::<Result<_>>()?)?;
+    let nodes = (first..=NodeIndex::MAX)
+        .zip(places.iter().zip(&keys))
+        .map(|(index, (place, key))| node_at(place, index, key.id()));
+    let map = ClusterMap::new(admin, nodes.collect::<Result<_>>()?)?;
     for place in places {
         ensure_zone_is_meant(place, &map.nodes)?;
     }
+    Ok((map, keys))
+}
+
+/// Writes the files of a new cluster with a node at each `HOST:PORT[@ZONE]`.
+pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
+    let admin = generate_key();
+    let (map, keys) = first_map(&admin, places, 0)?;
     let key_files = map.nodes.iter().map(|node| folder.node_key(node.index));
     for path in [folder.cluster_file(), folder.admin_key()].into_iter().chain(key_files) {
         ensure!(

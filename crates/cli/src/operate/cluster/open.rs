@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS};
@@ -12,7 +12,10 @@ use instep_node::{AdminReply, AdminRequest, Status};
 use super::admin_client;
 use super::listing::Listing;
 use super::proposing::{LOOK_EVERY, Retirement, propose, watch};
+use super::rebuild::era_clock;
 use super::reshape::numbers_in;
+use super::restore::Unfinished;
+use crate::operate::journal;
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::note;
 
@@ -22,6 +25,11 @@ const SETTLING: Duration = Duration::from_secs(10);
 pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     Survey::take(&client, Depth::Nodes).await.require_newest()?;
+    ensure!(
+        accept_loss || !Unfinished::is_marked(folder),
+        "nothing was opened: no restore has ended since the cluster was rebuilt, or since one was begun; run \
+         `instep cluster restore`, or give --accept-loss to go on with what the cluster has"
+    );
     let listed = Listing::shown(folder);
     let survey = settled(folder, &client, accept_loss).await?;
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
@@ -32,6 +40,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
         ensure_no_stray_node(folder, survey.require_newest()?)?;
+        journal::replay(folder, &client, |space| closure.closes(space)).await?;
         let map = begin_era(folder, &client, &survey).await?;
         let request = AdminRequest::Open(closure.losses().collect());
         let mut is_open = false;
@@ -49,6 +58,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
             note(format_args!("Node {} had been removed, and the restore has brought it back.", node.index));
         }
     }
+    Unfinished::clear(folder)?;
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
 }
 
@@ -163,9 +173,8 @@ pub fn why_unsettled(survey: &Survey) -> Option<String> {
 
 /// Moves the cluster past every map that the backups may have missed, before any device saves in it again.
 async fn begin_era(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<ClusterMap> {
-    let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs().try_into().unwrap_or(u32::MAX));
     let known = read_cluster(&folder.cluster_file())?.version;
-    let map = survey.require_newest()?.begin_era(&read_key(&folder.admin_key())?, known, clock)?;
+    let map = survey.require_newest()?.begin_era(&read_key(&folder.admin_key())?, known, era_clock())?;
     propose(folder, client, survey, &AdminRequest::Propose(map.clone()), None, None).await?;
     watch(client, &map, &[], false).await?;
     let is_in_force = Survey::take(client, Depth::Nodes).await.in_force() == Some(&map);

@@ -1,0 +1,116 @@
+//! The one file that says what a backup has. Whatever it does not name does not count.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_disk::Disk;
+use instep_model::{Deletion, DeviceId, SpaceId};
+use instep_wire::{Cut, PayloadKey};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::pack::Span;
+use crate::{Error, Result};
+
+/// They are replaced in this order, so the first that is sound counts.
+pub(super) const COPIES: [&str; 2] = ["catalog", "spare-catalog"];
+const FORMAT: u8 = 1;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    pub admin: DeviceId,
+    /// The latest run.
+    pub run: Run,
+    /// In the order in which a restore reads them.
+    pub packs: Vec<Pack>,
+    pub next_pack: u64,
+    pub spaces: BTreeMap<SpaceId, Progress>,
+    /// The large payloads that changes in the packs name, and that are not here yet.
+    pub lacking: BTreeSet<PayloadKey>,
+    /// The deletions whose data is still kept, oldest first.
+    pub undoable: Vec<Undoable>,
+    /// When deleted data was last taken out.
+    pub pruned_ms: u64,
+    /// A restore to an earlier time than this would lack what has been taken out.
+    pub undoable_from_ms: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub number: u64,
+    pub time_ms: u64,
+    pub era: u64,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Pack {
+    pub number: u64,
+    pub run: Run,
+    /// Its list of blocks, which ends the file.
+    pub index: Span,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// Where the next run goes on.
+    pub cut: Cut,
+    /// The full backups that earlier packs may give way to, oldest first.
+    pub fresh_starts: Vec<FreshStart>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FreshStart {
+    pub run: Run,
+    /// When that run or a later one reached the space's end.
+    pub completed_ms: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Undoable {
+    pub space: SpaceId,
+    pub deletion: Deletion,
+    /// That of the run which brought it.
+    pub time_ms: u64,
+}
+
+impl Catalog {
+    /// `None` if neither copy exists.
+    pub fn load(disk: &dyn Disk) -> Result<Option<Self>> {
+        let mut failure = None;
+        for path in COPIES {
+            match Self::load_copy(disk, path) {
+                Ok(None) => {}
+                Ok(catalog) => return Ok(catalog),
+                Err(error @ Error::Format(_)) => return Err(error),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.map_or(Ok(None), Err)
+    }
+
+    pub(super) fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>> {
+        let Some(bytes) = disk.read(path)? else { return Ok(None) };
+        let sound = bytes.split_last_chunk().filter(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(**checksum));
+        let catalog = match sound {
+            Some(([FORMAT, fields @ ..], _)) => instep_wire::decode(fields).ok(),
+            Some(([later, ..], _)) => return Err(Error::Format(*later)),
+            _ => None,
+        };
+        catalog.map(Some).ok_or_else(|| Error::Damaged(path.into()))
+    }
+
+    /// Has every space begin afresh.
+    pub fn forget_cuts(&mut self) {
+        for progress in self.spaces.values_mut() {
+            progress.cut = Cut::default();
+        }
+    }
+
+    pub fn store(&self, disk: &dyn Disk) -> Result<()> {
+        let mut bytes = Vec::from(instep_wire::encode(&(FORMAT, self)));
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        for path in COPIES {
+            disk.replace(path, &bytes)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,292 @@
+//! One run of a backup. Each node makes one pass over its log for all the spaces that it is asked for, side by side with the others.
+
+mod payloads;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use instep_model::{NodeIndex, OWNERS, SpaceId};
+use instep_node::{
+    AdminReply, AdminRequest,
+    backup_protocol::{BackupReply, BackupRequest, Coverage, Parcel},
+};
+use instep_wire::{Cut, Now, Position, ToDevice};
+use payloads::Payloads;
+
+use crate::{
+    Archive, Network, Result,
+    archive::catalog::{FreshStart, Run},
+    network::{SILENCE, TICK, ask},
+};
+
+/// How many pieces each node is asked for at a time.
+const PIECES_AHEAD: usize = 4;
+
+/// How to make a run.
+#[derive(Debug, Clone)]
+pub struct BackupOptions {
+    /// The time of day.
+    pub time_ms: u64,
+    /// Whether to take every change again, and check every payload.
+    pub is_full: bool,
+    /// A run commits after so many bytes of records, so that one which is killed need not begin again.
+    pub commit_bytes: u64,
+    /// For how long a space is tried that no owner gives.
+    pub patience: Duration,
+}
+
+impl BackupOptions {
+    /// An incremental run at this time.
+    pub fn at(time_ms: u64) -> Self {
+        Self { time_ms, is_full: false, commit_bytes: 64 << 20, patience: Duration::from_secs(20) }
+    }
+}
+
+/// What a run has done.
+#[derive(Debug, Default)]
+pub struct BackedUp {
+    /// How many changes it has added.
+    pub changes: u64,
+    /// How many large payloads.
+    pub payloads: u64,
+    /// Their size.
+    pub payload_bytes: u64,
+    /// The spaces that lack something which was saved before the run, and why.
+    pub failed: BTreeMap<SpaceId, String>,
+    /// How many payloads are lacking that no owner has either.
+    pub lost_payloads: u64,
+    /// The files that the backup had lost, for which the run was a full one.
+    pub lost_packs: Vec<String>,
+}
+
+/// A space that is not done.
+struct Task {
+    /// The owner that is asked first.
+    first: Option<NodeIndex>,
+    failures: usize,
+    /// Whether an owner has not known the cut.
+    is_cut_unknown: bool,
+    failing_since: Option<Now>,
+    due: Now,
+}
+
+struct Pass {
+    /// Each space, with its range once the node has begun.
+    spaces: BTreeMap<SpaceId, (Task, Range<u64>)>,
+    has_begun: bool,
+    asked_pieces: usize,
+    parcel: Vec<u8>,
+    heard: Now,
+}
+
+struct Backup<'a> {
+    network: &'a mut dyn Network,
+    archive: &'a mut Archive,
+    options: &'a BackupOptions,
+    waiting: BTreeMap<SpaceId, Task>,
+    passes: BTreeMap<NodeIndex, Pass>,
+    payloads: Payloads,
+    outcome: BackedUp,
+}
+
+/// Adds to `archive` all that `spaces` have saved before the call. `watch` sees the totals as they grow.
+pub fn back_up(
+    network: &mut dyn Network,
+    archive: &mut Archive,
+    spaces: &[SpaceId],
+    options: &BackupOptions,
+    watch: &mut dyn FnMut(&BackedUp),
+) -> Result<BackedUp> {
+    let outcome = BackedUp { lost_packs: archive.forget_lost_packs()?, ..BackedUp::default() };
+    let catalog = &mut archive.catalog;
+    catalog.run = Run { number: catalog.run.number + 1, time_ms: options.time_ms, era: network.map().era() };
+    if options.is_full {
+        catalog.forget_cuts();
+    }
+    let task = |space: &SpaceId| {
+        // The owner that has made a cut repeats nothing after it.
+        let first = catalog.spaces.get(space).and_then(|progress| Some(progress.cut.0.first()?.node));
+        (*space, Task { first, failures: 0, is_cut_unknown: false, failing_since: None, due: Now::ZERO })
+    };
+    let waiting = spaces.iter().map(task).collect();
+    let payloads = Payloads::new(network, archive, options.is_full);
+    Backup { network, archive, options, waiting, passes: BTreeMap::new(), payloads, outcome }.run(watch)
+}
+
+impl Backup<'_> {
+    fn run(mut self, watch: &mut dyn FnMut(&BackedUp)) -> Result<BackedUp> {
+        let mut tick_at = Now::ZERO;
+        while !(self.waiting.is_empty() && self.passes.is_empty() && self.payloads.is_idle()) {
+            if self.network.now() >= tick_at {
+                tick_at = self.network.now() + TICK;
+                self.begin_passes();
+                watch(&self.outcome);
+            }
+            self.ask_for_more();
+            match self.network.receive(TICK)? {
+                Some((node, Ok(ToDevice::Admin(reply)))) => match AdminReply::read(&reply) {
+                    Ok(AdminReply::Backup(reply)) => self.hear(node, reply)?,
+                    Ok(AdminReply::Refused(why)) => self.leave(node, &why),
+                    _ => self.leave(node, "it has answered another question"),
+                },
+                Some((node, Err(why))) => self.leave(node, &why),
+                Some(_) => {}
+                None => self.leave_silent_nodes(),
+            }
+            if self.archive.uncommitted_bytes() >= self.options.commit_bytes {
+                self.archive.commit()?;
+            }
+        }
+        self.payloads.finish(self.archive, &mut self.outcome)?;
+        self.archive.commit()?;
+        self.archive.remove_unlisted_packs()?;
+        Ok(self.outcome)
+    }
+
+    fn begin_passes(&mut self) {
+        let now = self.network.now();
+        let mut begun = BTreeMap::<NodeIndex, Vec<_>>::new();
+        for (space, task) in self.waiting.iter().filter(|(_, task)| task.due <= now) {
+            let owners = self.network.map().owners(space);
+            let first = owners.iter().position(|owner| Some(*owner) == task.first).unwrap_or(0);
+            let node = owners[(first + task.failures) % OWNERS];
+            let starts_afresh = task.is_cut_unknown && task.failures >= OWNERS;
+            let progress = self.archive.catalog.spaces.get(space).filter(|_| !starts_afresh);
+            if !self.passes.contains_key(&node) {
+                begun.entry(node).or_default().push((*space, progress.map(|it| it.cut.clone()).unwrap_or_default()));
+            }
+        }
+        for (node, cuts) in begun {
+            let tasks = cuts.iter().filter_map(|(space, _)| self.waiting.remove_entry(space));
+            let spaces = tasks.map(|(space, task)| (space, (task, 0..0))).collect();
+            self.passes
+                .insert(node, Pass { spaces, has_begun: false, asked_pieces: 0, parcel: Vec::new(), heard: now });
+            ask(self.network, node, &AdminRequest::Backup(BackupRequest::Begin(cuts)));
+        }
+    }
+
+    fn ask_for_more(&mut self) {
+        self.payloads.ask_for_more(self.network);
+        for (node, pass) in self.passes.iter_mut().filter(|(_, pass)| pass.has_begun) {
+            while pass.asked_pieces < PIECES_AHEAD && !self.payloads.is_far_behind() {
+                pass.asked_pieces += 1;
+                pass.heard = self.network.now();
+                ask(self.network, *node, &AdminRequest::Backup(BackupRequest::Piece));
+            }
+        }
+    }
+
+    fn hear(&mut self, node: NodeIndex, reply: BackupReply) -> Result<()> {
+        match (reply, self.passes.get_mut(&node)) {
+            (BackupReply::Chunk(chunk), _) => {
+                self.payloads.hear(self.network, self.archive, node, chunk, &mut self.outcome)?
+            }
+            (BackupReply::Begun(coverage), Some(pass)) if coverage.len() == pass.spaces.len() => {
+                pass.has_begun = true;
+                for (space, coverage) in coverage {
+                    self.note_coverage(node, space, coverage);
+                }
+            }
+            (BackupReply::Piece { bytes, is_last }, Some(pass)) if pass.asked_pieces > 0 => {
+                pass.asked_pieces -= 1;
+                pass.heard = self.network.now();
+                pass.parcel.extend_from_slice(&bytes);
+                if is_last {
+                    match instep_wire::read(&std::mem::take(&mut pass.parcel)) {
+                        Ok(Some(parcel)) => self.take_parcel(node, parcel)?,
+                        _ => self.leave(node, "its answer does not parse"),
+                    }
+                }
+            }
+            (BackupReply::Failed(why), _) => self.leave(node, &why),
+            (BackupReply::Begun(_) | BackupReply::Piece { .. }, _) => self.leave(node, "it has answered out of turn"),
+        }
+        Ok(())
+    }
+
+    fn note_coverage(&mut self, node: NodeIndex, space: SpaceId, coverage: Coverage) {
+        let Some(spaces) = self.passes.get_mut(&node).map(|pass| &mut pass.spaces) else { return };
+        let Some((mut task, _)) = spaces.remove(&space) else { return };
+        match coverage {
+            Coverage::Range(range) => {
+                let catalog = &mut self.archive.catalog;
+                if range.start == 0
+                    && let Some(progress) = catalog.spaces.get_mut(&space)
+                {
+                    // The earlier positions rest on packs that may give way to this pass.
+                    progress.cut = Cut::default();
+                    progress.fresh_starts.retain(|earlier| earlier.completed_ms.is_some());
+                    progress.fresh_starts.push(FreshStart { run: catalog.run, completed_ms: None });
+                }
+                spaces.insert(space, (task, range));
+            }
+            Coverage::UnknownCut => {
+                task.is_cut_unknown = true;
+                self.put_off(space, task, format!("node {node}: it does not know the last backup"));
+            }
+            Coverage::Closed => _ = self.outcome.failed.insert(space, "it is closed until `cluster open`".into()),
+            Coverage::Unavailable => self.put_off(space, task, format!("node {node}: it does not serve the space now")),
+        }
+    }
+
+    fn take_parcel(&mut self, node: NodeIndex, parcel: Parcel) -> Result<()> {
+        let Some(pass) = self.passes.get_mut(&node) else { return Ok(()) };
+        self.archive.add(&parcel)?;
+        self.outcome.changes += parcel.blocks.iter().map(|block| u64::from(block.changes)).sum::<u64>();
+        for key in parcel.payloads {
+            self.payloads.want(self.archive, node, key);
+        }
+        let progress = &mut self.archive.catalog.spaces;
+        for (space, (task, range)) in &mut pass.spaces {
+            if let Some(read_to) = parcel.read_to.filter(|read_to| read_to.offset > range.start) {
+                let position = Position { offset: read_to.offset.min(range.end), ..read_to };
+                progress.entry(*space).or_default().cut.advance(&Cut(vec![position]));
+                task.failing_since = None;
+                task.is_cut_unknown = false;
+            }
+        }
+        let Some(cuts) = parcel.cuts else { return Ok(()) };
+        for (space, cut) in cuts.into_iter().filter(|(space, _)| pass.spaces.remove(space).is_some()) {
+            let progress = progress.entry(space).or_default();
+            progress.cut.advance(&cut);
+            if let Some(start) = progress.fresh_starts.last_mut() {
+                start.completed_ms.get_or_insert(self.options.time_ms);
+            }
+        }
+        self.end_pass(node, "it has left the space out");
+        Ok(())
+    }
+
+    fn leave_silent_nodes(&mut self) {
+        let now = self.network.now();
+        let is_silent = |pass: &Pass| (!pass.has_begun || pass.asked_pieces > 0) && now >= pass.heard + SILENCE;
+        let silent = self.passes.iter().filter(|(_, pass)| is_silent(pass)).map(|(node, _)| *node);
+        for node in Vec::from_iter(silent.chain(self.payloads.silent_nodes(now))) {
+            self.leave(node, "it does not answer");
+        }
+    }
+
+    /// Turns to other owners for all that a node was asked for.
+    fn leave(&mut self, node: NodeIndex, why: &str) {
+        self.network.close(node);
+        self.payloads.leave(self.network, node);
+        self.end_pass(node, why);
+    }
+
+    fn end_pass(&mut self, node: NodeIndex, why: &str) {
+        for (space, (task, _)) in self.passes.remove(&node).into_iter().flat_map(|pass| pass.spaces) {
+            self.put_off(space, task, format!("node {node}: {why}"));
+        }
+    }
+
+    fn put_off(&mut self, space: SpaceId, mut task: Task, why: String) {
+        let now = self.network.now();
+        task.failures += 1;
+        task.due = now + TICK * (task.failures / OWNERS).min(10) as u32;
+        // Each owner gets two tries, the second perhaps afresh.
+        if now >= *task.failing_since.get_or_insert(now) + self.options.patience && task.failures >= 2 * OWNERS {
+            self.outcome.failed.insert(space, why);
+        } else {
+            self.waiting.insert(space, task);
+        }
+    }
+}

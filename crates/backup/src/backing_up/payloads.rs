@@ -1,0 +1,168 @@
+//! Fetching the large payloads of a backup's changes, from each owner in turn. The catalog lists those that have not come, for the next run.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::Write,
+};
+
+use bytes::Bytes;
+use instep_model::{NodeIndex, Payload, chunk_count};
+use instep_node::{
+    AdminRequest,
+    backup_protocol::{BackupRequest, OPEN_CHUNKS},
+};
+use instep_payload::Writer;
+use instep_wire::{Now, PayloadKey};
+
+use super::BackedUp;
+use crate::{
+    Archive, Network, Result,
+    network::{SILENCE, ask},
+};
+
+/// With so many waiting, no further changes are asked for.
+const MOST_WAITING: usize = 4096;
+
+struct Wanted {
+    key: PayloadKey,
+    tried: Vec<NodeIndex>,
+    /// Whether an owner that may have it has given no answer.
+    is_in_doubt: bool,
+}
+
+/// What one node is asked for, in order.
+#[derive(Default)]
+struct Line {
+    queue: VecDeque<Wanted>,
+    /// How many of those have been asked for in full, and how many chunks of the next.
+    asked: usize,
+    asked_chunks: u64,
+    unanswered: usize,
+    heard: Now,
+    /// How many chunks of the first have been answered, and their bytes unless any was missing.
+    answered_chunks: u64,
+    draft: Option<Writer>,
+}
+
+#[derive(Default)]
+pub(super) struct Payloads {
+    lines: BTreeMap<NodeIndex, Line>,
+    given_up: Vec<Wanted>,
+    checks_stored: bool,
+}
+
+impl Payloads {
+    /// Begins with those that earlier runs have not got.
+    pub fn new(network: &dyn Network, archive: &mut Archive, checks_stored: bool) -> Self {
+        let mut payloads = Self { checks_stored, ..Self::default() };
+        for key in std::mem::take(&mut archive.catalog.lacking) {
+            payloads.want(archive, network.map().owners(&key.space)[0], key);
+        }
+        payloads
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.lines.values().all(|line| line.queue.is_empty())
+    }
+
+    pub fn is_far_behind(&self) -> bool {
+        self.lines.values().map(|line| line.queue.len()).sum::<usize>() >= MOST_WAITING
+    }
+
+    pub fn want(&mut self, archive: &mut Archive, node: NodeIndex, key: PayloadKey) {
+        let is_stored = archive.files.has(&key) && (!self.checks_stored || archive.files.inspect(&key).is_ok());
+        if !is_stored && archive.catalog.lacking.insert(key.clone()) {
+            self.lines.entry(node).or_default().queue.push_back(Wanted { key, tried: vec![node], is_in_doubt: false });
+        }
+    }
+
+    pub fn ask_for_more(&mut self, network: &mut dyn Network) {
+        for (node, line) in &mut self.lines {
+            while line.unanswered < OPEN_CHUNKS
+                && let Some(Wanted { key, .. }) = line.queue.get(line.asked)
+            {
+                let request = BackupRequest::Chunk { key: key.clone(), chunk: line.asked_chunks as u32 };
+                ask(network, *node, &AdminRequest::Backup(request));
+                line.heard = network.now();
+                line.unanswered += 1;
+                line.asked_chunks += 1;
+                if line.asked_chunks >= chunk_count(key.len) {
+                    line.asked += 1;
+                    line.asked_chunks = 0;
+                }
+            }
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        network: &dyn Network,
+        archive: &mut Archive,
+        node: NodeIndex,
+        chunk: Option<Bytes>,
+        outcome: &mut BackedUp,
+    ) -> Result<()> {
+        let Some(line) = self.lines.get_mut(&node).filter(|line| line.unanswered > 0) else { return Ok(()) };
+        line.heard = network.now();
+        line.unanswered -= 1;
+        if line.answered_chunks == 0 {
+            line.draft = Some(archive.files.writer()?);
+        }
+        line.answered_chunks += 1;
+        match (chunk, &mut line.draft) {
+            (Some(bytes), Some(draft)) => draft.write_all(&bytes)?,
+            _ => line.draft = None,
+        }
+        let Some(wanted) = line.queue.pop_front_if(|it| line.answered_chunks >= chunk_count(it.key.len)) else {
+            return Ok(());
+        };
+        line.asked -= 1;
+        line.answered_chunks = 0;
+        let PayloadKey { space, ref ty, tree, hash, len } = wanted.key;
+        match line.draft.take().map(Writer::finish).transpose()? {
+            Some(draft) if draft.payload() == (Payload::Large { len, hash }) => {
+                draft.keep(space, ty, tree)?;
+                archive.catalog.lacking.remove(&wanted.key);
+                outcome.payloads += 1;
+                outcome.payload_bytes += len;
+            }
+            _ => self.try_next_owner(network, wanted),
+        }
+        Ok(())
+    }
+
+    fn try_next_owner(&mut self, network: &dyn Network, mut wanted: Wanted) {
+        match network.map().owners(&wanted.key.space).into_iter().find(|owner| !wanted.tried.contains(owner)) {
+            Some(owner) => {
+                wanted.tried.push(owner);
+                self.lines.entry(owner).or_default().queue.push_back(wanted);
+            }
+            None => self.given_up.push(wanted),
+        }
+    }
+
+    pub fn silent_nodes(&self, now: Now) -> impl Iterator<Item = NodeIndex> {
+        let silent = self.lines.iter().filter(move |(_, line)| line.unanswered > 0 && now >= line.heard + SILENCE);
+        silent.map(|(node, _)| *node)
+    }
+
+    pub fn leave(&mut self, network: &dyn Network, node: NodeIndex) {
+        for wanted in self.lines.remove(&node).into_iter().flat_map(|line| line.queue) {
+            self.try_next_owner(network, Wanted { is_in_doubt: true, ..wanted });
+        }
+    }
+
+    /// Accounts for those that have not come. A dead payload is never missing.
+    pub fn finish(self, archive: &mut Archive, outcome: &mut BackedUp) -> Result<()> {
+        let dead = archive.undoable();
+        for Wanted { key, is_in_doubt, .. } in self.given_up.into_iter().filter(|it| !dead.has_payload(&it.key)) {
+            if is_in_doubt {
+                let why = format!("no owner that answers has a large payload of object {}", key.tree);
+                outcome.failed.entry(key.space).or_insert(why);
+            } else {
+                outcome.lost_payloads += 1;
+            }
+        }
+        Ok(())
+    }
+}

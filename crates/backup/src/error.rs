@@ -1,0 +1,46 @@
+//! Why a backup or a restore has stopped.
+
+use instep_model::SpaceId;
+
+/// Why a backup or a restore has stopped. Either can be repeated.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The disk has failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// A node's folder cannot be read.
+    #[error(transparent)]
+    Folder(#[from] instep_node::Error),
+    /// Another command has the backup.
+    #[error("another backup or restore is using it")]
+    Locked,
+    /// The destination has files of something else.
+    #[error("it is not empty, and has no backup's catalog")]
+    NotEmpty,
+    /// A source is neither kind of folder.
+    #[error("it is neither a backup nor a node's data folder")]
+    NoSource,
+    /// The folder has another admin key's spaces.
+    #[error("it is of another cluster")]
+    OtherCluster,
+    /// A later release has written it.
+    #[error("it has backup format {0}, which takes a newer instep")]
+    Format(u8),
+    /// A file of the backup fails its checks.
+    #[error("{0} is damaged")]
+    Damaged(String),
+    /// No owner takes a space's changes.
+    #[error("no owner takes the changes of space {space}: {why}")]
+    Stuck {
+        /// The space.
+        space: SpaceId,
+        /// The last owner's failure.
+        why: String,
+    },
+    /// The [`Network`](crate::Network) has been told to stop.
+    #[error("interrupted")]
+    Interrupted,
+}
+
+/// A result with that error.
+pub type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,25 @@
+//! Backing up a running cluster, and restoring into one. It has no sockets and no clock: the caller gives it a [`Network`].
+//!
+//! A backup holds changes, not disks. So it fits any map, and a restore is a union, which can be interrupted and repeated.
+//! `docs/restoring.md` has the design.
+//!
+//! | module | job |
+//! |---|---|
+//! | `archive` | the files of a backup, and taking deleted data out of them |
+//! | `backing_up` | getting what is new from the nodes |
+//! | `restoring` | offering what backups and nodes' folders have |
+//! | `journal` | the revocations and deletions that a backup may be too old to have |
+
+mod archive;
+mod backing_up;
+mod error;
+mod journal;
+mod network;
+mod restoring;
+
+pub use archive::{Archive, Pruned};
+pub use backing_up::{BackedUp, BackupOptions, back_up};
+pub use error::{Error, Result};
+pub use journal::{Entry, Intent, Journal};
+pub use network::{Heard, Network};
+pub use restoring::{Plan, Restored, Source};

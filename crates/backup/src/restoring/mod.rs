@@ -1,0 +1,131 @@
+//! Adding the changes of backups and of nodes' folders to a running cluster.
+
+mod lane;
+mod source;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{DeviceId, Members, SpaceId, TreeId};
+use instep_node::backup_protocol::{Block, Tier};
+use instep_wire::{PayloadKey, Record};
+pub use source::Source;
+use upload::Upload;
+
+use crate::{Error, Network, Result, archive::decode};
+
+/// What some sources would restore, for the operator to look at first.
+pub struct Plan {
+    sources: Vec<Source>,
+    /// Each space, with the edits of its members. Take out any that is not to be restored.
+    pub spaces: BTreeMap<SpaceId, Vec<Record>>,
+    purges: Vec<Block>,
+    damage: BTreeSet<String>,
+}
+
+/// What a restore has done.
+#[derive(Debug, Default)]
+pub struct Restored {
+    /// How many changes the cluster has called saved, counting those that it had, and repeats.
+    pub changes: u64,
+    /// The objects that have changes left over: no source has their parents, or the grants of their authors.
+    pub incomplete: BTreeSet<(SpaceId, TreeId)>,
+    /// The large payloads that no source has. Their changes are restored all the same.
+    pub lacking_payloads: BTreeSet<PayloadKey>,
+    /// The damage in the sources, in words.
+    pub damage: BTreeSet<String>,
+}
+
+/// Takes one batch.
+type Take<'a> = &'a mut dyn FnMut(SpaceId, &[Record]) -> Result<()>;
+
+fn take_block(block: &Block, take: Take<'_>) -> Result<()> {
+    decode(block)?.batches().try_for_each(|batch| take(block.space, batch))
+}
+
+impl Plan {
+    /// Reads the members and purges of all spaces in the sources, which must be of the cluster with this `admin` key.
+    pub fn read(sources: Vec<Source>, admin: DeviceId) -> Result<Self> {
+        let (mut spaces, mut blocks) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut damage = BTreeSet::new();
+        for source in &sources {
+            let is_wanted = |space, tier| {
+                spaces.entry(space).or_default();
+                tier != Tier::Objects
+            };
+            let keep = |block| {
+                blocks.push(block);
+                Ok(())
+            };
+            damage.extend(source.read(is_wanted, keep)?);
+        }
+        let (edits, purges): (Vec<_>, _) = blocks.into_iter().partition(|block| block.tier == Tier::Members);
+        let mut seen = BTreeSet::new();
+        for block in edits {
+            for record in decode(&block)?.records.into_iter().filter(|record| seen.insert(record.change.id())) {
+                if record.change.tree() != Members::new(block.space, admin).tree() {
+                    return Err(Error::OtherCluster);
+                }
+                spaces.entry(block.space).or_default().push(record);
+            }
+        }
+        Ok(Self { sources, spaces, purges, damage })
+    }
+
+    /// How many purges a space has in the sources, repeats included.
+    pub fn purges_in(&self, space: SpaceId) -> u64 {
+        self.purges.iter().filter(|block| block.space == space).map(|block| u64::from(block.changes)).sum()
+    }
+
+    /// Closes the spaces, and has all their changes saved. `watch` sees how many have been.
+    pub fn restore(&self, network: &mut dyn Network, watch: &mut dyn FnMut(u64)) -> Result<Restored> {
+        let files = self.sources.iter().map(Source::files).collect();
+        let mut upload = Upload::new(network, files, self.spaces.keys().copied(), watch);
+        let mut restored = Restored { damage: self.damage.clone(), ..Restored::default() };
+        restored.incomplete = send_all(&mut upload, |take| {
+            for (space, edits) in &self.spaces {
+                edits.chunks(1).try_for_each(|edit| take(*space, edit))?;
+            }
+            Ok(())
+        })?;
+        let purges = || self.purges.iter().filter(|block| self.spaces.contains_key(&block.space));
+        restored.incomplete.extend(send_all(&mut upload, |take| purges().try_for_each(|it| take_block(it, take)))?);
+        restored.incomplete.extend(send_all(&mut upload, |take| {
+            for source in &self.sources {
+                let is_wanted = |space, tier| tier == Tier::Objects && self.spaces.contains_key(&space);
+                restored.damage.extend(source.read(is_wanted, |block| take_block(&block, take))?);
+            }
+            Ok(())
+        })?);
+        restored.changes = upload.saved_changes;
+        restored.lacking_payloads = upload.lacking;
+        Ok(restored)
+    }
+}
+
+/// Has all that `read` gives saved, and returns the trees that have changes left over.
+///
+/// A later source may have the parents that an earlier one lacks, so what is left goes again for as long as that helps. Then it goes
+/// change by change: no source has all that such a batch needs, and the pieces are better than nothing.
+fn send_all(
+    upload: &mut Upload<'_>,
+    mut read: impl FnMut(Take<'_>) -> Result<()>,
+) -> Result<BTreeSet<(SpaceId, TreeId)>> {
+    read(&mut |space, batch| upload.push(space, batch))?;
+    let mut left = upload.finish()?;
+    for most_changes in [usize::MAX, 1] {
+        while !left.is_empty() {
+            let trees = BTreeSet::from_iter(left.values().copied());
+            read(&mut |space, batch| {
+                let is_left =
+                    |part: &&[Record]| part.iter().any(|record| trees.contains(&(space, record.change.tree())));
+                batch.chunks(most_changes).filter(is_left).try_for_each(|part| upload.push(space, part))
+            })?;
+            let before = std::mem::replace(&mut left, upload.finish()?);
+            if left.len() >= before.len() {
+                break;
+            }
+        }
+    }
+    Ok(left.into_values().collect())
+}

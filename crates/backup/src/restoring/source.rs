@@ -1,0 +1,74 @@
+//! The two kinds of folder that a restore reads.
+
+use std::sync::Arc;
+
+use instep_disk::Disk;
+use instep_model::{DeviceId, SpaceId};
+use instep_node::{
+    NodeFolder,
+    backup_protocol::{Block, Tier},
+};
+use instep_payload::Files;
+
+use crate::{Archive, Error, Result};
+
+/// A backup, or the folder of a stopped node.
+pub struct Source {
+    name: String,
+    kind: Kind,
+}
+
+enum Kind {
+    Backup { archive: Box<Archive>, until_ms: u64 },
+    Node(Box<NodeFolder>),
+}
+
+impl Source {
+    /// Opens a source of the cluster with this `admin` key. Give it a disk that keeps its writes in memory.
+    pub fn open(name: String, disk: Arc<dyn Disk>, admin: DeviceId) -> Result<Self> {
+        let (its_admin, kind) = if Archive::is_in(&*disk) {
+            let archive = Box::new(Archive::open(disk)?);
+            (Some(archive.catalog.admin), Kind::Backup { archive, until_ms: u64::MAX })
+        } else if NodeFolder::has_store(&*disk) {
+            let folder = Box::new(NodeFolder::open(disk)?);
+            (folder.admin, Kind::Node(folder))
+        } else {
+            return Err(Error::NoSource);
+        };
+        if its_admin.is_some_and(|its| its != admin) { Err(Error::OtherCluster) } else { Ok(Self { name, kind }) }
+    }
+
+    /// Leaves out the runs that began after a time, and says whether all that was live then is still here.
+    /// `None` for a node's folder, which has no runs.
+    pub fn end_at(&mut self, time_ms: u64) -> Option<bool> {
+        let Kind::Backup { archive, until_ms } = &mut self.kind else { return None };
+        *until_ms = time_ms;
+        Some(time_ms >= archive.catalog.undoable_from_ms)
+    }
+
+    pub(super) fn files(&self) -> &Files {
+        match &self.kind {
+            Kind::Backup { archive, .. } => &archive.files,
+            Kind::Node(folder) => &folder.files,
+        }
+    }
+
+    /// Gives `take` the wanted blocks, parents first. Returns what damage it has passed over, in words.
+    pub(super) fn read(
+        &self,
+        mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
+        take: impl FnMut(Block) -> Result<()>,
+    ) -> Result<Vec<String>> {
+        let name = &self.name;
+        Ok(match &self.kind {
+            Kind::Backup { archive, until_ms } => {
+                let damaged = archive.read(|run, it| run.time_ms <= *until_ms && is_wanted(it.space, it.tier), take)?;
+                damaged.into_iter().map(|path| format!("{name}: {path} is missing or damaged")).collect()
+            }
+            Kind::Node(folder) => match folder.read(is_wanted, take)? {
+                0 => Vec::new(),
+                bytes => vec![format!("{name}: {bytes} bytes of the log are damaged")],
+            },
+        })
+    }
+}

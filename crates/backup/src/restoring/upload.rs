@@ -1,0 +1,263 @@
+//! Offering batches to their spaces' owners, all nodes side by side, until each has a verdict that stands.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_model::{ChangeId, NodeIndex, OWNERS, SpaceId, TreeId};
+use instep_node::AdminRequest;
+use instep_payload::Files;
+use instep_wire::{Now, PayloadKey, PayloadMessage, Record, ToDevice, ToNode, Verdict, limits::OFFERED_PAYLOADS};
+
+use super::lane::{Batch, Lane, OFFER_BYTES};
+use crate::{
+    Error, Network, Result,
+    network::{SILENCE, TICK, ask},
+};
+
+/// How much may await its verdicts at one node, and how much is read ahead for all.
+const WINDOW_BYTES: usize = 16 << 20;
+const HELD_BYTES: usize = 96 << 20;
+/// How long a space may go without a saved batch while its owners fail it.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// So many messages are taken in before more is offered.
+const HEARD_AT_ONCE: usize = 64;
+
+/// The changes that the cluster has not taken, each with its tree.
+pub(super) type Left = BTreeMap<ChangeId, (SpaceId, TreeId)>;
+
+/// What awaits its verdicts at one node.
+#[derive(Default)]
+struct Load {
+    bytes: usize,
+    payloads: usize,
+    heard: Now,
+}
+
+pub(super) struct Upload<'a> {
+    network: &'a mut dyn Network,
+    files: Vec<&'a Files>,
+    watch: &'a mut dyn FnMut(u64),
+    lanes: BTreeMap<SpaceId, Lane>,
+    /// The spaces that have batches to offer.
+    backlog: BTreeSet<SpaceId>,
+    loads: BTreeMap<NodeIndex, Load>,
+    /// The spaces that each node has to be told to close, before the next offer to it.
+    unannounced: BTreeMap<NodeIndex, Vec<SpaceId>>,
+    batches: u64,
+    held_bytes: usize,
+    left: Left,
+    pub saved_changes: u64,
+    pub lacking: BTreeSet<PayloadKey>,
+}
+
+impl<'a> Upload<'a> {
+    pub fn new(
+        network: &'a mut dyn Network,
+        files: Vec<&'a Files>,
+        spaces: impl Iterator<Item = SpaceId>,
+        watch: &'a mut dyn FnMut(u64),
+    ) -> Self {
+        let (mut lanes, mut unannounced) = (BTreeMap::<_, Lane>::new(), BTreeMap::<_, Vec<_>>::new());
+        for space in spaces {
+            let home = network.map().owners(&space)[0];
+            lanes.entry(space).or_default().node = home;
+            unannounced.entry(home).or_default().push(space);
+        }
+        Self {
+            network,
+            files,
+            watch,
+            lanes,
+            backlog: BTreeSet::new(),
+            loads: BTreeMap::new(),
+            unannounced,
+            batches: 0,
+            held_bytes: 0,
+            left: Left::new(),
+            saved_changes: 0,
+            lacking: BTreeSet::new(),
+        }
+    }
+
+    /// Queues a batch, and waits if too much is queued.
+    pub fn push(&mut self, space: SpaceId, records: &[Record]) -> Result<()> {
+        self.batches += 1;
+        let batch = Batch::new(self.batches, space, records);
+        let is_lacking = |key: &&PayloadKey| self.files.iter().all(|files| files.lacks(key));
+        self.lacking.extend(batch.payloads.iter().filter(is_lacking).cloned());
+        let fills_an_offer = self.held_bytes % OFFER_BYTES + batch.bytes >= OFFER_BYTES;
+        self.held_bytes += batch.bytes;
+        self.lanes.get_mut(&space).expect("only the plan's spaces are restored").queue.push_back(batch);
+        self.backlog.insert(space);
+        if fills_an_offer {
+            self.step(Duration::ZERO)?;
+        }
+        while fills_an_offer && self.held_bytes > HELD_BYTES {
+            self.step(TICK)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for all verdicts.
+    pub fn finish(&mut self) -> Result<Left> {
+        while self.held_bytes > 0 {
+            self.step(TICK)?;
+        }
+        Ok(std::mem::take(&mut self.left))
+    }
+
+    fn step(&mut self, mut patience: Duration) -> Result<()> {
+        let mut backlog = std::mem::take(&mut self.backlog);
+        backlog.retain(|space| self.offer(*space));
+        self.backlog = backlog;
+        for _ in 0..HEARD_AT_ONCE {
+            match self.network.receive(std::mem::take(&mut patience))? {
+                Some((node, Ok(message))) => self.hear(node, message)?,
+                Some((node, Err(why))) => self.leave(node, &why)?,
+                None => {
+                    self.leave_silent_nodes()?;
+                    break;
+                }
+            }
+        }
+        (self.watch)(self.saved_changes);
+        Ok(())
+    }
+
+    /// Offers what there is room for. Returns whether more is queued.
+    fn offer(&mut self, space: SpaceId) -> bool {
+        let Some(lane) = self.lanes.get_mut(&space) else { return false };
+        let load = self.loads.entry(lane.node).or_default();
+        if load.bytes + OFFER_BYTES > WINDOW_BYTES || !lane.returned.is_empty() || self.network.now() < lane.rests_until
+        {
+            return true;
+        }
+        if load.bytes == 0 {
+            load.heard = self.network.now();
+        }
+        let mut lacking = Vec::new();
+        let offers = lane.offer(space, |batch| {
+            let has_room =
+                load.bytes < WINDOW_BYTES && load.payloads + batch.payloads_at_once() <= OFFERED_PAYLOADS / 2;
+            if has_room {
+                load.bytes += batch.bytes;
+                load.payloads += batch.payloads_at_once();
+                lacking.extend(batch.payloads.iter().filter(|key| self.lacking.contains(key)).cloned());
+            }
+            has_room
+        });
+        let close = self.unannounced.remove(&lane.node).unwrap_or_default();
+        if !close.is_empty() || !lacking.is_empty() {
+            ask(self.network, lane.node, &AdminRequest::Restore { close, lacking });
+        }
+        for offer in offers {
+            self.network.send(lane.node, offer);
+        }
+        !lane.queue.is_empty()
+    }
+
+    fn hear(&mut self, node: NodeIndex, message: ToDevice) -> Result<()> {
+        self.loads.entry(node).or_default().heard = self.network.now();
+        match message {
+            ToDevice::Verdicts { space, verdicts } => {
+                self.take_verdicts(node, space, verdicts);
+                self.begin_again_if_due(space)?;
+            }
+            ToDevice::Payload(PayloadMessage::Want { request, key, part }) => {
+                let answer = match self.files.iter().find_map(|files| files.read(&key, part).ok()) {
+                    Some(bytes) => PayloadMessage::Part { request, bytes },
+                    None => {
+                        self.lacking.insert(key);
+                        PayloadMessage::Missing { request }
+                    }
+                };
+                self.network.send(node, ToNode::Payload(answer));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn take_verdicts(&mut self, node: NodeIndex, space: SpaceId, verdicts: Vec<(ChangeId, Verdict)>) {
+        let Some(lane) = self.lanes.get_mut(&space).filter(|lane| lane.node == node) else { return };
+        let load = self.loads.entry(node).or_default();
+        for (last, verdict) in verdicts {
+            let Some(batch) = lane.take(last) else { continue };
+            load.bytes -= batch.bytes;
+            load.payloads -= batch.payloads_at_once();
+            let is_taken = match verdict {
+                Verdict::Saved => true,
+                // The live changes of a longer batch go again, one by one.
+                Verdict::Gone => batch.records.len() == 1,
+                Verdict::Refused(_) => false,
+                // Otherwise the parent may be among the returned ones.
+                Verdict::ParentMissing if lane.returned.is_empty() => false,
+                _ => {
+                    let complaint = match verdict {
+                        Verdict::NoRoom => Some("two owners have no room for a large payload"),
+                        Verdict::Unavailable => Some("it is not ready, has no second owner, or has a full disk"),
+                        _ => None,
+                    };
+                    lane.complaint =
+                        lane.complaint.take().or_else(|| complaint.map(|why| format!("node {node}: {why}")));
+                    lane.returned.push(batch);
+                    continue;
+                }
+            };
+            self.held_bytes -= batch.bytes;
+            lane.failing_since = None;
+            for Record { change, .. } in &batch.records {
+                if is_taken {
+                    self.saved_changes += 1;
+                    self.left.remove(&change.id());
+                } else {
+                    self.left.insert(change.id(), (space, change.tree()));
+                }
+            }
+        }
+        lane.shrink_if_idle();
+    }
+
+    fn leave_silent_nodes(&mut self) -> Result<()> {
+        let now = self.network.now();
+        let silent = self.loads.iter().filter(|(_, load)| load.bytes > 0 && now >= load.heard + SILENCE);
+        for node in Vec::from_iter(silent.map(|(node, _)| *node)) {
+            self.leave(node, "it does not answer")?;
+        }
+        Ok(())
+    }
+
+    fn leave(&mut self, node: NodeIndex, why: &str) -> Result<()> {
+        self.network.close(node);
+        self.loads.remove(&node);
+        let mut spaces = Vec::new();
+        for (space, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.node == node) {
+            lane.recall();
+            lane.complaint = (!lane.returned.is_empty()).then(|| format!("node {node}: {why}"));
+            spaces.push(*space);
+        }
+        self.unannounced.insert(node, spaces.clone());
+        spaces.into_iter().try_for_each(|space| self.begin_again_if_due(space))
+    }
+
+    fn begin_again_if_due(&mut self, space: SpaceId) -> Result<()> {
+        let is_due = |lane: &&mut Lane| !lane.returned.is_empty() && !lane.has_offers();
+        let Some(lane) = self.lanes.get_mut(&space).filter(is_due) else { return Ok(()) };
+        let now = self.network.now();
+        if let Some(why) = lane.complaint.take() {
+            if now >= *lane.failing_since.get_or_insert(now) + PATIENCE {
+                return Err(Error::Stuck { space, why });
+            }
+            let owners = self.network.map().owners(&space);
+            let next = owners.iter().position(|owner| *owner == lane.node).map_or(0, |at| (at + 1) % OWNERS);
+            lane.node = owners[next];
+        }
+        lane.begin_again();
+        lane.rests_until = now + TICK;
+        self.unannounced.entry(lane.node).or_default().push(space);
+        self.backlog.insert(space);
+        Ok(())
+    }
+}

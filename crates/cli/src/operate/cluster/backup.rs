@@ -1,0 +1,93 @@
+//! `instep cluster backup`: adds what a running cluster has saved to a backup's folder.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use indicatif::HumanBytes;
+use instep_backup::{Archive, BackedUp, BackupOptions, back_up};
+use instep_disk::RealDisk;
+use instep_model::{ClusterMap, NodeIndex};
+use instep_net::clock_ms;
+use serde_json::json;
+
+use super::{Folder, admin_client};
+use crate::operate::connections::with_connections;
+use crate::operate::survey::{Depth, Survey};
+use crate::output::{Format, count, note, spinner};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+#[derive(Args)]
+pub struct Backup {
+    #[command(flatten)]
+    folder: Folder,
+    /// The backup's folder: empty at first, and the same for each later run
+    dest: PathBuf,
+    /// For how long the backup keeps what has been deleted, or replaced by a full run
+    #[arg(long, value_name = "DAYS", default_value_t = 7)]
+    undo_days: u16,
+    /// Take every change again and check every payload, as after damage to the backup
+    #[arg(long)]
+    full: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Result<()> {
+    let client = admin_client(&folder.files())?;
+    let options = BackupOptions { is_full: full, ..BackupOptions::at(clock_ms()) };
+    let survey = Survey::take(&client, Depth::Spaces).await;
+    survey.require_newest()?;
+    let map = survey.in_force().context("no node answers")?;
+    client.learn(map);
+    let spaces = survey.spaces();
+    let (ids, admin, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), client.id(), dest.clone());
+    let working = with_connections(&client, move |network| {
+        let mut archive = Archive::open_or_create(Arc::new(RealDisk::open(path)?), admin)?;
+        let bar = spinner("backing up");
+        let done = back_up(network, &mut archive, &ids, &options, &mut |so_far| bar.set_message(totals(so_far)))?;
+        Ok((done, archive.prune(options.time_ms, DAY * undo_days.into())?))
+    });
+    let (done, pruned) = working.await.with_context(|| format!("cannot back up to {}", dest.display()))?;
+
+    if !done.lost_packs.is_empty() {
+        note(format_args!("warning: the backup had lost {}, so this run was a full one", done.lost_packs.join(", ")));
+    }
+    if done.lost_payloads > 0 {
+        note(format_args!("warning: it lacks {} that no owner has", count(done.lost_payloads, "large payload")));
+    }
+    if pruned.changes + pruned.payloads > 0 {
+        let (changes, payloads) = (count(pruned.changes, "change"), count(pruned.payloads, "large payload"));
+        note(format_args!("took out {changes} and {payloads} that were deleted or are there twice"));
+    }
+    let mut failures = String::new();
+    for space in &spaces {
+        failures.extend(done.failed.get(&space.id).map(|why| format!("\n  {}: {why}", space.label())));
+    }
+    if let Some((a, b)) = unheard_co_owners(&survey, map) {
+        failures +=
+            &format!("\n  nodes {a} and {b} are down or recovering, and may have spaces that no other node has shown");
+    }
+    ensure!(failures.is_empty(), "the backup is incomplete, after {}:{failures}", totals(&done));
+    let result = json!({
+        "spaces": spaces.len(), "changes": done.changes, "payloads": done.payloads, "payload_bytes": done.payload_bytes,
+        "lost_payloads": done.lost_payloads,
+    });
+    format.print(&result, format_args!("backed up {}: {}", count(spaces.len() as u64, "space"), totals(&done)))
+}
+
+fn totals(done: &BackedUp) -> String {
+    let payloads = count(done.payloads, "large payload");
+    format!("{} and {payloads} ({})", count(done.changes, "new change"), HumanBytes(done.payload_bytes))
+}
+
+/// Two nodes whose lists of spaces are missing, and that may have saved a space between them.
+fn unheard_co_owners(survey: &Survey, map: &ClusterMap) -> Option<(NodeIndex, NodeIndex)> {
+    let nodes = map.nodes.iter().map(|node| node.index);
+    let unheard = Vec::from_iter(nodes.filter(|node| survey.answer(*node).is_none_or(|it| it.status.recovering)));
+    let mut pairs = unheard.iter().flat_map(|a| unheard.iter().map(move |b| (*a, *b)));
+    pairs.find(|&(a, b)| a < b && map.may_share_a_space(a, b))
+}

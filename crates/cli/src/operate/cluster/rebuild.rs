@@ -1,0 +1,69 @@
+//! `instep cluster rebuild`: a lost cluster's next map, of a new era and with none of its nodes.
+
+use anyhow::{Result, bail};
+use clap::Args;
+use instep_model::NodeIndex;
+use instep_net::{clock_ms, read_cluster, read_key, write_cluster, write_key};
+
+use super::proposing::{Retirement, take_turn};
+use super::reshape::{numbers_in, unused_index};
+use super::restore::Unfinished;
+use super::{Folder, admin_client, first_map};
+use crate::operate::survey::{Depth, Survey};
+use crate::output::{note, print};
+
+#[derive(Args)]
+pub struct Rebuild {
+    #[command(flatten)]
+    folder: Folder,
+    /// The new nodes, as for `cluster init`. Devices find them by themselves if one has an address that they know
+    #[arg(value_name = "HOST:PORT[@ZONE]", required = true)]
+    nodes: Vec<String>,
+    /// Go on although the old nodes run, to make a second cluster from a copy of the folder
+    #[arg(long)]
+    separate: bool,
+}
+
+/// The time that names an era.
+pub fn era_clock() -> u32 {
+    (clock_ms() / 1000).try_into().unwrap_or(u32::MAX)
+}
+
+pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
+    let folder = folder.files();
+    let client = admin_client(&folder)?;
+    let _turn = take_turn(&folder).await?;
+    let (lost, admin) = (read_cluster(&folder.cluster_file())?, read_key(&folder.admin_key())?);
+    // With the old keys or numbers, the old site or an old folder could join, and bring its members unchecked.
+    let (map, keys) = first_map(&admin, &nodes, unused_index(&folder, &lost)?)?;
+    let map = map.begin_era(&admin, lost.version, era_clock())?;
+    if !separate && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
+        bail!(
+            "nothing was changed: node {} still answers at {}; stop all the old nodes first. To make a second cluster \
+             beside them, copy the folder, and rebuild the copy with --separate",
+            node.index,
+            node.address
+        );
+    }
+
+    let old: Vec<NodeIndex> =
+        numbers_in(&folder)?.into_iter().chain(lost.nodes.iter().map(|node| node.index)).collect();
+    for (node, key) in map.nodes.iter().zip(&keys) {
+        write_key(&folder.node_key(node.index), key)?;
+    }
+    for index in old {
+        Retirement::Replaced.note(&folder, index)?;
+    }
+    Unfinished::mark(&folder)?;
+    write_cluster(&folder.cluster_file(), &map)?;
+    for node in &map.nodes {
+        note(format_args!(
+            "node {} at {} has the key {}",
+            node.index,
+            node.address,
+            folder.node_key(node.index).display()
+        ));
+    }
+    note("Start each on an empty folder with the new cluster file, and then run `instep cluster restore`.");
+    print(folder.cluster_file().display())
+}

@@ -1,0 +1,109 @@
+//! Runs a backup or a restore on a thread of its own, with a connection to each node. The connections stay alive while it waits for its disk.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use instep_backup::{Heard, Network};
+use instep_model::{ClusterMap, NodeIndex};
+use instep_net::Client;
+use instep_wire::{Now, ToNode};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+pub async fn with_connections<T: Send + 'static>(
+    client: &Client,
+    work: impl FnOnce(&mut dyn Network) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (report, heard) = mpsc::channel();
+    let mut connections = Connections {
+        client: client.clone(),
+        map: client.map(),
+        runtime: Handle::current(),
+        began: Instant::now(),
+        open: BTreeMap::new(),
+        dials: 0,
+        report,
+        heard,
+    };
+    tokio::task::spawn_blocking(move || work(&mut connections)).await?
+}
+
+struct Connection {
+    /// Tells its messages from those of earlier connections to the same node.
+    dial: u64,
+    outbox: UnboundedSender<ToNode>,
+}
+
+struct Connections {
+    client: Client,
+    map: ClusterMap,
+    runtime: Handle,
+    began: Instant,
+    open: BTreeMap<NodeIndex, Connection>,
+    dials: u64,
+    /// Nodes send only what they were asked for, which bounds this.
+    report: mpsc::Sender<(u64, Heard)>,
+    heard: mpsc::Receiver<(u64, Heard)>,
+}
+
+impl Connections {
+    fn dial(&mut self, index: NodeIndex) -> Connection {
+        self.dials += 1;
+        let (outbox, mut queued) = unbounded_channel();
+        let (client, node, report, dial) =
+            (self.client.clone(), self.map.node(index).cloned(), self.report.clone(), self.dials);
+        self.runtime.spawn(async move {
+            let Some(node) = node else { return report.send((dial, (index, Err("it has left the map".into())))) };
+            let mut session = client.session(&node);
+            loop {
+                tokio::select! {
+                    message = queued.recv() => match message {
+                        Some(message) => session.send(&message),
+                        None => return Ok(()),
+                    },
+                    heard = session.receive() => match heard {
+                        Ok(message) => report.send((dial, (index, Ok(message))))?,
+                        Err(error) => return report.send((dial, (index, Err(error.to_string())))),
+                    },
+                }
+            }
+        });
+        Connection { dial, outbox }
+    }
+}
+
+impl Network for Connections {
+    fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    fn now(&self) -> Now {
+        self.began.elapsed()
+    }
+
+    fn send(&mut self, node: NodeIndex, message: ToNode) {
+        if !self.open.contains_key(&node) {
+            let connection = self.dial(node);
+            self.open.insert(node, connection);
+        }
+        // A connection that has ended has reported why.
+        _ = self.open[&node].outbox.send(message);
+    }
+
+    fn close(&mut self, node: NodeIndex) {
+        self.open.remove(&node);
+    }
+
+    fn receive(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard>> {
+        while let Ok((dial, heard)) = self.heard.recv_timeout(patience) {
+            if let Some(newer) = self.client.map_after(self.map.version) {
+                self.map = newer;
+            }
+            if self.open.get(&heard.0).is_some_and(|connection| connection.dial == dial) {
+                return Ok(Some(heard));
+            }
+        }
+        Ok(None)
+    }
+}

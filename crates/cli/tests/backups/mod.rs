@@ -1,0 +1,188 @@
+//! Backing up a running cluster, rebuilding it, and restoring into it.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use instep_net::{generate_key, read_cluster};
+use instep_server::testing::{reserve_port, wait_for};
+use serde_json::json;
+
+use crate::restoring::in_shell;
+use crate::{ACCESS, Running, Shell, once_recovered, three_nodes};
+
+fn enrol(shell: &Shell, device: &str, space: &str) -> String {
+    let id = shell.run(&format!("device init {device} --cluster c/cluster.toml")).trim().to_owned();
+    shell.run(&format!("space grant {space} {id} --role writer {ACCESS}"));
+    shell.run(&format!("select --all --space {space} --device {device}"));
+    sync(shell, device);
+    id
+}
+
+fn sync(shell: &Shell, device: &str) {
+    shell.run(&format!("sync --timeout 60 --device {device}"));
+}
+
+fn put(shell: &Shell, device: &str, bytes: &[u8]) -> String {
+    fs::write(shell.path(&format!("{device}.txt")), bytes).unwrap();
+    shell.run(&format!("put {device}.txt --type note --device {device}")).trim().into()
+}
+
+fn members(shell: &Shell, space: &str) -> String {
+    shell.run(&format!("space members {space} {ACCESS}"))
+}
+
+/// Rebuilds the cluster at these addresses, and starts its nodes.
+pub fn rebuild(shell: &Shell, addresses: &[String], start: impl Fn(usize) -> Running) -> Vec<Running> {
+    shell.run(&format!("cluster rebuild c {}", addresses.join(" ")));
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    map.nodes.iter().map(|node| start(node.index.into())).collect()
+}
+
+pub fn addresses(shell: &Shell) -> Vec<String> {
+    read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes.into_iter().map(|node| node.address).collect()
+}
+
+#[test]
+fn a_cluster_is_backed_up_under_load_and_rebuilt_elsewhere_and_only_its_revoked_tablet_stays_out() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    let [_, _, stolen] = ["ada", "ben", "stolen"].map(|device| enrol(&shell, device, "north"));
+    let photo = Vec::from_iter((0..700_000u32).map(|at| b'a' + (at % 23) as u8));
+    let only_in_backup = put(&shell, "stolen", &photo);
+    sync(&shell, "stolen");
+    let is_over = AtomicBool::new(false);
+    let mut objects = std::thread::scope(|threads| {
+        let writing = threads.spawn(|| {
+            let mut objects = Vec::new();
+            while !is_over.load(Relaxed) {
+                objects.push(put(&shell, "stolen", b"under load"));
+                sync(&shell, "stolen");
+            }
+            objects
+        });
+        let mut changes = 0;
+        while changes < 15 && !writing.is_finished() {
+            changes += shell.json("cluster backup c b")["changes"].as_u64().unwrap();
+        }
+        is_over.store(true, Relaxed);
+        writing.join().unwrap()
+    });
+    shell.run("cluster backup c b");
+    assert_eq!(shell.json("cluster backup c b")["changes"], 0);
+    assert_eq!(shell.json("verify b")["objects"], objects.len() + 1, "no run repeats another's changes");
+    objects.push(put(&shell, "ada", b"after the backup"));
+    sync(&shell, "ada");
+    // No device hears of this.
+    shell.run(&format!("space revoke north {stolen} {ACCESS}"));
+    let ports = [(); 2].map(|()| reserve_port());
+    let elsewhere = [ports[0].1.to_string(), ports[1].1.to_string(), addresses(&shell).remove(1)];
+    shell.fails(1, &format!("cluster rebuild c {}", elsewhere.join(" ")), "still answers");
+    drop(nodes);
+    in_shell(&shell, "rm -r d0 d1 d2");
+
+    let _nodes = rebuild(&shell, &elsewhere, &start);
+    assert_eq!(once_recovered(&shell, "c")["closed"], true);
+    shell.fails(1, "cluster open c", "no restore has ended");
+    shell.fails(2, "cluster restore c b", "nothing was restored");
+    shell.run("cluster restore c b --yes");
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+    assert_eq!(shell.json("cluster status c --wait 30")["healthy"], true);
+
+    // The tablets still have the old cluster file.
+    sync(&shell, "ben");
+    assert_eq!(shell.run(&format!("get {only_in_backup} --device ben")).as_bytes(), photo);
+    put(&shell, "stolen", b"from a thief");
+    shell.fails(5, "sync --timeout 60 --device stolen", "");
+    sync(&shell, "ada");
+    wait_for("the later work to come back", || {
+        sync(&shell, "ada");
+        sync(&shell, "ben");
+        let listed = shell.run("ls --device ben --json");
+        objects.iter().all(|object| listed.contains(object)).then_some(())
+    });
+    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], objects.len() + 1);
+    assert!(!members(&shell, "north").contains(&stolen));
+}
+
+#[test]
+fn the_journal_repeats_what_the_backup_lacks_and_never_gives_a_right() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    let [lowered, reinstated, raised, late] = [(); 4].map(|()| generate_key().id());
+    shell.run(&format!("space create old {ACCESS}"));
+    shell.run(&format!("space grant old {lowered} {reinstated} {raised} --role writer {ACCESS}"));
+    shell.run("cluster backup c b");
+    shell.run(&format!("space create new {ACCESS}"));
+    // The later edits descend from this one, which is lost.
+    for space in ["old", "new"] {
+        shell.run(&format!("space grant {space} {late} --role writer {ACCESS}"));
+        shell.run(&format!("space revoke {space} {late} {ACCESS}"));
+    }
+    shell.run(&format!("space grant old {lowered} --role reader {ACCESS}"));
+    shell.run(&format!("space grant old {raised} --role admin {ACCESS}"));
+    shell.run(&format!("space revoke old {reinstated} {ACCESS}"));
+    shell.run(&format!("space grant old {reinstated} --role writer --reinstate {ACCESS}"));
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    let mut expected = [format!("{lowered} reader\n"), format!("{reinstated} writer\n"), format!("{raised} writer\n")];
+    expected.sort();
+    assert_eq!(members(&shell, "old"), expected.concat());
+    for space in ["old", "new"] {
+        shell.fails(2, &format!("space grant {space} {late} --role writer {ACCESS}"), "has revoked");
+    }
+}
+
+#[test]
+fn one_space_is_restored_from_a_nodes_folder_into_a_cluster_that_has_not_noticed_its_loss() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let (nodes, device) = ([0, 1, 2].map(&start), generate_key().id());
+    for space in ["north", "south"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+        shell.run(&format!("space grant {space} {device} --role reader {ACCESS}"));
+    }
+    shell.fails(2, "cluster restore c d0 --yes", "cannot restore from d0");
+    drop(nodes);
+    in_shell(&shell, "mkdir old; mv d0 d1 d2 old; cp -a old before");
+
+    let _nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create west {ACCESS}"));
+    shell.fails(2, "cluster restore c old/d0 old/d1 --space east", "no source has a space \"east\"");
+    shell.fails(2, "cluster restore c old/d0 old/d1 --space north", &format!("grants {device} reader"));
+    assert_eq!(shell.json("cluster status c")["closed"], false);
+    assert_eq!(shell.run("cluster restore c old/d0 old/d1 --space north --yes"), "restored 2 changes of 1 space\n");
+    let status = once_recovered(&shell, "c");
+    assert_eq!(
+        json!([status["spaces"], status["closed_spaces"][0]["name"], status["closed_spaces"][1]]),
+        json!([2, "north", null])
+    );
+    shell.fails(1, "cluster backup c b", "\"north\": it is closed");
+    shell.run("cluster open c");
+    in_shell(&shell, "diff -r old before");
+}
+
+#[test]
+fn a_wrong_folder_is_named_and_left_alone() {
+    let (shell, other) = (Shell::new(), Shell::new());
+    let _up = [&shell, &other].map(|shell| shell.start("cluster up c", "ready"));
+    other.run(&format!("cluster backup c {}", shell.path("theirs").display()));
+    shell.fails(1, "cluster backup c theirs", "another cluster");
+    shell.fails(2, "cluster restore c theirs", "another cluster");
+    shell.fails(1, "cluster backup c c", "not empty");
+    shell.fails(2, "cluster restore c c", "neither a backup nor");
+    shell.fails(2, "cluster restore c nowhere", "not a folder");
+
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run("cluster backup c b");
+    shell.fails(2, "cluster restore c b --until 2001-01-01T00:00:00Z", "the sources have no changes");
+    in_shell(&shell, "rm b/packs/*");
+    shell.fails(1, "verify b", "--full");
+    assert_eq!(shell.json("cluster backup c b")["changes"], 1);
+    shell.run("verify b");
+}

@@ -1,0 +1,87 @@
+//! A stopped node's folder, as a source for a restore.
+//!
+//! It gives every change that can be read: those of spaces that have moved away, of logs that were set apart, and those not known to
+//! be saved. A snapshot's last second may have the only copy of a saved change, and whatever is logged gets saved anyway.
+
+use std::sync::Arc;
+
+use instep_disk::{Disk, ForgivingDisk};
+use instep_model::{DeviceId, SpaceId};
+use instep_payload::Files;
+use instep_store::{Entry, Record, Store};
+
+use super::parcels::{ParcelBuilder, tier_of};
+use crate::{
+    backup_protocol::{Block, Tier},
+    driver::Error,
+    ledger::LedgerFile,
+    log::record_of,
+};
+
+/// The data folder of a stopped node, of any release.
+#[derive(Debug)]
+pub struct NodeFolder {
+    store: Store,
+    /// Its large payloads.
+    pub files: Files,
+    /// The admin key of its cluster, unless it has lost its ledger.
+    pub admin: Option<DeviceId>,
+}
+
+impl NodeFolder {
+    /// Whether the folder has a store, which may also be a device's.
+    pub fn has_store(disk: &dyn Disk) -> bool {
+        disk.list(instep_store::STORE_DIR).is_ok_and(|names| !names.is_empty())
+    }
+
+    /// Opening upgrades and tidies a store, so give it a disk that keeps its writes in memory.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Error> {
+        let disk = ForgivingDisk::shared(disk);
+        let store = Store::open(disk.clone(), instep_store::Config::node(0))?;
+        let (_, ledger) = LedgerFile::open(&*disk).map_err(Error::Ledger)?;
+        let files = Files::open(disk).map_err(instep_store::Error::from)?;
+        Ok(Self { store, files, admin: ledger.map(|ledger| ledger.layout.map.admin) })
+    }
+
+    /// Gives the wanted changes to `take`, in the order of each log. Returns how many bytes could not be read.
+    pub fn read<E: From<Error>>(
+        &self,
+        mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
+        mut take: impl FnMut(Block) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let mut damaged_bytes = read_log(self.store.read_log(0), &mut is_wanted, &mut take)?;
+        for log in self.store.logs_set_apart().map_err(Error::from)? {
+            damaged_bytes += read_log(log.read(0), &mut is_wanted, &mut take)?;
+        }
+        Ok(damaged_bytes)
+    }
+}
+
+fn read_log<E: From<Error>>(
+    records: impl Iterator<Item = instep_store::Result<Record>>,
+    mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
+    mut take: impl FnMut(Block) -> Result<(), E>,
+) -> Result<u64, E> {
+    let mut parcel = ParcelBuilder::default();
+    let mut damaged_bytes = 0;
+    for record in records {
+        let Record { offset, end, entry } = record.map_err(Error::from)?;
+        let is_in_batch = entry.is_in_batch();
+        let is_sound = match entry {
+            Entry::Change(logged, body) if is_wanted(logged.space, tier_of(&logged, &body)) => {
+                record_of(&logged, body).map(|record| parcel.push(&logged, &record)).is_ok()
+            }
+            Entry::Change(..) | Entry::Note(_) | Entry::Dead { .. } => true,
+            Entry::Damaged => false,
+        };
+        if !is_sound {
+            damaged_bytes += end - offset;
+            parcel.end_batch();
+        }
+        if parcel.is_full() && !is_in_batch {
+            std::mem::take(&mut parcel).finish().blocks.into_iter().try_for_each(&mut take)?;
+        }
+    }
+    parcel.finish().blocks.into_iter().try_for_each(take)?;
+    Ok(damaged_bytes)
+}

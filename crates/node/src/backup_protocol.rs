@@ -1,0 +1,102 @@
+//! What `cluster backup` and a node say to each other, inside an operator's requests and replies.
+//!
+//! A *pass* reads the log once for many spaces. The command asks for each piece of it, so a slow disk at that end queues nothing here.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use instep_model::{Deletion, SpaceId};
+use instep_wire::{Cut, PayloadKey, Position};
+use serde::{Deserialize, Serialize};
+
+/// How many [`BackupRequest::Piece`]s may be unanswered on one connection.
+pub const OPEN_PIECES: usize = 8;
+/// The same for [`BackupRequest::Chunk`]s.
+pub const OPEN_CHUNKS: usize = 64;
+
+/// What the command asks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupRequest {
+    /// Begins a pass over what these spaces have saved since their cuts, in place of any other. An empty cut asks for everything.
+    /// It is answered by [`BackupReply::Begun`], after a read barrier.
+    Begin(Vec<(SpaceId, Cut)>),
+    /// Asks for the next piece of the pass. Those that are left over at its end get no answer.
+    Piece,
+    /// Asks for a chunk of a large payload. These are answered in order, and need no pass.
+    Chunk {
+        /// The payload.
+        key: PayloadKey,
+        /// The chunk's number.
+        chunk: u32,
+    },
+}
+
+/// What the node answers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupReply {
+    /// What the pass will have of each space.
+    Begun(Vec<(SpaceId, Coverage)>),
+    /// Some bytes of an encoded [`Parcel`], since one batch can be longer than a frame.
+    Piece {
+        /// The bytes.
+        bytes: Bytes,
+        /// Whether they end the parcel.
+        is_last: bool,
+    },
+    /// A chunk, or `None` if the node cannot read it.
+    Chunk(Option<Bytes>),
+    /// The pass has ended early, for this reason.
+    Failed(String),
+}
+
+/// What a pass has of one space.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Coverage {
+    /// Its changes in this range of the node's log. One that starts at 0 has them all.
+    Range(Range<u64>),
+    /// Nothing, since the cut means nothing in this log.
+    UnknownCut,
+    /// Nothing, since the space is closed, and may lack what a restore has yet to bring.
+    Closed,
+    /// Nothing, since the node does not serve it now.
+    Unavailable,
+}
+
+/// The whole batches in a part of a log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// Their changes.
+    pub blocks: Vec<Block>,
+    /// The large payloads of those.
+    pub payloads: Vec<PayloadKey>,
+    /// The deletions among them.
+    pub deletions: Vec<(SpaceId, Deletion)>,
+    /// How far the pass has come with this parcel.
+    pub read_to: Option<Position>,
+    /// In the last parcel of a pass: where the next backup of each space goes on.
+    pub cuts: Option<Vec<(SpaceId, Cut)>>,
+}
+
+/// Changes of one space and tier, in the order of a log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// The space.
+    pub space: SpaceId,
+    /// The tier.
+    pub tier: Tier,
+    /// How many changes there are.
+    pub changes: u32,
+    /// Their records, as in an [offer](instep_wire::Offered).
+    pub records: Bytes,
+}
+
+/// Classes of changes, in the order in which a restore sends them. Backups store it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tier {
+    /// Edits of the members, which say whose other changes are valid, and which periods are dead.
+    Members,
+    /// Purges, so that nothing which they cover is ever logged again.
+    Purges,
+    /// All others.
+    Objects,
+}

@@ -1,0 +1,106 @@
+//! `cluster backup`, `rebuild` and `restore`, each checked against the world's own record.
+
+use std::collections::BTreeSet;
+
+use instep_backup::{Archive, BackedUp, BackupOptions, Plan, Restored, Result, Source};
+use instep_disk::SimDisk;
+use instep_model::{ChangeId, ClusterMap};
+
+use crate::{
+    Crash, Host, World,
+    command::{Command, Stage},
+    world::OPERATOR,
+};
+
+/// Makes one run of a backup. Each space that it calls done must then have all that was saved before, payloads included.
+pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -> Result<BackedUp> {
+    let world = stage.world();
+    world.trace(OPERATOR, format_args!("BACKUP"));
+    let (spaces, saved_before) = (world.spaces.clone(), world.record.saved.len());
+    let outcome = Archive::open_or_create(dest.shared(), world.admin.id()).and_then(|mut archive| {
+        instep_backup::back_up(&mut Command::start(stage), &mut archive, &spaces, options, &mut |_| ())
+    });
+    dest.power_loss();
+    let world = stage.world();
+    world.trace(OPERATOR, format_args!("BACKUP ENDS {outcome:?}"));
+    let held = world.changes_in_backup(dest);
+    let done = outcome?;
+    for id in world.record.saved[..saved_before].iter().filter(|_| !world.record.cluster_restored) {
+        let written = &world.record.changes[id];
+        if !done.failed.contains_key(&written.author.space) {
+            assert!(held.contains(id), "the backup lacks {id:?}, which was saved before it began");
+        }
+    }
+    Ok(done)
+}
+
+/// Restores backups and nodes' disks into the cluster.
+pub fn restore(stage: &mut dyn Stage, sources: &[&SimDisk]) -> Result<Restored> {
+    restore_until(stage, sources, u64::MAX)
+}
+
+/// [`restore`], without the runs after a time.
+pub fn restore_until(stage: &mut dyn Stage, sources: &[&SimDisk], until_ms: u64) -> Result<Restored> {
+    let admin = stage.world().admin.id();
+    stage.world().trace(OPERATOR, format_args!("RESTORE"));
+    let open = |disk: &&SimDisk| {
+        let mut source = Source::open("a source".into(), disk.snapshot().shared(), admin)?;
+        source.end_at(until_ms);
+        Ok(source)
+    };
+    Plan::read(sources.iter().map(open).collect::<Result<_>>()?, admin)?
+        .restore(&mut Command::start(stage), &mut |_| ())
+}
+
+impl World {
+    /// What a backup has. At any time that is sound, saved, closed under parents, and all or none of each batch.
+    pub fn changes_in_backup(&mut self, dest: &SimDisk) -> BTreeSet<ChangeId> {
+        let (disk, mut held) = (dest.snapshot().shared(), BTreeSet::new());
+        if Archive::is_in(&*disk) {
+            let archive = Archive::open(disk).expect("a backup opens");
+            let problems = archive.verify(|offered| held.extend(offered.records.iter().map(|it| it.change.id())));
+            assert_eq!(problems.expect("a backup can be read"), [""; 0], "the backup is not sound");
+        }
+        for id in &held {
+            self.note_saved(*id, OPERATOR);
+            let written = &self.record.changes[id];
+            // Devices bring back only the types that they hold.
+            let batch = written.batch.filter(|_| !self.record.cluster_restored);
+            let batch = batch.and_then(|first| self.record.batches.get(&first));
+            let parents = written.parents.iter().filter(|parent| **parent != written.tree.as_change());
+            let lacking = parents.chain(batch.into_iter().flatten()).find(|other| !held.contains(other));
+            assert_eq!(lacking, None, "the backup has {id:?} without its parent, or the rest of its batch");
+        }
+        held
+    }
+
+    /// Loses every node, and starts so many new ones under a new era's map. They have the old ones' addresses.
+    pub fn rebuild(&mut self, count: usize) -> Vec<Host> {
+        let lost = self.nodes.clone();
+        for node in &lost {
+            self.crash(*node, Crash::PowerLoss);
+            self.machines[node.0].retired = true;
+        }
+        self.record.cluster_restored = true;
+        self.record.resubscribed.clear();
+        let nodes = (0..count).map(|_| self.add_node_machine()).collect();
+        let known = self.maps.iter().map(|map| map.version).max().unwrap_or(0);
+        let map = ClusterMap::new(&self.admin, nodes).and_then(|first| first.begin_era(&self.admin, known, 0));
+        self.trace(OPERATOR, format_args!("REBUILD with {count} nodes"));
+        self.maps.push(map.expect("a map of at least three nodes"));
+        let new = self.nodes[lost.len()..].to_vec();
+        self.network.successors.extend(lost.into_iter().zip(new.iter().copied().cycle()));
+        for node in &new {
+            self.start(*node);
+        }
+        new
+    }
+
+    /// Whether two owners have a change, payload and all.
+    pub fn has_two_copies(&self, change: ChangeId) -> bool {
+        let owners = self.owners(self.record.changes[&change].author.space);
+        [Self::has_record, Self::has_large_payload]
+            .iter()
+            .all(|has| owners.iter().filter(|owner| has(self, change, **owner)).count() >= 2)
+    }
+}

@@ -1,0 +1,96 @@
+//! Backups among a run's faults, and at its end the loss of the cluster, which is rebuilt and restored. Any command may be killed at any step.
+
+use instep_backup::BackupOptions;
+use instep_disk::SimDisk;
+use instep_model::ChangeId;
+use rand::Rng;
+
+use super::Run;
+use crate::{Crash, Stage, World, back_up, restore, secs};
+
+/// A run that goes on around a command.
+struct Busy<'a> {
+    run: &'a mut Run,
+    /// The chance before each message, in thousandths, that the command is killed. As many times a node crashes.
+    risk: u32,
+    /// So that a long command does not make a long run.
+    writes_left: u32,
+}
+
+impl Stage for Busy<'_> {
+    fn world(&mut self) -> &mut World {
+        &mut self.run.world
+    }
+
+    fn before_message(&mut self) -> bool {
+        let run = &mut *self.run;
+        if self.writes_left > 0 && run.chance(30) {
+            self.writes_left -= 1;
+            run.work();
+        }
+        if run.world.random.random_ratio(self.risk, 1000) {
+            let (node, downtime) = (run.pick(&run.world.nodes_in_map()), run.up_to(&[10, 2000]));
+            run.world.crash_for(node, Crash::PowerLoss, downtime);
+        }
+        !run.world.random.random_ratio(self.risk, 1000)
+    }
+}
+
+impl Run {
+    /// One run, which need not end well.
+    pub(super) fn try_backup(&mut self, dest: &SimDisk) {
+        self.count(format_args!("Backup"));
+        if self.chance(30) {
+            dest.crash_after(self.world.random.random_range(0..30));
+        }
+        let options = BackupOptions {
+            is_full: self.chance(10),
+            commit_bytes: self.pick(&[1, 1 << 20]),
+            patience: secs(1),
+            time_ms: self.world.now.as_millis() as u64,
+        };
+        let risk = self.pick(&[0, 100]);
+        _ = back_up(&mut Busy { run: self, risk, writes_left: 4 }, dest, &options);
+    }
+
+    /// From a world at rest to another.
+    pub(super) fn lose_the_cluster_and_restore(&mut self, dest: &SimDisk) {
+        if !self.may_lose_the_cluster() {
+            return;
+        }
+        self.count(format_args!("Rebuild"));
+        self.undos.clear();
+        self.world.settle();
+        let done = back_up(&mut self.world, dest, &BackupOptions::at(0)).expect("a sound cluster is backed up");
+        assert!(
+            done.failed.is_empty() && done.lost_payloads == 0,
+            "the backup of a sound cluster is incomplete: {done:?}"
+        );
+        self.work_a_little();
+        let expected = self.world.changes_in_backup(dest);
+        self.rebuild_from(&[dest], expected);
+    }
+
+    /// Rebuilds the cluster, restores `sources` until that has ended, and opens it. The `expected` changes have to come back before any device does.
+    pub(super) fn rebuild_from(&mut self, sources: &[&SimDisk], expected: impl IntoIterator<Item = ChangeId>) {
+        let count = self.pick(&[3, 3, 4, 6]);
+        self.world.rebuild(count);
+        let before = Vec::from_iter(self.world.record.changes.keys().copied());
+        let risks = [200, 50, 10, 0].into_iter().skip(self.pick(&[0, 0, 3]));
+        let mut attempts = risks.map(|risk| restore(&mut Busy { run: self, risk, writes_left: 4 }, sources));
+        let restored = attempts.find_map(Result::ok).expect("a restore ends once nothing fails");
+        assert!(
+            restored.incomplete.is_empty() && restored.damage.is_empty(),
+            "sound sources are incomplete: {restored:?}"
+        );
+        for change in expected {
+            assert!(self.world.has_two_copies(change), "a source has {change:?}, and the restore has ended without it");
+        }
+        self.check_nothing_new_is_saved(&before);
+        // The sources may lack a whole space.
+        self.world.repeat_member_edits();
+        self.world.open_cluster();
+        self.work_a_little();
+        self.world.settle();
+    }
+}
