@@ -32,14 +32,14 @@
 | 6. The whole object was lost. E stood alone, rightly, until another device brought the object back change by change. Nothing is asked about such steps, since they only go forward | Removing a tree lists what has lost a parent. This was the most common of the last three |
 | 7. The restore began no era, and the feed gave older heads for an object whose content was held. The device took them to cover that content | Until a type's digest matches in a session, the question about an edited tree covers its held heads too. `cluster open` begins an era, and most of the simulator's restores do not |
 | 8. E's batch was saved, and turned up in another object first. That put all of it in the outbox for a verdict, while E's object still had the older heads | The second half. Holding the batch on the list instead would have guarded one more path, and its descendants would have needed the same |
+| 9. E merged two branches, and the restore lost one. The heads then only shrank, and the device asked only when it saw a head that was new to it. One seed in 14,000 showed it. The first guess, a race with an ancestor's return, was wrong: the fault lay one frame before the failure | Wherever heads may go back, a head that disappears is a reason to ask |
+| 10. A listed change turned up saved beyond the heads that were being applied, and released its listed child. No seed showed it. It was suspected from the code, and a scenario then failed at the first try | Listed changes follow the rule of way 2, so the separate path for them is gone |
 
 In way 8, E is neither listed nor among the heads until its object's heads come. The cluster has its batch by then.
 
 Listing at removal showed a fault in a check. A `sync` ended after its edit was listed, and the parent put the edit back in the outbox before that end was durable. The app was told in the right order, but the check looked at the later state. After a restore it now goes by the event, as it did for an app's retry.
 
-**Not proved.** The first half is still a matter of asking at the right times. Two orders are suspected from reading the code, and no seed has shown them. A listed change may turn up saved beyond the heads that are being applied, and so release its listed children early. And after a restore without an era, an app may edit a pinned object whose heads have gone back, before the comparison.
-
-**Open.** A ninth way showed in seed 300273, one of the 14,000 that were run after the eighth fix. The restore is followed by `cluster open`, and the object is skipped. One tablet brings an ancestor back in the 20 ms before
-the edit's author asks where its changes lie, and the author then shows that ancestor beside its edit. The cause has not been traced further. `seeds::no_head_follows_another…` is expected to fail, and needs a scenario in its place.
+**Not proved.** The first half is still a matter of asking at the right times. One more order is suspected from reading the code: after a rollback that begins no era, an app may edit a pinned object whose heads have gone back, before the comparison.
+`cluster open` always begins an era, so that takes all disks rolled back unattended, which the guarantees exclude. Closing it would cost a round trip in every return with a changed pin.
 
 **Tests.** `orphans::…` in the simulator, with planted bugs for both halves. Every seed checks that no head follows another.

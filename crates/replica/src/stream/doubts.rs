@@ -62,7 +62,7 @@ struct Finding {
     is_held_lost: bool,
     /// The queued and refused changes whose parents the new heads do not cover.
     orphans: Vec<Descent>,
-    /// The parents that were lost, and that the new heads cover.
+    /// The listed changes and lost parents that the new heads cover.
     found: Vec<ChangeId>,
 }
 
@@ -93,7 +93,11 @@ impl Places {
         local.note_uncovered(&finding.uncovered);
         local.note_shown(finding.covered);
         local.list_orphans(core, tree, &finding.orphans)?;
-        finding.found.into_iter().try_for_each(|parent| local.check_refusal(core, parent, true))?;
+        for &id in &finding.found {
+            local.check_refusal(core, id, true)?;
+        }
+        // Those that need a verdict are back in the outbox now.
+        local.note_shown(finding.found);
         Ok(true)
     }
 
@@ -115,11 +119,8 @@ impl Places {
             finding.unplaced.extend(place.is_none().then_some(id));
             place.copied().flatten()
         };
-        // What follows a lost parent comes back only with heads that cover that parent.
-        let lost = local
-            .refused()
-            .in_doubt(stub.id, core.config.map.era())
-            .filter(|id| !local.refused().changes.contains_key(id));
+        // What follows a lost or listed change comes back only with heads that cover that change.
+        let lost = local.refused().in_doubt(stub.id, core.config.map.era());
         let back = Vec::from_iter(lost.filter_map(|id| Some((id, (*self.answered.get(&id)?)?))));
         if !back.is_empty() {
             let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
@@ -127,7 +128,10 @@ impl Places {
         }
         // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
         let has_buried = outbox.buried(stub.id).next().is_some();
-        let is_in_doubt = has_buried || heads.difference(&stub.known).any(|head| outbox.find(&head).is_none());
+        let has_foreign = heads.difference(&stub.known).any(|head| outbox.find(&head).is_none());
+        // Going forward, a head gives way only to a new one. A restore can just take it away.
+        let may_have_lost = setback != Setback::None && stub.known.difference(heads).next().is_some();
+        let is_in_doubt = has_buried || has_foreign || may_have_lost;
         let queued = outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
         let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
         let is_edited = queued.peek().is_some() && local.trees().wants(ty, stub.id);
@@ -229,8 +233,8 @@ impl Places {
         }
         for (id, place) in self.asked.drain(..places.len()).zip(places) {
             self.answered.insert(id, place);
-            if local.refused().changes.contains_key(&id) {
-                local.check_refusal(core, id, place.is_some())?;
+            if place.is_none() && local.refused().changes.contains_key(&id) {
+                local.check_refusal(core, id, false)?;
             }
         }
         Ok(true)

@@ -250,3 +250,75 @@ fn a_batch_that_turns_up_in_one_object_is_not_set_beside_the_older_heads_of_anot
         world.settle();
     }
 }
+
+#[test]
+fn an_edit_that_merges_a_lost_branch_is_not_set_beside_the_start_of_that_branch() {
+    for is_pinned in [false, true] {
+        let (mut world, space, _) = cluster(Options::small(0));
+        let [office, crew, early] = [(); 3].map(|()| world.join(space, &["order"]));
+        let created = world.create(office, "order");
+        let order = created.object;
+        world.edit(office, order);
+        world.settle();
+        let backup = world.back_up_cluster();
+        let branch = |world: &mut World, parent| {
+            let target = Target::Append { object: order, parents: Some(Heads::one(parent)) };
+            let change = world.write_batch(office, vec![(target, None)]).unwrap()[0].change;
+            world.wait_until("the crew has it", secs(10), |world| world.heads(crew, order).has(&change));
+            world.run_for(secs(1));
+            change
+        };
+        let start = branch(&mut world, created.change);
+        world.crash(early, Crash::Kill);
+        branch(&mut world, start);
+        world.crash(office, Crash::Kill);
+        world.isolate(crew);
+        let edit = world.edit(crew, order);
+        world.call(crew, |replica, now| replica.pin(space, order, is_pinned, now)).unwrap();
+        world.select(crew, &[]);
+        // The restore takes one head away, and gives no new one.
+        world.restore_cluster(&backup);
+        world.heal();
+        world.run_for(secs(8));
+        world.start(early);
+        world.run_for(secs(5));
+        Story { world, office, crew, order, edit }.bring_the_parent_back();
+    }
+}
+
+#[test]
+fn a_listed_edit_that_turns_up_while_the_device_asks_releases_the_next_only_with_heads_that_cover_it() {
+    for delay in (0..1500).step_by(100) {
+        let (mut world, space, _) = cluster(Options::small(0));
+        let [office, crew, early] = [(); 3].map(|()| world.join(space, &["order"]));
+        let order = world.create(office, "order").object;
+        world.settle();
+        let backup = world.back_up_cluster();
+        world.edit(office, order);
+        world.settle();
+        world.crash(early, Crash::Kill);
+        let parent = world.edit(office, order);
+        world.wait_until("the crew has it", secs(10), |world| world.heads(crew, order).has(&parent));
+        // The office gets the first edit, and the crew never hears that it was saved.
+        world.set_link(crew, link(20.0, 400));
+        let first = world.edit(crew, order);
+        world.wait_until("the office has it", secs(10), |world| world.heads(office, order).has(&first));
+        world.isolate(crew);
+        let edit = world.edit(crew, order);
+        world.select(crew, &[]);
+        world.run_for(ms(50));
+        world.crash(crew, Crash::Kill);
+        world.run_for(secs(2));
+        world.crash(office, Crash::Kill);
+        world.restore_cluster(&backup);
+        world.heal();
+        world.start(crew);
+        world.wait_until("both are listed", secs(30), |world| world.status(crew).refused == 2);
+        world.run_for(secs(5));
+        world.start(early);
+        world.run_for(ms(delay));
+        world.start(office);
+        world.wait_saved(edit);
+        world.settle();
+    }
+}

@@ -38,13 +38,6 @@ fn seeds_that_once_failed_keep_every_promise() {
     run_log_seed(36_978, false);
 }
 
-/// A known issue: see journal/bugs/restore-sets-a-head-beside-its-descendant.md.
-#[test]
-#[should_panic(expected = "as a head beside its descendant")]
-fn no_head_follows_another_while_a_restored_cluster_gets_its_changes_back() {
-    run_seed(300_273, false);
-}
-
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 100..110 {
