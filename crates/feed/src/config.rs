@@ -37,6 +37,8 @@ pub struct Config {
     pub serve_bytes_per_s: u64,
     /// How many devices beyond its share an owner starts to serve at once, while no relay can take them.
     pub crowd_starts: u32,
+    /// How many of a space's devices its home keeps before it has further ones spread over all three owners.
+    pub home_devices: u64,
 }
 
 impl Config {
@@ -66,6 +68,7 @@ impl Default for Config {
             spread_bytes_per_s: 1_250_000,
             serve_bytes_per_s: 250_000_000,
             crowd_starts: 128,
+            home_devices: 64,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod form;
 mod grouping;
+mod regrouping;
 mod table;
 
 use std::{cmp::Reverse, collections::BTreeSet};
@@ -98,15 +99,24 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
-    /// The first map of a cluster.
+    /// The first map of a new cluster, which keeps its spaces in groups. The same nodes give the same groups.
+    pub fn grouped(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
+        Self::new(admin, nodes)?.with_new_table(admin, 0)
+    }
+
+    /// A first map without a table, as clusters up to 0.8.0 began with.
     pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
         let (previous, signature, groups, ranges, pins, sections) = Default::default();
         Self { admin: admin.id(), version: 1, previous, signature, nodes, groups, ranges, pins, sections }.signed(admin)
     }
 
-    /// The map that follows this one, with the same table.
+    /// The map that follows this one. If that has groups, they are fitted to the new `nodes`, so that little moves.
     pub fn successor(&self, admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        Self { version: self.version + 1, previous: self.hash(), nodes, ..self.clone() }.signed(admin)
+        let mut next = Self { version: self.version + 1, previous: self.hash(), nodes, ..self.clone() };
+        self.check_table()?;
+        next.check_nodes()?;
+        next.regroup(self);
+        next.signed(admin)
     }
 
     /// A successor with the same nodes, for a cluster that has been restored and may have forgotten later maps. Devices
@@ -155,11 +165,16 @@ impl ClusterMap {
     }
 
     fn check(&self) -> Result<(), MapError> {
-        if !(OWNERS..=limits::NODES).contains(&self.nodes.len()) {
-            return Err(MapError::NodeCount(self.nodes.len()));
-        }
+        self.check_nodes()?;
         if !self.sections.is_sorted_by(|a, b| a.tag < b.tag) || self.sections.iter().any(|it| it.tag == form::TABLE) {
             return Err(MapError::SectionOrder);
+        }
+        Ok(self.check_table()?)
+    }
+
+    fn check_nodes(&self) -> Result<(), MapError> {
+        if !(OWNERS..=limits::NODES).contains(&self.nodes.len()) {
+            return Err(MapError::NodeCount(self.nodes.len()));
         }
         let (mut indexes, mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for node in &self.nodes {
@@ -174,7 +189,7 @@ impl ClusterMap {
                 return Err(MapError::Address(node.address.clone()));
             }
         }
-        Ok(self.check_table()?)
+        Ok(())
     }
 
     /// The hash of everything but the signature.
@@ -247,6 +262,29 @@ impl ClusterMap {
         let share_a_zone = |a: &NodeInfo, b: &NodeInfo| a.index == b.index || !a.zone.is_empty() && a.zone == b.zone;
         let are_apart = !share_a_zone(a, b) && !share_a_zone(a, c) && !share_a_zone(b, c);
         are_apart || self.nodes.iter().all(|node| [a, b, c].iter().any(|owner| share_a_zone(owner, node)))
+    }
+
+    /// How many owners any one space may gain when the `next` map follows this one.
+    pub fn most_new_owners(&self, next: &Self) -> usize {
+        let leaving = Vec::from_iter(self.nodes.iter().filter(|node| next.node(node.index) != Some(node)));
+        let joining = Vec::from_iter(next.nodes.iter().filter(|node| self.node(node.index) != Some(node)));
+        // A replacement in another zone can push out a second owner.
+        let by_rank = match (&leaving[..], &joining[..]) {
+            ([old], [new]) if old.zone == new.zone => 1,
+            _ => (leaving.len() + joining.len()).min(OWNERS),
+        };
+        let gained = self.owners_beside(next).map(|owners| match owners {
+            [Some(old), Some(new)] => new.iter().filter(|owner| !old.contains(owner)).count(),
+            [None, None] => by_rank,
+            _ => OWNERS,
+        });
+        gained.max().unwrap_or(0)
+    }
+
+    /// The owner that the space's devices dial first. A space that the table does not place has none. Nor has any in a
+    /// cluster of three, where homes would spare the nodes no round, and cost a device in several spaces further connections.
+    pub fn home(&self, space: &SpaceId) -> Option<NodeIndex> {
+        self.owners_in_table(space).filter(|_| self.nodes.len() > OWNERS).map(|[home, ..]| home)
     }
 
     /// The nodes that keep the space: its group with the home first, or else the first in its rendezvous order. The latter

@@ -13,12 +13,13 @@ fn admin() -> SecretKey {
 
 /// A map without a table, with a node in each of these zones. Their numbers have gaps.
 fn plain(zones: impl IntoIterator<Item = String>) -> ClusterMap {
-    let node = |(at, zone): (usize, String)| {
-        let (index, mut id) = (2 * at as NodeIndex, [0; 32]);
-        id[..2].copy_from_slice(&index.to_le_bytes());
-        NodeInfo { index, id: DeviceId(id), address: format!("n:{index}"), zone }
-    };
-    ClusterMap::new(&admin(), zones.into_iter().enumerate().map(node).collect()).unwrap()
+    ClusterMap::new(&admin(), (0..).zip(zones).map(|(at, zone)| node(2 * at, zone)).collect()).unwrap()
+}
+
+fn node(index: NodeIndex, zone: String) -> NodeInfo {
+    let mut id = [0; 32];
+    id[..2].copy_from_slice(&index.to_le_bytes());
+    NodeInfo { index, id: DeviceId(id), address: format!("n:{index}"), zone }
 }
 
 /// So many nodes, dealt out to so many zones, or with none.
@@ -83,7 +84,7 @@ fn a_bad_table_is_refused_with_its_cause() {
     refuses(|map| map.ranges[1].from = 0, TableError::Order("ranges"));
     refuses(|map| map.pins = vec![SpacePin { space: space(1), group: 10 }], TableError::UnknownGroup(10));
     refuses(|map| map.pins = vec![SpacePin { space: space(1), group: 0 }; 2], TableError::Order("pins"));
-    assert!(map.successor(&admin(), map.nodes[1..].to_vec()).is_err());
+    refuses(|map| _ = map.nodes.remove(0), TableError::UnknownNode(0, 0));
 }
 
 /// In how many groups each pair of nodes is.
@@ -165,8 +166,109 @@ fn a_table_follows_from_its_seed() {
     assert!(a == b && a.groups != c.groups);
 }
 
+/// The next map, without the node at one place, with a new one in some zone, or both.
+fn changed(map: &ClusterMap, without: Option<usize>, with: Option<&str>) -> ClusterMap {
+    let mut nodes = map.nodes.clone();
+    if let Some(at) = without {
+        nodes.remove(at);
+    }
+    nodes.extend(with.map(|zone| node(3000 + map.version as NodeIndex, zone.into())));
+    map.successor(&admin(), nodes).unwrap()
+}
+
+/// A space from each stretch in which neither map has the end of a range, and what share of all spaces that stretch is.
+fn stretches(one: &ClusterMap, other: &ClusterMap) -> Vec<(SpaceId, f64)> {
+    let starts = BTreeSet::from_iter(one.ranges.iter().chain(&other.ranges).map(|range| range.from));
+    let ends = starts.iter().skip(1).map(|end| f64::from(*end)).chain([2f64.powi(32)]);
+    starts.iter().zip(ends).map(|(start, end)| (space(*start), (end - f64::from(*start)) / 2f64.powi(32))).collect()
+}
+
+/// How far the busiest node is above the mean, counting the first so many `seats` of each group.
+fn peak(map: &ClusterMap, seats: usize) -> f64 {
+    let mut shares = BTreeMap::<_, f64>::new();
+    for (space, share) in stretches(map, map) {
+        for owner in &map.owners(&space)[..seats] {
+            *shares.entry(*owner).or_default() += share;
+        }
+    }
+    shares.into_values().fold(0.0, f64::max) * map.nodes.len() as f64 / seats as f64
+}
+
+fn mean_co_owners(map: &ClusterMap) -> f64 {
+    2.0 * pairs(map).len() as f64 / map.nodes.len() as f64
+}
+
+#[test]
+fn a_cluster_without_a_table_gets_none_from_a_change_of_its_nodes() {
+    let map = changed(&changed(&even(9, 3), Some(2), None), None, Some("1"));
+    assert!(map.groups.is_empty() && map.ranges.is_empty() && map.home(&space(5)).is_none());
+}
+
+#[test]
+fn the_replacements_of_a_whole_zone_take_exactly_the_old_nodes_places() {
+    let mut map = changed(&even(30, 3).with_new_table(&admin(), 1).unwrap(), None, Some("2"));
+    map.pins = vec![SpacePin { space: space(77), group: 5 }];
+    let is_lost = |index: NodeIndex| map.node(index).unwrap().zone == "1";
+    let successor = |index: NodeIndex| if is_lost(index) { 5000 + index } else { index };
+    let nodes = map.nodes.iter().map(|old| node(successor(old.index), old.zone.clone()));
+    let next = map.successor(&admin(), nodes.collect()).unwrap();
+    assert_eq!((&next.ranges, &next.pins), (&map.ranges, &map.pins));
+    assert!(next.groups.iter().map(|it| it.owners).eq(map.groups.iter().map(|it| it.owners.map(successor))));
+    assert_eq!(map.most_new_owners(&next), 1);
+}
+
+/// `-- --nocapture` prints the journal's figures.
+#[test]
+fn a_cluster_that_grows_and_shrinks_node_by_node_stays_even_and_sparse() {
+    for (first, most, zones) in [(3, 30, 3), (3, 30, 0), (30, 60, 3), (3, 300, 3)] {
+        let mut map = even(first, zones).with_new_table(&admin(), 1).unwrap();
+        let check = |map: &ClusterMap| {
+            let (data, homes, co_owners) = (peak(map, 3), peak(map, 1), mean_co_owners(map));
+            let (nodes, bytes) = (map.nodes.len(), postcard::to_stdvec(map).unwrap().len());
+            println!("{first} to {nodes} in {zones}: {data:.2}, {homes:.2}, {co_owners:.1} co-owners, {bytes} bytes");
+            assert!(data < 1.35 && homes < 1.35 && co_owners < 9.0 && bytes < 130 * nodes);
+        };
+        for at in first..most {
+            map = changed(&map, None, Some(&at.checked_rem(zones).map(|it| it.to_string()).unwrap_or_default()));
+            if [6, 9, 12, 33, 45, 90, most].contains(&(at + 1)) {
+                check(&map);
+            }
+        }
+        for _ in 0..most / 5 {
+            map = changed(&map, Some(0), None);
+        }
+        check(&map);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn a_change_of_one_node_moves_only_what_that_node_gains_or_leaves(
+        zones in prop::collection::vec("[abc]?", 3..14),
+        changes in prop::collection::vec((prop::option::of(0..99usize), prop::option::of("[abcd]?")), 12),
+    ) {
+        let mut map = plain(zones).with_new_table(&admin(), 1).unwrap();
+        map.pins = vec![SpacePin { space: SpaceId([9; 32]), group: 1 }];
+        for (without, with) in changes {
+            let without = without.map(|at| at % map.nodes.len()).filter(|_| map.nodes.len() > 3 || with.is_some());
+            let next = changed(&map, without, with.as_deref());
+            let (old, new) = (without.map(|at| &map.nodes[at]), with.and(next.nodes.last()));
+            let changes_zone = old.zip(new).is_some_and(|(old, new)| old.zone != new.zone);
+            let mut most = 0;
+            for space in stretches(&map, &next).into_iter().map(|(space, _)| space).chain([SpaceId([9; 32])]) {
+                let [before, after] = [&map, &next].map(|map| BTreeSet::from(map.owners(&space)));
+                let is_needed = old.is_some_and(|it| before.contains(&it.index)) || new.is_some_and(|it| after.contains(&it.index));
+                prop_assert!(before == after || is_needed);
+                prop_assert!(next.may_own_together(next.owners(&space)));
+                most = most.max((&after - &before).len());
+            }
+            prop_assert!(most <= 1 + usize::from(changes_zone) && most == map.most_new_owners(&next));
+            prop_assert!(new.is_none() || loads(&next).last() > Some(&0));
+            map = next;
+        }
+    }
 
     #[test]
     fn zones_of_any_sizes_get_a_sound_table(

@@ -23,8 +23,9 @@ const HOMING_SECONDS: Range<u64> = 30..120;
 
 #[derive(Debug)]
 pub(crate) struct Route {
-    /// The space's owners, in this device's own order.
+    /// The space's owners, in this device's own order. Only its home goes ahead of that.
     owners: [NodeIndex; OWNERS],
+    first_choice: FirstChoice,
     turn: usize,
     /// Nodes to try before the next owner. The last is tried first.
     detour: Vec<NodeIndex>,
@@ -61,12 +62,29 @@ pub(crate) struct Route {
     late: Option<ConnId>,
 }
 
+/// Why a device tries one owner before the others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum FirstChoice {
+    /// It is the space's home. Devices that meet there cost the cluster the least.
+    Home,
+    /// By chance, since the space has no home.
+    Homeless,
+    /// By chance, since its home has too many devices.
+    Spread,
+}
+
+/// Puts nodes in this device's own order.
+fn shuffle(core: &Core, nodes: &mut [NodeIndex]) {
+    nodes.sort_by_cached_key(|node| StdRng::seed_from_u64(core.salt ^ u64::from(*node)).random::<u64>());
+}
+
 impl Route {
     pub fn new(core: &Core, space: SpaceId) -> Self {
-        let mut owners = core.config.map.owners(&space);
-        owners.sort_by_cached_key(|node| StdRng::seed_from_u64(core.salt ^ u64::from(*node)).random::<u64>());
+        let (mut owners, has_home) = (core.config.map.owners(&space), core.config.map.home(&space).is_some());
+        shuffle(core, &mut owners[usize::from(has_home)..]);
         Self {
             owners,
+            first_choice: if has_home { FirstChoice::Home } else { FirstChoice::Homeless },
             turn: 0,
             detour: Vec::new(),
             relay: None,
@@ -117,8 +135,25 @@ impl Route {
 
     /// Takes the owners from a new map, staying with `current` if it is still one of them.
     pub fn remap(&mut self, core: &Core, space: SpaceId, current: Option<NodeIndex>) {
+        let was_spread = self.first_choice == FirstChoice::Spread;
         *self = Self { host: self.host, ..Self::new(core, space) };
+        if was_spread {
+            self.spread(core);
+        }
         self.turn = self.owners.iter().position(|node| Some(*node) == current).unwrap_or(0);
+    }
+
+    /// Whether the device prefers `node` for being the space's home. One that a relay has sent there needs that very owner.
+    pub fn is_home(&self, node: NodeIndex) -> bool {
+        self.first_choice == FirstChoice::Home && self.owners[0] == node && self.relay.is_none()
+    }
+
+    /// Stops preferring the home, and turns to the first owner for which the cursors are good.
+    pub fn spread(&mut self, core: &Core) {
+        self.first_choice = FirstChoice::Spread;
+        shuffle(core, &mut self.owners);
+        self.relay = None;
+        self.restart();
     }
 
     /// Takes in the cursor of a frame.

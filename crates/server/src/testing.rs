@@ -43,7 +43,7 @@ impl TestCluster {
             nodes.push(Slot { key, server: None, _reservation: reservation });
         }
         let admin = generate_key();
-        let map = ClusterMap::new(&admin, infos).expect("the nodes make a map");
+        let map = ClusterMap::grouped(&admin, infos).expect("the nodes make a map");
         let mut cluster = Self { nodes, map, admin, folder: TempDir::new().expect("a temporary folder") };
         let keys: Vec<_> = cluster.nodes.iter().map(|slot| slot.key.clone()).collect();
         cluster.folder().create(&cluster.map, &cluster.admin, &keys).expect("the cluster's files are written");

@@ -3,7 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{
-    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, Members, NodeIndex, Nonce, Role, Root, SpaceId, TypeName,
+    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, Members, NodeIndex, NodeInfo, Nonce, Role, Root, SpaceId,
+    TypeName,
 };
 use instep_node::{AdminReply, AdminRequest, LossId};
 use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};
@@ -231,8 +232,11 @@ impl World {
     /// [`World::change_map`], although some node may not have seen the last change through.
     pub fn propose_map(&mut self, add: bool, remove: Option<Host>) -> Option<Host> {
         let mut nodes = self.map().nodes.clone();
-        nodes.retain(|node| Some(self.nodes[usize::from(node.index)]) != remove);
-        nodes.extend(add.then(|| self.add_node_machine()));
+        let old = nodes.extract_if(.., |node| Some(self.nodes[usize::from(node.index)]) == remove).next();
+        if add {
+            let new = self.add_node_machine();
+            nodes.push(NodeInfo { zone: old.map_or(new.zone, |old| old.zone), ..new });
+        }
         let map = self.map().successor(&self.admin, nodes).expect("a map of at least three nodes");
         self.trace(OPERATOR, format_args!("MAP {}: add {add}, remove {:?}", map.version, remove.map(|h| self.name(h))));
         self.maps.push(map.clone());

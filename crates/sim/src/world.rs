@@ -34,6 +34,10 @@ pub struct Options {
     pub seed: u64,
     /// How many nodes there are at the start.
     pub nodes: usize,
+    /// To how many zones they are dealt out. With none, each is a zone of its own.
+    pub zones: usize,
+    /// Whether the cluster keeps its spaces in groups, as a new one does. If not, it places them as one of 0.8.0 does.
+    pub has_groups: bool,
     /// The size of the stores' overlays. A small one makes merges frequent.
     pub overlay_bytes: Option<usize>,
     /// The devices' room for changes that cannot be stored yet. A small one overflows.
@@ -71,6 +75,8 @@ impl Options {
         Self {
             seed,
             nodes: 3,
+            zones: 0,
+            has_groups: true,
             overlay_bytes: Some(4096),
             stash_bytes: None,
             reserve_bytes: Some(8192),
@@ -163,7 +169,8 @@ impl World {
         world.add_machine("operator".into(), Kind::Operator, Link::LAN);
         world.machines[OPERATOR.0].key = world.admin.clone();
         let nodes = (0..world.options.nodes).map(|_| world.add_node_machine()).collect();
-        world.maps.push(ClusterMap::new(&world.admin, nodes).expect("a cluster of at least three nodes"));
+        let first_map = if world.options.has_groups { ClusterMap::grouped } else { ClusterMap::new };
+        world.maps.push(first_map(&world.admin, nodes).expect("a cluster of at least three nodes"));
         (0..world.machines.len()).for_each(|host| world.start(Host(host)));
         world.wait_until("a new cluster is ready", secs(30), |world| {
             world.nodes.iter().all(|node| world.try_node(*node).is_some_and(|node| node.status().ready))
@@ -176,7 +183,9 @@ impl World {
         let kind = Kind::Node { first_map: self.maps.len(), recover: false };
         let host = self.add_machine(format!("node{index}"), kind, Link::LAN);
         self.nodes.push(host);
-        NodeInfo { index, id: self.machines[host.0].key.id(), address: format!("node{index}:1"), zone: String::new() }
+        let zone = usize::from(index).checked_rem(self.options.zones).map(|zone| format!("zone{zone}"));
+        let (id, address) = (self.machines[host.0].key.id(), format!("node{index}:1"));
+        NodeInfo { index, id, address, zone: zone.unwrap_or_default() }
     }
 
     /// Creates a space, and runs until that is saved.

@@ -288,6 +288,8 @@ pub enum End {
     Redirect(Vec<NodeIndex>),
     /// Like `Unavailable`, but because the space is closed until an operator opens it.
     Closed,
+    /// The space has too many devices for its home. From now on, go by your own order of its owners.
+    Spread,
 }
 
 crate::extensible!(End, unknown = End::Unavailable);

@@ -212,6 +212,10 @@ pub struct Opening {
     /// Whether its round trips take over [`FAR_ROUND_TRIP`](crate::limits::FAR_ROUND_TRIP), so that it asks not to be
     /// handed on to a relay before its [`ToNode::Matched`].
     pub is_far: bool,
+    /// Whether the device has come here since this is the space's home, and could be told [`End::Spread`](crate::End::Spread).
+    pub is_at_home: bool,
+    /// The version of the device's map. It is sent only a later one.
+    pub map_version: u64,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

@@ -110,6 +110,10 @@ impl Connection {
         self.gauge = Gauge { new_bytes: self.gauge.new_bytes + gauge.new_bytes, ..gauge };
     }
 
+    pub fn note_map(&mut self, version: u64) {
+        self.map_version = self.map_version.max(version);
+    }
+
     /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. Call it once the caller has
     /// spoken as a device, since a node that this one does not know yet could not read it.
     pub fn tell_map(&mut self, map: &ClusterMap) {

@@ -47,11 +47,18 @@ impl Feed {
             ToNode::Subscribe { space, channel, cursors, opening, .. } => {
                 is_far = opening.is_far && self.keep_far_device(conn, *channel);
                 let guest = Guest { device, failed_relays: &opening.failed_relays, is_far };
-                self.welcome(source, (*space, guest), (conn, *channel), cursors)
+                if opening.is_at_home && !is_far && self.has_outgrown_home(*space) {
+                    Welcome::Spread
+                } else {
+                    self.welcome(source, (*space, guest), (conn, *channel), cursors)
+                }
             }
             _ => Welcome::Serve,
         };
         let Some(connection) = self.connections.get_mut(&conn) else { return Ok(()) };
+        if let ToNode::Subscribe { opening, .. } = &message {
+            connection.note_map(opening.map_version);
+        }
         if matches!(message, ToNode::Subscribe { .. } | ToNode::Sync { .. }) {
             connection.tell_map(&self.map);
         }
@@ -74,8 +81,13 @@ impl Feed {
                     return Err("too many groups of types");
                 }
                 let cursors = within_limit(cursors);
-                if let Welcome::Redirect(relay) = welcome {
-                    self.turn_away(conn, channel, End::Redirect(vec![relay]));
+                let end = match welcome {
+                    Welcome::Redirect(relay) => Some(End::Redirect(vec![relay])),
+                    Welcome::Spread => Some(End::Spread),
+                    Welcome::Serve | Welcome::Hold => None,
+                };
+                if let Some(end) = end {
+                    self.turn_away(conn, channel, end);
                     return Ok(());
                 }
                 let beat = Duration::from_millis(beat_ms.into());

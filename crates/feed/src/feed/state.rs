@@ -243,7 +243,7 @@ impl Feed {
         // Nothing of its ring may follow the end.
         connection.alight(&mut self.rings, channel, Now::ZERO);
         if matches!(why, End::Redirect(_)) {
-            connection.push(&ToDevice::Map(self.map.clone()));
+            connection.tell_map(&self.map);
         }
         let is_refused = why == End::NotAMember;
         connection.note_end(channel, &why);

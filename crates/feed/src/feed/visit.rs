@@ -3,7 +3,7 @@
 //! Before a visit the feed hears every notice, so its histories end where the index does. Between visits it works on its own
 //! memory alone, exactly as if it had done that just after the last notice that it has heard.
 
-use instep_wire::{Channel, ConnId, End, Now, ToDevice};
+use instep_wire::{Channel, ConnId, End, Now};
 
 use super::{
     state::{Errand, Feed},
@@ -108,7 +108,7 @@ impl Feed {
             Ok(messages) => {
                 // A device on a relay offers its writes to the owners, so it must know them.
                 if !messages.is_empty() && self.relays.get(space).is_some() {
-                    connection.push(&ToDevice::Map(self.map.clone()));
+                    connection.tell_map(&self.map);
                 }
                 if !messages.is_empty() && std::mem::take(&mut connection.is_stranger) {
                     source.set_stranger(conn, false);

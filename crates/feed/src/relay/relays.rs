@@ -20,6 +20,8 @@ pub(crate) struct Relays {
     pub supplies: BTreeMap<(SpaceId, NodeIndex), Supply>,
     pub mirrors: BTreeMap<SpaceId, Mirror>,
     pub outbox: Outbox,
+    /// How many devices each space had here at the last measurement.
+    pub measured_devices: BTreeMap<SpaceId, u64>,
     /// How many devices have subscribed to each space since the last measurement.
     pub arrivals: BTreeMap<SpaceId, u32>,
     /// The subscriptions that stay until their digests match, and some that no longer do.

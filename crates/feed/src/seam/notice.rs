@@ -19,7 +19,7 @@ pub enum Notice {
     Shown(Shown),
     /// A short message for a device, such as verdicts. It goes ahead of all streams.
     Send(ConnId, Box<ToDevice>),
-    /// A caller has offered changes. It is then known to be a device, which can read a map.
+    /// A device has offered changes to a space that the node does not own, so its map may be old.
     Offered(ConnId),
     /// A connection has been closed, or has turned out to be a node's.
     Closed(ConnId),

@@ -190,7 +190,7 @@ async fn ask_over(session: &mut Session, request: &AdminRequest) -> Option<Admin
 /// Writes the cluster file and all keys, those of nodes added during play included.
 pub fn write_files(plan: &Plan, addresses: &[String], folder: &ClusterFolder) -> Result<ClusterMap> {
     let infos = node_infos(plan, addresses)?;
-    let map = ClusterMap::new(&plan.admin, infos[..plan.workload.nodes].to_vec())?;
+    let map = ClusterMap::grouped(&plan.admin, infos[..plan.workload.nodes].to_vec())?;
     folder.create(&map, &plan.admin, &[])?;
     infos.iter().try_for_each(|node| write_key(&folder.node_key(node.index), &plan.node_key(node.index.into())))?;
     Ok(map)

@@ -42,7 +42,7 @@ impl Cache {
         let stores: Vec<_> = patterns(plan).into_keys().collect();
         let preload = format!("{:?}", (workload.nodes, plan.all_nodes(), workload.payloads, types, spaces, stores));
         let zones = workload.zones.map_or_else(String::new, |zones| format!(" in {zones} zones"));
-        let preload = preload + &zones;
+        let preload = preload + &zones + " in groups";
         let hash = xxhash_rust::xxh3::xxh3_64(preload.as_bytes());
         Self { folder: parent.join(format!("seed-{}-{hash:016x}", workload.preload_seed())) }
     }

@@ -78,17 +78,29 @@ impl ClusterMap {
         if let Ok(at) = self.pins.binary_search_by_key(space, |pin| pin.space) {
             return Some(self.pins[at].group);
         }
-        let id = u32::from_be_bytes(space.0.as_chunks().0[0]);
-        self.ranges[..self.ranges.partition_point(|range| range.from <= id)].last()?.group
+        self.group_at(u32::from_be_bytes(space.0.as_chunks().0[0]))
     }
 
-    /// Whether `other` has the same groups, ranges and pins.
-    pub fn has_table_of(&self, other: &Self) -> bool {
-        self.groups == other.groups && self.ranges == other.ranges && self.pins == other.pins
+    /// The group of the range that has the ids which begin so.
+    fn group_at(&self, start: u32) -> Option<GroupIndex> {
+        self.ranges[..self.ranges.partition_point(|range| range.from <= start)].last()?.group
+    }
+
+    fn owners_of_group(&self, group: Option<GroupIndex>) -> Option<[NodeIndex; OWNERS]> {
+        Some(self.groups.get(usize::from(group?))?.owners)
     }
 
     pub(super) fn owners_in_table(&self, space: &SpaceId) -> Option<[NodeIndex; OWNERS]> {
-        Some(self.groups.get(usize::from(self.group_of(space)?))?.owners)
+        self.owners_of_group(self.group_of(space))
+    }
+
+    /// The owners that this table and the `other` give the same spaces, for each stretch of ids and each pin.
+    pub fn owners_beside<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = [Option<[NodeIndex; OWNERS]>; 2]> {
+        let both = [self, other];
+        let starts = self.ranges.iter().chain(&other.ranges).map(|range| range.from).chain([0]);
+        let ranged = starts.map(move |start| both.map(|map| map.owners_of_group(map.group_at(start))));
+        ranged
+            .chain(self.pins.iter().chain(&other.pins).map(move |pin| both.map(|map| map.owners_in_table(&pin.space))))
     }
 
     /// Whether every space is in some range with a group.

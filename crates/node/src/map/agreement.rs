@@ -32,13 +32,17 @@ impl Agreement {
         let renumbered = |node: &&instep_model::NodeInfo| {
             newest.nodes.iter().any(|old| (old.index == node.index) != (old.id == node.id))
         };
+        let only_in = |one: &ClusterMap, other: &ClusterMap| {
+            one.nodes.iter().filter(|node| other.node(node.index) != Some(node)).count()
+        };
+        let changed_nodes = only_in(newest, &map) + only_in(&map, newest);
         map.check_known().map_err(|error| error.to_string())?;
         if !map.succeeds(newest) {
             Err(format!("the map is not a signed successor of version {}, the cluster's newest", newest.version))
         } else if let Some(node) = map.nodes.iter().find(renumbered) {
             Err(format!("node {} changes its key or number; a new node needs a new number", node.index))
-        } else if !map.has_table_of(newest) {
-            Err("a running cluster cannot change its groups, ranges or pins".into())
+        } else if newest.most_new_owners(&map) > changed_nodes.max(1) {
+            Err("the groups give a space several new owners at once; change one owner at a time".into())
         } else if self.proposals.len() >= PROPOSALS && !self.proposals.contains_key(&map.hash()) {
             Err("too many other changes of the map have been proposed".into())
         } else {

@@ -83,16 +83,7 @@ impl Layout {
 
     /// Whether every space keeps at least two of its owners. A replacement in another zone can push out a second one.
     pub fn moves_one_owner_at_most(&self) -> bool {
-        let (origin, target) = (self.origin(), self.target());
-        if !origin.has_table_of(target) {
-            return false;
-        }
-        let leaving = Vec::from_iter(origin.nodes.iter().filter(|node| target.node(node.index) != Some(node)));
-        let joining = Vec::from_iter(target.nodes.iter().filter(|node| origin.node(node.index) != Some(node)));
-        match (&leaving[..], &joining[..]) {
-            ([old], [new]) => old.zone == new.zone,
-            _ => leaving.len() + joining.len() <= 1,
-        }
+        self.origin().most_new_owners(self.target()) <= 1
     }
 
     /// The lane that runs beside [`Lane::Kept`] in this phase.

@@ -38,9 +38,21 @@ impl Incoming {
         matches!(self.0, Frame::Heartbeat)
     }
 
+    /// Whether it is a node's frame with changes from its log.
+    pub fn has_records(&self) -> bool {
+        matches!(&self.0, Frame::Peer(_, batches) if !batches.is_empty())
+    }
+
     /// Whether it is a device's offer of changes.
     pub fn is_offer(&self) -> bool {
-        matches!(self.0, Frame::Offer(_) | Frame::Part(_))
+        self.offered_space().is_some()
+    }
+
+    pub(crate) fn offered_space(&self) -> Option<SpaceId> {
+        match self.0 {
+            Frame::Offer(Offer { space, .. }) | Frame::Part(Part { space, .. }) => Some(space),
+            _ => None,
+        }
     }
 }
 

@@ -27,7 +27,7 @@ impl Saver {
         let Some(incoming) = self.take_relay_frame(conn, incoming) else { return };
         let Some(incoming) = self.put_off_frame(conn, incoming) else { return };
         let understood = if let Some(&id) = self.devices.get(&conn) {
-            if incoming.is_offer() {
+            if incoming.offered_space().is_some_and(|space| !self.ledger.place(space).is_owner(self.ledger.me())) {
                 self.tell(Notice::Offered(conn));
             }
             self.hear_device(conn, id, incoming.0)

@@ -255,6 +255,8 @@ impl Stream {
             goal: self.position.goal.clone(),
             failed_relays: self.route.failed_relays(core.clock.now),
             is_far: core.links.round_trip() > instep_wire::limits::FAR_ROUND_TRIP,
+            is_at_home: self.route.is_home(line.node),
+            map_version: core.config.map.version,
             ..Default::default()
         };
         self.phase = Phase::Opening(Box::new(Opening::subscribe(core, line, local.trees(), &self.position, terms)));
@@ -313,6 +315,11 @@ impl Stream {
                     self.route.redirected(core, node, &nodes);
                 }
             }
+            End::Spread => match self.end_session(core) {
+                Some(node) if self.route.is_home(node) => self.route.spread(core),
+                Some(node) => self.route.failed(core, node),
+                None => {}
+            },
             End::NotAMember => self.denied(core, local, conn)?,
         }
         Ok(())

@@ -55,7 +55,7 @@ impl Cluster {
             address: address.to_string(),
             zone: String::new(),
         });
-        let map = ClusterMap::new(&admin, infos.collect()).expect("the nodes make a map");
+        let map = ClusterMap::grouped(&admin, infos.collect()).expect("the nodes make a map");
         let folder = TempDir::new().expect("a temporary folder");
         ClusterFolder(folder.path().into()).create(&map, &admin, &keys).expect("the cluster's files are written");
         let start = |index| Process::start(&[&"node", &folder.path().display(), &index, &threads]);

@@ -85,6 +85,8 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         1 => instep_node::FeedConfig { sampled_trees: 1, content_patience: ms(200), ..usual },
         _ => usual,
     };
+    // Devices that all meet at their home would seldom write at different owners.
+    let usual = instep_node::FeedConfig { home_devices: [1, usual.home_devices][(seed / 37 % 2) as usize], ..usual };
     let feed = match seed % 3 {
         0 => usual,
         1 => instep_node::FeedConfig { frame_bytes: 200, page_bytes: 500, ..usual },
@@ -101,6 +103,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let stash_bytes = [Some(0), Some(0), Some(1000), Some(1000)].get((seed % 11) as usize).copied().flatten();
     let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
     let options = Options {
+        has_groups: seed / 31 % 3 != 2,
         always_streams: seed / 13 % 2 == 1,
         has_parity: seed / 23 % 2 == 1,
         segment_bytes: segment_bytes(seed),

@@ -42,7 +42,8 @@ struct Stranded {
 impl Stranded {
     /// Only the owners at the places of `witnesses` hear the absent one's round.
     fn new(bytes: Option<usize>, witnesses: &[usize]) -> Self {
-        Self::among(cluster(Options::large(5)), bytes, witnesses)
+        // Without groups, a space goes back to its former owner when the new one is removed.
+        Self::among(cluster(Options { has_groups: false, ..Options::large(5) }), bytes, witnesses)
     }
 
     fn among(cluster: (World, SpaceId, [Host; 3]), bytes: Option<usize>, witnesses: &[usize]) -> Self {
@@ -347,7 +348,7 @@ fn its_author_learns_its_fate_if_that_owner_then_gets_its_old_folder_back() {
 #[test]
 fn its_author_learns_its_fate_if_that_owner_sets_its_log_apart_and_gets_the_space_back() {
     let options = Options { has_parity: false, shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::large(5) };
-    let (mut world, space, owners) = cluster(options);
+    let (mut world, space, owners) = cluster(Options { has_groups: false, ..options });
     let office = world.join(space, &["order"]);
     let earlier = world.create(office, "order").change;
     world.sync(office);

@@ -160,7 +160,7 @@ fn first_map(admin: &SecretKey, places: &[String], first: NodeIndex) -> Result<(
     let nodes = (first..=NodeIndex::MAX)
         .zip(places.iter().zip(&keys))
         .map(|(index, (place, key))| node_at(place, index, key.id()));
-    let map = ClusterMap::new(admin, nodes.collect::<Result<_>>()?)?;
+    let map = ClusterMap::grouped(admin, nodes.collect::<Result<_>>()?)?;
     for place in places {
         ensure_zone_is_meant(place, &map.nodes)?;
     }

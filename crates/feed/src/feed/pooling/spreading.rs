@@ -78,6 +78,7 @@ impl Feed {
             meters.entry(space).and_modify(|meter| meter.add_ring(bytes));
         }
         self.relays.bytes_per_s = meters.values().map(|meter| meter.bytes_per_s(elapsed)).sum();
+        self.relays.measured_devices = meters.iter().map(|(space, meter)| (*space, meter.devices)).collect();
         for (space, meter) in meters {
             let (bytes_per_s, has_others) = (meter.bytes_per_s(elapsed), self.map.nodes.len() > OWNERS);
             if has_others && nodes_needed(meter.devices, bytes_per_s, &self.config) > 1 {
@@ -237,6 +238,13 @@ impl Feed {
         has_room
     }
 
+    /// Whether a space is too much for its home alone. That is cheapest for a small one, whose rounds and frames are then made once.
+    pub(crate) fn has_outgrown_home(&self, id: SpaceId) -> bool {
+        let measured = self.relays.measured_devices.get(&id).copied().unwrap_or(0);
+        let arrived = self.relays.arrivals.get(&id).copied().unwrap_or(0);
+        self.relays.pools.contains_key(&id) || measured + u64::from(arrived) >= self.config.home_devices
+    }
+
     /// Thousands can come between two measurements, so a crowd has the pool planned at once.
     fn note_arrival(&mut self, me: NodeIndex, id: SpaceId) {
         let arrivals = self.relays.arrivals.entry(id).or_default();
@@ -295,6 +303,8 @@ impl Feed {
 pub(crate) enum Welcome {
     Serve,
     Redirect(NodeIndex),
+    /// See [`End::Spread`].
+    Spread,
     /// It waits in the owner's line.
     Hold,
 }

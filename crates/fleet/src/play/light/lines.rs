@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::{Debt, Remedy, Signs, StallWatch, ToDevice, ToNode};
+use instep_wire::{Debt, Opening, Remedy, Signs, StallWatch, ToDevice, ToNode};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::connections::{Closed, Connections, Handle, Interest, is_recent};
@@ -83,10 +83,10 @@ pub struct Lines {
 
 impl Lines {
     pub fn new(connections: Arc<Connections>, space: SpaceId, link: Arc<Link>) -> Self {
-        let shape = link.shape();
+        let (shape, map) = (link.shape(), connections.map());
         let round_trip = 2 * shape.one_way;
         Self {
-            route: Route::new(connections.map().owners(&space)),
+            route: Route::new(map.owners(&space), map.home(&space).is_some()),
             connections,
             space,
             link,
@@ -172,6 +172,19 @@ impl Lines {
         let pause = self.route.redirected(nodes);
         self.move_on(pause);
         self.spare = from.map(|line| Line { since: Instant::now(), ..line });
+    }
+
+    /// What a subscription says of the device's way here.
+    pub fn opening(&self) -> Opening {
+        let is_at_home = self.node().is_some_and(|node| self.route.is_at_home(node));
+        Opening { is_at_home, map_version: self.connections.map().version, ..Opening::default() }
+    }
+
+    /// The home has too many devices. Its connection stays open, since it may be the device's own choice too.
+    pub fn spread(&mut self) {
+        self.route.spread();
+        self.spare = self.serving.take().map(|line| Line { since: Instant::now(), ..line });
+        self.move_on(Duration::ZERO);
     }
 
     /// Waits for news, and meanwhile dials and gives up on nodes. It is safe to cancel.

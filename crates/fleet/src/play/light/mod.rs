@@ -257,7 +257,7 @@ impl Actor {
                 goal: self.goal.clone(),
                 has_samples: !unplaced.is_empty(),
                 failed_relays: self.lines.slow_relays(),
-                ..Opening::default()
+                ..self.lines.opening()
             },
         });
         if !unplaced.is_empty() {
@@ -308,6 +308,7 @@ impl Actor {
                 self.lines.node().inspect(|node| self.station.redirected(*node));
                 self.lines.redirected(nodes);
             }
+            ToDevice::Ended { why: End::Spread, .. } => self.lines.spread(),
             ToDevice::Ended { .. } => self.lines.failed(),
             answer => self.holdings.answered(answer, sent_at)?,
         }

@@ -10,8 +10,10 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Route {
-    /// The space's owners, in this device's own order.
+    /// The space's owners, in this device's own order. Only its home goes ahead of that.
     owners: [NodeIndex; OWNERS],
+    /// Whether the space has a home, which has not told the device to spread.
+    prefers_home: bool,
     turn: usize,
     /// Nodes to try before the next owner. The last is tried first.
     detour: Vec<NodeIndex>,
@@ -24,9 +26,18 @@ pub struct Route {
 }
 
 impl Route {
-    pub fn new(mut owners: [NodeIndex; OWNERS]) -> Self {
-        owners.shuffle(&mut rand::rng());
-        Self { owners, turn: 0, detour: Vec::new(), relay: None, slow_relays: Vec::new(), failing: None }
+    /// If the space `has_home`, that is the first of its `owners`.
+    pub fn new(mut owners: [NodeIndex; OWNERS], has_home: bool) -> Self {
+        owners[usize::from(has_home)..].shuffle(&mut rand::rng());
+        Self {
+            owners,
+            prefers_home: has_home,
+            turn: 0,
+            detour: Vec::new(),
+            relay: None,
+            slow_relays: Vec::new(),
+            failing: None,
+        }
     }
 
     /// Puts new owners in the places of those that have gone.
@@ -35,6 +46,22 @@ impl Route {
         for gone in self.owners.iter_mut().filter(|node| !owners.contains(node)) {
             *gone = new.pop().unwrap_or(*gone);
         }
+        let place = |all: &[NodeIndex], node| all.iter().position(|owner| *owner == node).unwrap_or(0);
+        if self.prefers_home {
+            let (current, home) = (self.owners[self.turn % OWNERS], place(&self.owners, owners[0]));
+            self.owners.swap(0, home);
+            self.turn = place(&self.owners, current);
+        }
+    }
+
+    /// Whether the device prefers `node` for being the space's home.
+    pub fn is_at_home(&self, node: NodeIndex) -> bool {
+        self.prefers_home && self.home() == node && self.relay.is_none()
+    }
+
+    /// Stops preferring the home.
+    pub fn spread(&mut self) {
+        *self = Self::new(self.owners, false);
     }
 
     /// Where to subscribe.
@@ -122,7 +149,7 @@ mod tests {
 
     #[test]
     fn it_tries_every_relay_named_and_then_the_owners_and_comes_back_to_its_relay() {
-        let mut route = Route::new([1, 2, 3]);
+        let mut route = Route::new([1, 2, 3], false);
         route.redirected(vec![7, 8]);
         let first = route.node();
         route.served_by(first);

@@ -1,7 +1,7 @@
 //! The links between an owner and its relays, which are made on demand.
 
 use instep_node::FeedConfig;
-use instep_sim::{Link, ms, secs};
+use instep_sim::{Link, World, ms, secs};
 
 use super::HotSpace;
 
@@ -34,7 +34,6 @@ fn a_change_of_map_closes_no_link_to_a_relay() {
 fn owners_hold_a_crowd_back_while_their_dials_to_its_relays_are_under_way() {
     let mut hot = HotSpace::quiet(9, 120, FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..Default::default() });
     hot.send_readers_away();
-    hot.world.isolate(hot.writer);
     hot.world.run_for(secs(120));
     assert_eq!(hot.world.links_between_nodes().len(), 9 * 8);
     let owners = hot.world.owners(hot.space);
@@ -42,15 +41,16 @@ fn owners_hold_a_crowd_back_while_their_dials_to_its_relays_are_under_way() {
         // A dial takes four times as long.
         hot.world.set_link(node, Link { delay: ms(300), ..Link::LAN });
     }
-    let dials = |hot: &HotSpace| owners.iter().map(|owner| hot.world.traffic(*owner).dials).sum::<usize>();
-    let before = dials(&hot);
+    let dials = |world: &World| owners.iter().map(|owner| world.traffic(*owner).dials).sum::<usize>();
+    let before = dials(&hot.world);
     for early in hot.readers.drain(..12) {
         hot.world.reconnect(early);
         hot.world.call(early, |replica, now| replica.wake(now));
     }
-    while dials(&hot) == before {
-        hot.world.run_for(ms(10));
-    }
+    hot.world.wait_until("the owners dial relays", secs(60), |world| {
+        world.edit(hot.writer, hot.objects[0]);
+        dials(world) > before
+    });
     hot.world.run_for(ms(800));
     hot.bring_readers_back();
     hot.world.run_for(ms(800));
