@@ -1,6 +1,6 @@
 //! Checks of when a node writes: it waits for no fsync itself, and tells no peer of a fact that is not yet durable.
 
-use bytes::Bytes;
+use instep_node::Incoming;
 
 use crate::{Host, World, machine::Machine, process::Process};
 
@@ -28,11 +28,8 @@ impl Machine {
 
 impl World {
     /// Looks at a frame that one node sends to another.
-    pub(crate) fn check_facts_are_durable(&mut self, sender: Host, frame: &Bytes) {
+    pub(crate) fn check_facts_are_durable(&mut self, sender: Host, sent: &Incoming) {
         let machine = &self.machines[sender.0];
-        if instep_node::is_piece(frame) {
-            return;
-        }
         let read_durable = |name: &str| {
             let mut found = Vec::new();
             machine.disk.any_durable(|path, bytes| {
@@ -43,8 +40,7 @@ impl World {
             });
             found
         };
-        let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
-        let too_soon = self.wiretap.facts.check(&sent, read_durable);
+        let too_soon = self.wiretap.facts.check(sent, read_durable);
         if let Some(fact) = too_soon.filter(|_| !machine.corrupted && !machine.has_harmed_copy) {
             panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
         }

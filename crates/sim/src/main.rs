@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use instep_sim::{Holes, Outcome, run_log_seed, run_seed};
+use instep_sim::{Holes, Outcome, run_log_seed, run_seed, run_zone_seed};
 
 /// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
 #[derive(Parser)]
@@ -23,9 +23,12 @@ use instep_sim::{Holes, Outcome, run_log_seed, run_seed};
     after_help = "Examples:\n  instep-sim --seeds 100000\n  instep-sim --logs --seeds 10000\n  instep-sim --first 4711 --trace"
 )]
 struct Arguments {
-    /// Run the other family of seeds, in which nodes' logs are damaged where that hurts the most.
+    /// Run the family of seeds, in which nodes' logs are damaged where that hurts the most.
     #[arg(long)]
     logs: bool,
+    /// Run the family of seeds with a dozen nodes or more, in three zones that fail.
+    #[arg(long, conflicts_with = "logs")]
+    zones: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first: u64,
@@ -72,8 +75,13 @@ fn main() -> ExitCode {
 
 fn run_all(arguments: &Arguments) -> Results {
     let (results, next) = (Mutex::new(Results::default()), AtomicU64::new(0));
-    let (run, flag): (fn(u64, bool) -> Outcome, _) =
-        if arguments.logs { (run_log_seed, "--logs ") } else { (run_seed, "") };
+    let (run, flag): (fn(u64, bool) -> Outcome, _) = if arguments.logs {
+        (run_log_seed, "--logs ")
+    } else if arguments.zones {
+        (run_zone_seed, "--zones ")
+    } else {
+        (run_seed, "")
+    };
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < arguments.seeds) {
             let seed = arguments.first.wrapping_add(seed);

@@ -283,7 +283,7 @@ impl World {
     pub(crate) fn describe(&self) -> String {
         let mut text = format!("at {:?}; an undecided write: {:?}\n", self.now, self.undecided_write());
         for (host, machine) in
-            self.machines.iter().enumerate().skip(1).take(12).map(|(at, machine)| (Host(at), machine))
+            self.machines.iter().enumerate().skip(1).take(self.nodes.len() + 9).map(|(at, machine)| (Host(at), machine))
         {
             let _ = write!(
                 text,

@@ -1,6 +1,6 @@
 //! Listens to every frame: to learn what was offered and called saved, to count traffic, and to fingerprint the run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Role, SpaceId};
@@ -31,6 +31,8 @@ pub(crate) struct Wiretap {
     pub(crate) fingerprint: u64,
     pub(crate) facts: instep_node::SentFacts,
     traffic: BTreeMap<Host, Traffic>,
+    /// The peers to which each node has sent any change.
+    pub(crate) shipped_to: BTreeMap<Host, BTreeSet<Host>>,
     /// What has been sent of the records that go in pieces, by their batches and their places there.
     pieces: BTreeMap<(ChangeId, u32), Vec<u8>>,
     pub(crate) lies: BTreeMap<Host, Lie>,
@@ -40,6 +42,11 @@ impl World {
     /// A device's traffic so far.
     pub fn traffic(&self, host: impl Into<Host>) -> Traffic {
         self.wiretap.traffic.get(&host.into()).copied().unwrap_or_default()
+    }
+
+    /// The peers to which a node has ever sent a change.
+    pub fn peers_shipped_to(&self, node: Host) -> BTreeSet<Host> {
+        self.wiretap.shipped_to.get(&node).cloned().unwrap_or_default()
     }
 
     pub(crate) fn note_dial(&mut self, host: Host) {
@@ -63,7 +70,9 @@ impl World {
                 if self.options.trace {
                     self.trace(from, format_args!("-> {} {:?}", self.name(to), instep_node::decode(frame.clone())));
                 }
-                self.check_facts_are_durable(from, &frame);
+                let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
+                self.wiretap.shipped_to.entry(from).or_default().extend(sent.has_records().then_some(to));
+                self.check_facts_are_durable(from, &sent);
             }
             (true, false) => return self.overhear_node(from, to, frame),
             (false, _) => self.overhear_device(from, to, &frame),

@@ -12,6 +12,7 @@ mod restores;
 mod single_files;
 mod strikes;
 mod work;
+mod zones;
 
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 
@@ -21,6 +22,7 @@ use instep_wire::Now;
 use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
+pub use self::zones::run_zone_seed;
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{Holes, Host, Link, Options, Tablet, World, machine::Kind, ms};
 
@@ -71,7 +73,12 @@ pub(crate) struct Run {
 
 /// Runs one seed to its end, and panics if a promise is broken. With `trace` it prints all that happens.
 pub fn run_seed(seed: u64, trace: bool) -> Outcome {
-    let nodes = [3, 3, 3, 4, 5][(seed % 5) as usize];
+    play(Run::new(World::new(options_of(seed, [3, 3, 3, 4, 5], trace))), seed)
+}
+
+/// A seed's world, with one of these numbers of nodes.
+fn options_of(seed: u64, sizes: [usize; 5], trace: bool) -> Options {
+    let nodes = sizes[(seed % 5) as usize];
     let overlay_bytes = [Some(512), Some(2048), Some(8192), None][(seed / 5 % 4) as usize];
     let usual = instep_node::FeedConfig::default();
     let usual = match nodes > 3 && seed.is_multiple_of(2) {
@@ -102,7 +109,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     let shipment_bytes = [None, None, Some(0), Some(2000), None, None, None][(seed / 7 % 7) as usize];
     let stash_bytes = [Some(0), Some(0), Some(1000), Some(1000)].get((seed % 11) as usize).copied().flatten();
     let options = Options { nodes, overlay_bytes, stash_bytes, shipment_bytes, feed, trace, ..Options::small(seed) };
-    let options = Options {
+    Options {
         has_groups: seed / 31 % 3 != 2,
         always_streams: seed / 13 % 2 == 1,
         has_parity: seed / 23 % 2 == 1,
@@ -110,8 +117,10 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
         pledge_after: pledge_after(seed),
         far_behind_bytes: [Some(0), Some(1000), Some(20_000), None][(seed % 4) as usize],
         ..options
-    };
-    let mut run = Run::new(World::new(options));
+    }
+}
+
+fn play(mut run: Run, seed: u64) -> Outcome {
     if seed / 3 % 7 == 6 {
         run.go_to_the_edge();
     }
@@ -120,7 +129,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
     // A check lets the system come to rest, so most seeds make few, and their faults meet what earlier ones have left.
     let check_percent = run.pick(&[100, 10, 10]);
     let mut dwells = run.pick(&[0, 1]);
-    let can_hold_streams = shipment_bytes.is_some() && run.world.options.far_behind_bytes.is_some();
+    let can_hold_streams = run.world.options.shipment_bytes.is_some() && run.world.options.far_behind_bytes.is_some();
     let backup = (seed % 16 == 6).then(|| SimDisk::new(seed));
     for step in 0..steps {
         if let Some(dest) = backup.as_ref().filter(|_| step % 10 == 9) {

@@ -44,6 +44,8 @@ pub(crate) enum Fault {
     LostCursors,
     RoleChange,
     MapChange,
+    /// Only in the seeds that have zones.
+    ZoneOutage,
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
@@ -167,7 +169,7 @@ impl Run {
         };
         let nodes: Vec<_> =
             self.world.nodes.iter().copied().filter(|node| !self.world.machines[node.0].retired).collect();
-        let (node, other, tablet) = (self.pick(&nodes), self.pick(&nodes), self.pick(&self.tablets.clone()));
+        let (node, other, tablet) = (self.pick_node(&nodes), self.pick_node(&nodes), self.pick(&self.tablets.clone()));
         let host = self.pick(&[node, node, tablet.host]);
         let how = self.pick(&[Crash::Kill, Crash::PowerLoss, Crash::PowerLoss, Crash::WorstPowerLoss]);
         let downtime = self.up_to(&[1, 200, 2000, 10_000]);
@@ -191,6 +193,7 @@ impl Run {
                 let across = left.iter().flat_map(|&a| right.iter().flat_map(move |&b| [(a, b), (b, a)]));
                 self.cut_for_a_while(across.collect());
             }
+            Fault::ZoneOutage => self.fail_zone_of(node),
             Fault::StalledLink => {
                 let (time, apart) = (self.up_to(&[300, 1000, 3000]), self.up_to(&[0, 1, 10]));
                 self.world.stall(tablet, time, apart);
@@ -300,8 +303,8 @@ impl Run {
             Fault::MapChange if !self.world.is_map_in_force() => return,
             Fault::MapChange => {
                 let add = self.world.map().nodes.len() == 3 || self.chance(50);
-                let listed: Vec<_> = self.world.map().nodes.iter().map(|node| usize::from(node.index)).collect();
-                let leaver = (!add || self.chance(50)).then(|| self.pick(&listed)).map(|index| self.world.nodes[index]);
+                let listed = Vec::from_iter(self.world.nodes.iter().copied().filter(|it| self.world.is_in_map(*it)));
+                let leaver = (!add || self.chance(50)).then(|| self.pick_node(&listed));
                 if let Some(new) = self.world.change_map(add, leaver) {
                     self.shape(new);
                 }

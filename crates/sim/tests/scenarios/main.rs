@@ -12,6 +12,7 @@ mod far_behind;
 mod fetching;
 mod field_cases;
 mod getting_in_step;
+mod groups;
 mod homes;
 mod large_data;
 mod links;

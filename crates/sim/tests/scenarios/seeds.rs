@@ -1,6 +1,6 @@
 //! The fixed set of random runs.
 
-use instep_sim::{Holes, run_log_seed, run_seed};
+use instep_sim::{Holes, run_log_seed, run_seed, run_zone_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -26,6 +26,19 @@ fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
     let holes: Holes = (0..160).map(run).sum();
     assert!(holes.saved_in_streams >= 50 && holes.unsaved_in_streams > 0, "streams miss the damage: {holes:?}");
     assert!(holes.saved_in_replays >= 10 && holes.unsaved_in_replays >= 5, "replays miss the damage: {holes:?}");
+}
+
+#[test]
+fn the_first_seeds_with_zones_lose_some_and_keep_every_promise() {
+    let (mut outages, mut maps, mut went_on) = (0, 0, 0);
+    for seed in 0..20 {
+        println!("to replay: cargo run --release -p instep-sim -- --zones --first {seed} --trace");
+        let outcome = run_zone_seed(seed, false);
+        outages += outcome.faults.get("ZoneOutage").unwrap_or(&0);
+        maps += outcome.faults.get("MapChange").unwrap_or(&0);
+        went_on += outcome.went_on;
+    }
+    assert!(outages >= 20 && maps >= 8 && went_on >= 100, "{outages} outages, {maps} maps, {went_on} checks");
 }
 
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are
