@@ -148,8 +148,8 @@ fn a_dead_node_is_replaced() {
     cluster.assert_placed(&spaces, 5);
     cluster.stop(0);
     cluster.write(3, spaces[0], 1, 10);
-    assert_eq!(cluster.client.maps, [cluster.map.clone()], "a device hears of the map without a redirect");
     assert_eq!(cluster.read(2, spaces[0]), Ok(6));
+    assert_eq!(cluster.client.maps, [cluster.map.clone()], "a device hears of the map without a redirect");
 }
 
 #[test]
