@@ -104,7 +104,7 @@ impl ClusterMap {
     }
 
     /// Whether every space is in some range with a group.
-    pub(super) fn is_all_in_groups(&self) -> bool {
+    pub fn is_all_in_groups(&self) -> bool {
         self.ranges.first().is_some_and(|range| range.from == 0) && self.ranges.iter().all(|it| it.group.is_some())
     }
 

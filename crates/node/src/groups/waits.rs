@@ -19,7 +19,12 @@ use crate::{
 impl Groups {
     /// The pacts that can bear on a space. The others only keep the node from voting on a change of map.
     fn pacts_with_spaces(&self, ledger: &Ledger) -> impl Iterator<Item = (Pair, &Pact)> {
-        self.table.pacts().filter(|(pair, _)| pair.may_have_spaces(&ledger.layout, ledger.me()))
+        // A starting node of three hundred has 44,551 pacts, of which three are with its groups.
+        let grouped = Pair::in_groups(&ledger.layout, ledger.me());
+        let ranked = grouped.is_none().then(|| self.table.pacts()).into_iter().flatten();
+        let grouped =
+            grouped.into_iter().flatten().filter_map(|pair| Some((pair, self.table.groups.get(&pair)?.pact())));
+        grouped.chain(ranked.filter(|(pair, _)| pair.may_have_spaces(&ledger.layout, ledger.me())))
     }
 
     /// Whether the node is whole in every space that it can own.

@@ -3,6 +3,8 @@
 //! Any start may be on an old disk, so this is found out anew at each. It is kept for each pair of co-owners, not for
 //! each space, so it also answers for spaces that the node has never heard of.
 
+use std::collections::BTreeSet;
+
 use instep_model::{ClusterMap, NodeIndex, OWNERS, SpaceId};
 use instep_rules::Side;
 use serde::{Deserialize, Serialize};
@@ -47,6 +49,13 @@ impl Pair {
     /// Whether it can stand for any space. Zones rule out many pairs.
     pub fn may_have_spaces(self, layout: &Layout, me: NodeIndex) -> bool {
         [layout.origin(), layout.target()].iter().any(|map| map.may_own_together([me, self.0[0], self.0[1]]))
+    }
+
+    /// All those that can, if both maps keep all spaces in groups.
+    pub fn in_groups(layout: &Layout, me: NodeIndex) -> Option<BTreeSet<Self>> {
+        let maps = [layout.origin(), layout.target()];
+        let pairs = maps.iter().flat_map(|map| &map.groups).filter_map(|group| Self::among(group.owners, me));
+        maps.iter().all(|map| map.is_all_in_groups()).then(|| pairs.collect())
     }
 
     pub fn on(self, side: Side) -> NodeIndex {

@@ -321,7 +321,8 @@ impl Replication {
         if self.losses.take_due_births(now) || have_changed {
             self.tell_losses(log, ledger, ready);
         }
-        self.losses.review_own(log, ledger, ready, &self.links, self.groups.is_all_whole(), now);
+        let is_whole = !ledger.lossy && self.groups.is_whole_in_all_spaces(ledger);
+        self.losses.review_own(log, ledger, ready, &self.links, is_whole, now);
     }
 
     pub fn confirm_loss(&mut self, log: &Log, ledger: &mut Ledger, ready: &mut Ready, now: Now) {

@@ -506,15 +506,35 @@ fn a_change_of_map_beside_a_refill_that_has_no_room_loses_nothing_and_stops_no_s
     }
 }
 
-#[test]
-fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group_and_refuses_another_table() {
-    let mut cluster = Cluster::cold(7, 0);
+fn in_groups(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::cold(nodes, 0);
     cluster.map = cluster.map.clone().with_new_table(&admin(), 1).unwrap();
-    for node in 0..7 {
+    for node in 0..nodes {
         cluster.machines[node].config.map = cluster.map.clone();
         cluster.start(node);
     }
     cluster.until_ready();
+    cluster
+}
+
+#[test]
+fn a_loss_is_over_when_its_node_says_so_although_nodes_of_other_groups_do_not_follow_it() {
+    let mut cluster = in_groups(10);
+    let [first, second, _] = cluster.map.groups[0].owners.map(usize::from);
+    let strangers = (0..10).filter(|node| !cluster.map.may_share_a_space(*node as u16, first as u16));
+    cluster.cannot_dial = strangers.map(|node| (node, first)).collect();
+    for node in [first, second] {
+        cluster.run(seconds(2));
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.until("it has recovered", seconds(10), |it| it.status(node).ready && !it.status(node).recovering);
+    }
+    assert!(cluster.status(first).closure.is_empty());
+}
+
+#[test]
+fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group_and_refuses_another_table() {
+    let mut cluster = in_groups(7);
     for name in ["north", "south", "east", "west"] {
         let space = cluster.create_space(name);
         let group = cluster.map.groups[usize::from(cluster.map.group_of(&space).unwrap())];
