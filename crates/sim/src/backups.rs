@@ -85,7 +85,7 @@ impl World {
         self.record.resubscribed.clear();
         let nodes = (0..count).map(|_| self.add_node_machine()).collect();
         let known = self.maps.iter().map(|map| map.version).max().unwrap_or(0);
-        let map = ClusterMap::new(&self.admin, nodes).and_then(|first| first.begin_era(&self.admin, known, 0));
+        let map = ClusterMap::grouped(&self.admin, nodes).and_then(|first| first.begin_era(&self.admin, known, 0));
         self.trace(OPERATOR, format_args!("REBUILD with {count} nodes"));
         self.maps.push(map.expect("a map of at least three nodes"));
         let new = self.nodes[lost.len()..].to_vec();
