@@ -191,7 +191,7 @@ fn main() {
         types: ["order", "log"].map(|name| (TypeName::new(name).unwrap(), Vec::new())),
         rng: StdRng::seed_from_u64(1),
     };
-    let feed = &mut Feed::new(Config::default(), map.clone());
+    let feed = &mut Feed::new(Config::default(), map.clone(), instep_disk::SimDisk::new(0).shared());
     let is_restarted = std::env::args().any(|argument| argument == "restarted");
     (0..if is_restarted { 600 } else { 200 }).for_each(|_| node.write_many(feed, 5000, true));
     let mut left_at = Vec::new();
@@ -201,7 +201,8 @@ fn main() {
     }
     (0..if is_restarted { 45 } else { 60 }).for_each(|_| node.write_many(feed, 5000, false));
     if is_restarted {
-        (*feed, node.recorder) = (Feed::new(Config::default(), map), Recorder::default());
+        (*feed, node.recorder) =
+            (Feed::new(Config::default(), map, instep_disk::SimDisk::new(0).shared()), Recorder::default());
     }
 
     let (mut jobs, mut at_first) = (Vec::new(), Duration::ZERO);

@@ -19,6 +19,12 @@ pub struct Config {
     pub page_cache_bytes: usize,
     /// The memory for encoded runs of the feed.
     pub run_cache_bytes: usize,
+    /// The most disk space for cached runs. They never take more than a quarter of what is free.
+    pub disk_cache_bytes: u64,
+    /// The memory for knowing where the changes from before the history lie in the log.
+    pub directory_bytes: usize,
+    /// The most changes in a run that is made of those.
+    pub block_changes: usize,
     /// The memory for recent history. A device whose cursor is older than fits has to compare.
     pub history_bytes: usize,
     /// The most trees whose changes are read from the log when a history is rebuilt, which devices wait for.
@@ -59,6 +65,9 @@ impl Default for Config {
             request_bytes: 64 << 20,
             page_cache_bytes: 256 << 20,
             run_cache_bytes: 256 << 20,
+            disk_cache_bytes: 8 << 30,
+            directory_bytes: 128 << 20,
+            block_changes: 2048,
             history_bytes: 512 << 20,
             reread_trees: 100_000,
             sampled_trees: 64,

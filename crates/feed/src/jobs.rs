@@ -84,6 +84,11 @@ impl<W: Work> Jobs<W> {
         !self.line.is_empty()
     }
 
+    /// Whether [`Jobs::next_in_line`] has something.
+    pub fn can_begin(&self) -> bool {
+        self.has_line() && !self.is_full()
+    }
+
     /// Whether no more should wait.
     pub fn is_crowded(&self) -> bool {
         self.waiting >= MOST_WAITING

@@ -17,6 +17,8 @@ pub struct Stats {
     pub widening: usize,
     /// The memory in history, cached runs and pages, waiting requests and frames on their way.
     pub memory_bytes: usize,
+    /// The disk space that cached runs count for.
+    pub disk_cache_bytes: u64,
     /// Totals since the start.
     pub totals: Totals,
 }
@@ -44,4 +46,21 @@ pub struct Totals {
     pub visiting_turns: u64,
     /// Requests told to come back later.
     pub deferred: u64,
+    /// Where the runs from before the histories have come from.
+    pub stored: StoredRuns,
+}
+
+/// Counts of the runs from before the histories.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct StoredRuns {
+    /// Made from this node's store.
+    pub made: u64,
+    /// Fetched from an owner.
+    pub fetched: u64,
+    /// Read from the cache on disk.
+    pub read: u64,
+    /// Not read from there, since the file was damaged, missing or too slow.
+    pub unreadable: u64,
+    /// Walks back through the log, to find a type's changes.
+    pub walks: u64,
 }

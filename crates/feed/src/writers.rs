@@ -10,7 +10,7 @@ const SHARE: usize = 6;
 const LEAST_BYTES: usize = 4 << 10;
 
 /// The few authors with a large share, and how much each wrote.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Writers(Vec<(DeviceId, usize)>);
 
 impl Writers {

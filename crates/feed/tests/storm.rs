@@ -96,7 +96,7 @@ fn node_and_feed() -> (Node, Feed) {
     let store = Store::open(Arc::new(SimDisk::new(0)), instep_store::Config::node(0)).unwrap();
     (
         Node { store, recorder: Recorder::default(), standing: Standing::Waiting, asked: 0 },
-        Feed::new(Config::default(), map),
+        Feed::new(Config::default(), map, instep_disk::SimDisk::new(0).shared()),
     )
 }
 

@@ -53,7 +53,7 @@ mod verify;
 
 pub use backup::NodeFolder;
 pub use driver::{Config, DialId, Error, Output};
-pub use instep_feed::{Config as FeedConfig, Stats as FeedStats};
+pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
 pub use ledger::{Closure, LossId};
 pub use links::TICK;
 pub use node::Node;

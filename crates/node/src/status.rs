@@ -75,6 +75,8 @@ pub struct Status {
     pub log_bytes: u64,
     /// The size of its whole folder, payloads included, as last measured.
     pub disk_bytes: u64,
+    /// About how much of that is the cache of runs, which gives way when the disk fills.
+    pub cache_bytes: u64,
     /// Changes that are logged and not yet known to be on a second owner.
     pub unsaved: u64,
     /// Large payloads of logged changes that it has yet to fetch from a peer.
@@ -207,6 +209,14 @@ pub struct Counters {
     pub trees_served: u64,
     /// Fetches told to come back later.
     pub fetches_deferred: u64,
+    /// Runs for devices that were away long: those made from this node's store.
+    pub runs_made: u64,
+    /// Those fetched from an owner.
+    pub runs_fetched: u64,
+    /// Those read from the cache on disk.
+    pub cache_hits: u64,
+    /// Those whose files there could not be read.
+    pub cache_failures: u64,
 }
 
 instep_wire::extensible!(Counters);

@@ -8,6 +8,7 @@
 mod app;
 mod backups;
 mod batches;
+mod caches;
 mod checks;
 mod command;
 mod durability;

@@ -8,6 +8,7 @@
 //! them. A node's [`Store`] and a [device's](device::Store) share all that, and differ in their [`Side`], which keeps the
 //! changes. The other modules each add one family of operations to one or both. `docs/disk-format.md` has the bytes.
 
+mod by_offset;
 mod copy;
 mod deletions;
 pub mod device;
@@ -39,6 +40,7 @@ mod verify;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use by_offset::Bounds;
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };

@@ -43,9 +43,12 @@ impl Feed {
             memory_bytes: spaces.memory_bytes
                 + desk.pages.memory_bytes
                 + runs.memory_bytes
+                + runs.stored.memory_bytes()
                 + desk.request_bytes
                 + self.ports.held_bytes(),
+            disk_cache_bytes: runs.stored.disk_bytes(),
             totals: Totals {
+                stored: runs.stored.totals(),
                 sent_bytes,
                 turns,
                 visiting_turns,

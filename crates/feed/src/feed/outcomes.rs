@@ -14,9 +14,11 @@ use crate::{
 };
 
 impl Feed {
-    pub(crate) fn tend_runs(&mut self, source: &impl Source) {
+    pub(crate) fn tend_runs(&mut self, source: &mut impl Source) {
         let made = self.runs.made_in_jobs;
-        let awaited = self.runs.tend(&self.spaces, source, self.config.run_cache_bytes, self.now);
+        let awaited = self.runs.tend(&self.spaces, source, &self.config, self.now);
+        self.ask_for_runs();
+        self.answer_run_requests(source);
         if self.runs.made_in_jobs > made {
             self.rings.retry();
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_disk::Job;
+use instep_disk::{Disk, Job};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
@@ -89,20 +89,20 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// A feed with no connections.
-    pub fn new(config: Config, map: ClusterMap) -> Self {
-        let (spaces, extending, placing, runs, rings, desk, totals) = Default::default();
+    /// A feed with no connections. It caches runs on the node's `disk`.
+    pub fn new(config: Config, map: ClusterMap, disk: Arc<dyn Disk>) -> Self {
+        let (spaces, extending, placing, rings, desk, totals) = Default::default();
         let (relays, connections, scheduler, visitors, errands) = Default::default();
         let (awake, leavers, waiting, outputs, now, flushed_at, next_flush, tidied_at) = Default::default();
         let (is_stirred, is_flush_due, is_tidying_due) = Default::default();
         Self {
             ports: Ports::new(config.link_bytes),
+            runs: Runs::new(disk, &config),
             config,
             map,
             spaces,
             extending,
             placing,
-            runs,
             rings,
             desk,
             totals,
@@ -182,6 +182,7 @@ impl Feed {
             Notice::FromNode(node, message) => self.errands.push_back(Errand::FromNode(node, message)),
             Notice::NodeLost(node) => self.errands.push_back(Errand::NodeLost(node)),
             Notice::Seeking(space, list) => self.tell_relays_of_seeking(space, list),
+            Notice::LacksRoom => self.runs.stored.give_way(now),
             Notice::Visit => self.is_stirred = true,
         }
     }

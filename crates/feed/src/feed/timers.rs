@@ -24,7 +24,8 @@ impl Feed {
     /// When [`Feed::tick`] is next needed.
     pub fn next_wake(&self) -> Option<Now> {
         let Self { spaces, runs, desk: Desk { pages, .. }, .. } = self;
-        let needs_tidying = spaces.memory_bytes + pages.memory_bytes + runs.memory_bytes > 0;
+        let needs_tidying =
+            spaces.memory_bytes + pages.memory_bytes + runs.memory_bytes > 0 || runs.stored.needs_tidying();
         let relays = self.relays.next_wake();
         let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
         let pulse = (!self.connections.is_empty()).then(|| self.ports.pulse_at() + PULSE);
@@ -49,6 +50,7 @@ impl Feed {
     pub(super) fn tidy(&mut self) {
         let Self { config, spaces, runs, desk: Desk { pages, .. }, .. } = self;
         runs.tidy(config.run_cache_bytes, self.now);
+        runs.stored.tidy(config, self.now);
         spaces.tidy(config.history_bytes, self.now);
         pages.tidy(config.page_cache_bytes, self.now);
     }

@@ -32,8 +32,14 @@ impl Feed {
         loop {
             let Self { runs, placing, extending, desk, .. } = self;
             let unstarted = [&mut runs.jobs.unstarted, &mut placing.unstarted, &mut extending.unstarted];
-            let job =
-                || unstarted.into_iter().find_map(VecDeque::pop_front).or_else(|| desk.next_job()).map(Output::Job);
+            let job = || {
+                unstarted
+                    .into_iter()
+                    .find_map(VecDeque::pop_front)
+                    .or_else(|| desk.next_job())
+                    .or_else(|| runs.stored.next_job())
+                    .map(Output::Job)
+            };
             if let Some(output) = self.outputs.pop_front().or_else(job) {
                 return Some(output);
             }

@@ -22,7 +22,7 @@ impl Feed {
             || self.waiting.has_more
             || !self.errands.is_empty()
             || self.rings.has_due()
-            || self.runs.jobs.has_line() && !self.runs.jobs.is_full()
+            || self.runs.has_work()
             || self.relays.wants_visit()
             || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
     }

@@ -60,6 +60,8 @@ pub(crate) struct Forwarded {
 pub(crate) enum Event {
     /// There is a new cut, or a barrier has passed.
     Advanced,
+    /// The copy has gone on from a new stream.
+    Spliced,
     Answered(Forwarded, Box<ToDevice>),
     /// No answer will come.
     Lost(Forwarded),
@@ -302,7 +304,7 @@ impl Mirror {
         self.leave(|_| true, outbox);
         let lost = self.events.into_iter().filter_map(|event| match event {
             Event::Lost(forwarded) | Event::Answered(forwarded, _) => Some(forwarded),
-            Event::Advanced | Event::Disordered(..) => None,
+            Event::Advanced | Event::Spliced | Event::Disordered(..) => None,
         });
         lost.chain(self.held.into_iter().map(|(forwarded, _)| forwarded))
     }
@@ -421,6 +423,9 @@ impl Mirror {
                 self.cut_at = if self.is_filled() { self.cut_at } else { self.now };
                 let Some(end) = end.filter(|end| end.token >= self.barriers.first) else { return Ok(()) };
                 self.pass(end.token, outbox);
+                if self.copy.is_splicing() {
+                    self.events.push(Event::Spliced);
+                }
                 if self.copy.reach(space, end, self.now)? {
                     let readers = std::mem::take(&mut self.long_readers).into_iter();
                     self.events.extend(readers.map(|(conn, channel)| Event::Disordered(conn, channel)));

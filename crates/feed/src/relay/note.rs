@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, NodeIndex, Prefix, Selection, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,30 @@ pub(crate) enum Note {
     Up(StreamId, Up),
     /// With its number in the stream, since a note is dropped while there is no link.
     Down(StreamId, u64, Down),
+    /// From a relay to the owner that it follows.
+    WantRun(RequestId, RunName),
+    /// Answers that, with the run unless it cannot be made.
+    Run(RequestId, Option<Bytes>),
+}
+
+/// Names a stored run: what has happened to a type after `from` in the owner's log, up to `to`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RunName {
+    /// The owner's boot in which the offsets count.
+    pub boot: BootId,
+    pub ty: TypeName,
+    pub from: Offset,
+    pub to: Offset,
+    pub piece_bytes: u32,
+    pub kind: RunKind,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RunKind {
+    /// The next block of changes. Those of this author are only named.
+    Content(Option<DeviceId>),
+    /// The trees whose ids start with so many bits of this prefix.
+    Stubs(Prefix, u32),
 }
 
 /// From a relay to the owner that it follows.

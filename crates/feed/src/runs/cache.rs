@@ -2,22 +2,22 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
-use instep_model::SpaceId;
-use instep_store::{Offset, Store};
-use instep_wire::{Channel, Codebook, ConnId, Now};
+use instep_disk::Disk;
+use instep_model::{NodeIndex, SpaceId};
+use instep_store::Store;
+use instep_wire::{Channel, Codebook, ConnId, Now, RequestId};
 
 use super::{
     codebooks::Codebooks,
     content, heads,
-    key::{Form, Key, Stubs},
+    key::{Form, Key},
     merging::{self, Merging},
     run::Run,
-    stubs,
+    stored::{Asker, Done, Outcome, Stored},
 };
 use crate::{
     config::Config,
@@ -46,14 +46,30 @@ pub(crate) struct Encoding;
 impl Work for Encoding {
     type Key = Key;
     type Waiter = (ConnId, Channel);
-    type Outcome = instep_store::Result<Run>;
+    type Outcome = Run;
 
     const LABEL: &'static str = "encode a run of the feed";
     const JOBS: usize = 4;
     const PATIENCE: Duration = Duration::from_secs(6);
 }
 
-#[derive(Debug, Default)]
+/// The answer to a relay's request. It has no run if that could not be made.
+#[derive(Debug)]
+pub(crate) struct Owed {
+    pub relay: NodeIndex,
+    pub request: RequestId,
+    pub key: Key,
+    pub run: Option<Arc<Run>>,
+}
+
+/// Sessions that need wait no longer. One whose run is gone asks again.
+type Released = Vec<Awaited<(Key, Weak<Run>)>>;
+
+fn release(released: &mut Released, waiters: Vec<(ConnId, Channel)>, outcome: Option<(Key, Weak<Run>)>) {
+    released.extend(waiters.into_iter().map(|(conn, channel)| Awaited { conn, channel, outcome: outcome.clone() }));
+}
+
+#[derive(Debug)]
 pub(crate) struct Runs {
     kept: BTreeMap<Key, Arc<Run>>,
     /// The keys of each of the [`LIVES`], in order of making.
@@ -63,26 +79,53 @@ pub(crate) struct Runs {
     pub jobs: Jobs<Encoding>,
     codebooks: Codebooks,
     merging: Merging,
+    pub stored: Stored,
+    pub owed: VecDeque<Owed>,
 }
 
 impl Runs {
-    /// Has a job make a long run that is about to be needed.
-    pub fn foresee(&mut self, key: Key) {
-        if !self.kept.contains_key(&key) {
-            self.jobs.want(key);
+    pub fn new(disk: Arc<dyn Disk>, config: &Config) -> Self {
+        Self {
+            kept: BTreeMap::new(),
+            ages: Default::default(),
+            memory_bytes: 0,
+            made_in_jobs: 0,
+            jobs: Jobs::default(),
+            codebooks: Codebooks::default(),
+            merging: Merging::default(),
+            stored: Stored::new(disk, config),
+            owed: VecDeque::new(),
         }
     }
 
-    /// The key of the stored run with a type's content from the start of a `span` of the owner's log, and not beyond its end.
-    /// Without one, the device gets heads and pulls the content.
-    pub fn stored_content(
-        &mut self,
-        _space: &Space,
-        _place: usize,
-        _span: Range<Offset>,
-        _piece_bytes: usize,
-    ) -> Option<Key> {
-        None
+    /// Sets about getting a long run that is about to be needed.
+    pub fn foresee(&mut self, key: Key) {
+        match key.form.log() {
+            _ if self.kept.contains_key(&key) => {}
+            Some(_) => self.stored.want(key, None),
+            None => _ = self.jobs.want(key),
+        }
+    }
+
+    /// Has a session wait for a run that [`Runs::get`] has not given it.
+    pub fn wait(&mut self, key: Key, conn: ConnId, channel: Channel) {
+        match key.form.log() {
+            Some(_) => self.stored.want(key, Some(Asker::Session(conn, channel))),
+            None => self.jobs.wait(key, (conn, channel)),
+        }
+    }
+
+    /// Takes a relay's request for a stored run. Its answer turns up in `owed`.
+    pub fn want_for_relay(&mut self, key: Key, relay: NodeIndex, request: RequestId) {
+        match self.kept.get(&key) {
+            Some(run) => self.owed.push_back(Owed { relay, request, run: Some(run.clone()), key }),
+            None => self.stored.want(key, Some(Asker::Relay(relay, request))),
+        }
+    }
+
+    /// Whether [`Runs::tend`] has something to do, although no job has ended.
+    pub fn has_work(&self) -> bool {
+        self.jobs.can_begin() || self.stored.has_work()
     }
 
     /// The run for `key`, unless it takes a job.
@@ -114,21 +157,21 @@ impl Runs {
                 // A read here tells the store of any damage.
                 let store = visit.origin()?.node.store(history.space).ok();
                 content::encode(
-                    &entries,
+                    entries.iter(),
                     key,
                     (instep_wire::Effort::Quick, self.codebooks.for_run(key, now)),
                     |entry, start| store?.read_change(history.space, &history.ty, entry.tree, start).ok(),
                 )
             }
         };
-        Ok(Some(self.keep(key.clone(), run, Made::OnTheSpot, now)))
+        Ok(Some(self.keep(key.clone(), Arc::new(run), Made::OnTheSpot, now)))
     }
 
-    fn keep(&mut self, key: Key, run: Run, made: Made, now: Now) -> Arc<Run> {
+    fn keep(&mut self, key: Key, run: Arc<Run>, made: Made, now: Now) -> Arc<Run> {
         let kept = self.kept.entry(key.clone()).or_insert_with(|| {
             self.memory_bytes += run.memory_bytes();
             self.ages[made as usize].push_back((now, key));
-            Arc::new(run)
+            run
         });
         kept.clone()
     }
@@ -149,6 +192,8 @@ impl Runs {
     pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
         self.codebooks.forget(&is_chosen);
         self.merging.forget(&is_chosen);
+        self.stored.forget(|space, _| is_chosen(&space));
+        self.owed.retain(|owed| !is_chosen(&owed.key.space));
         self.jobs.forget(|key| is_chosen(&key.space));
         self.ages.iter_mut().for_each(|ages| ages.retain(|(_, key)| !is_chosen(&key.space)));
         let dropped = self.kept.extract_if(.., |key, _| is_chosen(&key.space));
@@ -174,9 +219,9 @@ pub(crate) fn plan(
         let effort = if entries.is_a_chunk() { instep_wire::Effort::Thorough } else { instep_wire::Effort::Quick };
         match key.form {
             Form::Heads(slice) => heads::encode(None, &entries, slice, state, key.piece_bytes),
-            Form::Content(_) => content::encode(&entries, &key, (effort, codebook), read),
+            Form::Content(_) => content::encode(entries.iter(), &key, (effort, codebook), read),
             Form::Codebook => Run { codebook: Some(content::learn(&entries, read).into()), ..Run::default() },
-            Form::Merged(..) | Form::Stubs(..) | Form::Stored(_) => {
+            Form::Merged(..) | Form::Stubs(..) | Form::Stored(..) => {
                 unreachable!("these are not made from a history alone")
             }
         }
@@ -185,57 +230,65 @@ pub(crate) fn plan(
 
 impl Runs {
     /// Keeps the runs that jobs have made, and begins the next. Gives the sessions that need wait no longer.
-    pub fn tend(
-        &mut self,
-        spaces: &Spaces,
-        source: &impl Source,
-        budget_bytes: usize,
-        now: Now,
-    ) -> Vec<Awaited<(Key, Arc<Run>)>> {
-        let mut awaited = Vec::new();
-        let mut release = |waiters: Vec<_>, outcome: Option<_>| {
-            let with_outcome = |(conn, channel)| Awaited { conn, channel, outcome: outcome.clone() };
-            awaited.extend(waiters.into_iter().map(with_outcome));
-        };
+    pub fn tend(&mut self, spaces: &Spaces, source: &impl Source, config: &Config, now: Now) -> Released {
+        let mut released = Vec::new();
+        for done in self.stored.tend(spaces, source, config, now) {
+            self.take_stored(done, &mut released, config, now);
+        }
         while let Some(Ended { key, waiters, outcome }) = self.jobs.take_ended(now) {
-            let warn = |error: &_| tracing::warn!(%error, "cannot read the store for a run of the feed");
-            match outcome.and_then(|run| run.inspect_err(warn).ok()) {
+            match outcome {
                 None => {
-                    release(self.merging.give_up(&key), None);
-                    release(waiters, None);
+                    release(&mut released, self.merging.give_up(&key), None);
+                    release(&mut released, waiters, None);
                 }
                 Some(run) if key.form == Form::Codebook => self.codebooks.adopt(&key, run.codebook),
                 Some(run) => {
-                    self.made_in_jobs += 1;
-                    self.tidy(budget_bytes, now);
-                    let run = self.keep(key.clone(), run, Made::InJob, now);
-                    self.merging.take_stubs(&key, &run, &mut self.jobs);
-                    release(waiters, Some((key, run)));
+                    let run = self.keep_from_job(key.clone(), Arc::new(run), config, now);
+                    release(&mut released, waiters, Some((key, Arc::downgrade(&run))));
                 }
             }
         }
+        self.begin_jobs(spaces, source, &mut released, now);
+        released
+    }
+
+    fn keep_from_job(&mut self, key: Key, run: Arc<Run>, config: &Config, now: Now) -> Arc<Run> {
+        self.made_in_jobs += 1;
+        self.tidy(config.run_cache_bytes, now);
+        self.keep(key, run, Made::InJob, now)
+    }
+
+    fn take_stored(&mut self, Done { key, askers, outcome }: Done, released: &mut Released, config: &Config, now: Now) {
+        let has_failed = matches!(outcome, Outcome::Failed);
+        let mut run = None;
+        if let Outcome::Ready(ready) = outcome {
+            let kept = run.insert(self.keep_from_job(key.clone(), ready, config, now));
+            self.merging.take_stubs(&key, kept, &mut self.jobs);
+        }
+        let mut sessions = self.merging.give_up(&key);
+        for asker in askers {
+            match asker {
+                Asker::Session(conn, channel) => sessions.push((conn, channel)),
+                Asker::Relay(relay, request) => {
+                    self.owed.push_back(Owed { relay, request, key: key.clone(), run: run.clone() });
+                }
+            }
+        }
+        let run = run.as_ref().map(Arc::downgrade).unwrap_or_default();
+        release(released, sessions, (!has_failed).then_some((key, run)));
+    }
+
+    fn begin_jobs(&mut self, spaces: &Spaces, source: &impl Source, released: &mut Released, now: Now) {
         while let Some((key, waiters)) = self.jobs.next_in_line() {
             if let Some(stubs_key) = key.stubs() {
                 let Some(stubs) = self.merging.stubs_for(&key).or_else(|| self.kept.get(&stubs_key).cloned()) else {
-                    self.jobs.want(stubs_key.clone());
+                    self.stored.want(stubs_key.clone(), None);
                     self.merging.wait(stubs_key, key, waiters);
                     continue;
                 };
                 match spaces.peek(key.space).and_then(|space| merging::plan(&key, space, stubs)) {
-                    Some(work) => self.jobs.start((key, waiters), now, move || Ok(work())),
-                    None => release(waiters, None),
-                }
-                continue;
-            }
-            if let Form::Stubs(log, slice) = key.form {
-                let history = spaces.peek(key.space).and_then(|space| space.types.get(key.place));
-                match history.filter(|history| !history.is_copy).zip(source.store(key.space).ok()) {
-                    Some((history, store)) => {
-                        let stubs = Stubs { log, slice, from: key.from, to: key.to };
-                        let work = stubs::plan(stubs, key.space, &history.ty, store);
-                        self.jobs.start((key, waiters), now, work);
-                    }
-                    None => release(self.merging.give_up(&key), None),
+                    Some(work) => self.jobs.start((key, waiters), now, work),
+                    None => release(released, waiters, None),
                 }
                 continue;
             }
@@ -249,11 +302,10 @@ impl Runs {
                 Some(history) => {
                     let codebook = self.codebooks.for_run(&key, now);
                     let work = plan(key.clone(), history, source.store(key.space).ok(), codebook);
-                    self.jobs.start((key, waiters), now, move || Ok(work()));
+                    self.jobs.start((key, waiters), now, work);
                 }
-                None => release(waiters, None),
+                None => release(released, waiters, None),
             }
         }
-        awaited
     }
 }

@@ -16,13 +16,18 @@ const WINDOW: Duration = Duration::from_secs(10);
 /// A type is busy if it has as many changes in this time as a codebook needs.
 const BUSY_SECONDS: u64 = 256;
 /// A codebook is learned from up to this many times the least number of changes.
-const FULL_SAMPLE: u64 = 4;
+pub(super) const FULL_SAMPLE: u64 = 4;
 /// It is replaced at this age, since data drifts, and dropped once it has not been wanted for as long.
 const LIFE: Duration = Duration::from_secs(300);
 /// The most that a node keeps. Each takes about half a megabyte.
 const MOST_CODEBOOKS: usize = 64;
 /// A link is too thin for a codebook that is this many times its pieces.
 const MOST_PIECES: usize = 4;
+
+/// Whether a link with pieces of this size has time for a codebook.
+pub(super) fn fits(codebook: &Codebook, piece_bytes: usize) -> bool {
+    codebook.len_bytes() <= MOST_PIECES * piece_bytes
+}
 
 /// What is known of a type with enough changes for a codebook.
 #[derive(Debug, Default)]
@@ -90,8 +95,7 @@ impl Codebooks {
     /// The codebook by which to make the run for `key`.
     pub fn for_run(&self, key: &Key, now: Now) -> Option<Arc<Codebook>> {
         let demand = self.types.get(&(key.space, key.place)).filter(|_| matches!(key.form, Form::Content(_)))?;
-        let fits = |codebook: &Arc<Codebook>| codebook.len_bytes() <= MOST_PIECES * key.piece_bytes;
-        demand.codebook.clone().filter(|codebook| demand.is_wanted(now) && fits(codebook))
+        demand.codebook.clone().filter(|codebook| demand.is_wanted(now) && fits(codebook, key.piece_bytes))
     }
 
     /// Drops those that are no longer wanted.

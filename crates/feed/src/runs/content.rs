@@ -18,7 +18,7 @@ use crate::{
 /// A piece takes in up to this many times its size, if that compresses.
 const MOST_SHRINKING: usize = 4;
 /// A codebook is learned from at most this much content.
-const SAMPLE_BYTES: usize = 4 << 20;
+pub(super) const SAMPLE_BYTES: usize = 4 << 20;
 
 /// An entry, and its change unless that cannot be read.
 type Loaded<'a> = (&'a Entry, Option<Arc<Change>>);
@@ -34,29 +34,32 @@ pub(super) fn learn(entries: &Excerpt, read: impl Fn(&Entry, Offset) -> Option<S
         left -= entry.content_bytes();
         left > SAMPLE_BYTES
     });
-    let changes: Vec<_> = last.filter_map(|entry| load(entry, &read)).collect();
+    train(&Vec::from_iter(last.filter_map(|entry| load(entry, &read))))
+}
+
+pub(super) fn train(changes: &[Arc<Change>]) -> Codebook {
     Codebook::train(changes.iter().map(|change| match &change.payload {
         Payload::Inline(bytes) => (change.author, &bytes[..]),
         Payload::Large { .. } => (change.author, &[][..]),
     }))
 }
 
-pub(super) fn encode(
-    entries: &Excerpt,
+pub(super) fn encode<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
     key: &Key,
     (effort, codebook): (Effort, Option<Arc<Codebook>>),
     read: impl Fn(&Entry, Offset) -> Option<StoredChange>,
 ) -> Run {
-    let loaded: Vec<Loaded<'_>> = entries.iter().map(|entry| (entry, load(entry, &read))).collect();
-    let reader = if let Form::Content(reader) = key.form { reader } else { None };
+    let loaded: Vec<Loaded<'_>> = entries.map(|entry| (entry, load(entry, &read))).collect();
+    let reader = if let Form::Content(reader) | Form::Stored(_, reader) = key.form { reader } else { None };
     let batch = |part: &[Loaded<'_>], effort, codebook| {
         for_device(part, reader, BatchWriter::with_codebook(codebook)).finish_with(effort)
     };
     // One quick attempt tells how many pieces the whole takes.
     let whole = batch(&loaded, Effort::Quick, codebook.clone().filter(|_| effort == Effort::Quick));
-    let content_bytes: usize = entries.iter().map(Entry::content_bytes).sum();
+    let content_bytes: usize = loaded.iter().map(|(entry, _)| entry.content_bytes()).sum();
     let count = whole.len().max(content_bytes / MOST_SHRINKING).div_ceil(key.piece_bytes);
-    let mut run = Run { pieces: Vec::new(), writers: writers(&loaded, content_bytes), codebook };
+    let mut run = Run { writers: writers(&loaded, content_bytes), codebook, ..Run::default() };
     if loaded.is_empty() || count <= 1 && effort == Effort::Quick {
         run.pieces.push(Piece::new(whole, key.to));
         return run;

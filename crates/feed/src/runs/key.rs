@@ -37,9 +37,8 @@ pub(crate) enum Form {
     Merged(Slice, Stubs),
     /// Stored: the trees in one slice that changed, as they were at `to`.
     Stubs(LogId, Slice),
-    /// Stored: the changes in log order.
-    #[expect(dead_code, reason = "no job makes these yet")]
-    Stored(LogId),
+    /// Stored: as `Content`, but only the next block of the changes up to `to`. Its last piece says how far that goes.
+    Stored(LogId, Option<DeviceId>),
 }
 
 /// What tells one run of stubs from another of its type.
@@ -65,7 +64,7 @@ impl Key {
             Form::Stubs(log, slice) => Form::Stubs(log, slice.next()?),
             Form::Merged(slice, stubs) if slice.last() < stubs.slice.last() => Form::Merged(slice.next()?, stubs),
             Form::Merged(slice, stubs) => Form::Merged(slice.next()?, Stubs { slice: stubs.slice.next()?, ..stubs }),
-            Form::Content(_) | Form::Codebook | Form::Stored(_) => return None,
+            Form::Content(_) | Form::Codebook | Form::Stored(..) => return None,
         };
         Some(Self { form, ..*self })
     }
@@ -75,14 +74,14 @@ impl Form {
     pub fn detail(self) -> Detail {
         match self {
             Self::Heads(_) | Self::Merged(..) | Self::Stubs(..) => Detail::Heads,
-            Self::Content(_) | Self::Codebook | Self::Stored(_) => Detail::Content,
+            Self::Content(_) | Self::Codebook | Self::Stored(..) => Detail::Content,
         }
     }
 
     /// The log that it is made from, if it is stored.
     pub fn log(self) -> Option<LogId> {
         match self {
-            Self::Stubs(log, _) | Self::Stored(log) => Some(log),
+            Self::Stubs(log, _) | Self::Stored(log, _) => Some(log),
             Self::Heads(_) | Self::Merged(..) | Self::Content(_) | Self::Codebook => None,
         }
     }
@@ -91,11 +90,16 @@ impl Form {
 /// The trees whose ids start with the same `depth` bits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Slice {
-    pub(super) first: Prefix,
-    pub(super) depth: u32,
+    pub first: Prefix,
+    pub depth: u32,
 }
 
 impl Slice {
+    /// `None` if no slice starts there.
+    pub fn new(first: Prefix, depth: u32) -> Option<Self> {
+        (depth <= SLICE_BITS && first.0 & u64::MAX >> depth == 0).then_some(Self { first, depth })
+    }
+
     /// The slice that has `prefix`, in a span of so many `entries`.
     pub fn of(prefix: Prefix, entries: u64) -> Self {
         let depth = entries.div_ceil(SLICE_ENTRIES).next_power_of_two().ilog2().min(SLICE_BITS);

@@ -11,11 +11,13 @@ mod heads;
 mod key;
 mod merging;
 mod run;
+mod stored;
 mod stubs;
 
-pub(crate) use cache::Runs;
 #[cfg(test)]
 pub(crate) use cache::plan;
+pub(crate) use cache::{Owed, Runs};
 pub(crate) use grid::merged_heads;
 pub(crate) use key::{Form, Key, Slice};
 pub(crate) use run::{Piece, Run};
+pub(crate) use stored::{pack, unpack};

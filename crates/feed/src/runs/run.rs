@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use instep_store::Offset;
 use instep_wire::{Codebook, Cut};
 
 use crate::writers::Writers;
@@ -33,10 +34,16 @@ pub(crate) struct Run {
     pub writers: Writers,
     /// What a reader of its pieces must have.
     pub codebook: Option<Arc<Codebook>>,
+    /// Of stored content: the cursors at which the next few runs start.
+    pub following: Vec<Offset>,
 }
 
 impl Run {
     pub(super) fn memory_bytes(&self) -> usize {
-        RUN_OVERHEAD_BYTES + self.pieces.iter().map(|piece| piece.batch.len() + 192).sum::<usize>()
+        // A run that has been read or fetched has a codebook of its own.
+        let own = self.codebook.as_ref().filter(|codebook| !codebook.can_encode());
+        RUN_OVERHEAD_BYTES
+            + own.map_or(0, |codebook| codebook.len_bytes())
+            + self.pieces.iter().map(|piece| piece.batch.len() + 192).sum::<usize>()
     }
 }

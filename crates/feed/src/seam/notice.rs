@@ -36,6 +36,8 @@ pub enum Notice {
     /// The node asks members for large payloads that no node has, and its relays' devices should come to hear of them.
     /// The number names its list of those.
     Seeking(SpaceId, u64),
+    /// The disk is full or failing, so the feed is to free what it has cached there.
+    LacksRoom,
     /// The node has something for a visit, such as a barrier that has passed.
     Visit,
 }

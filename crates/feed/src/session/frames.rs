@@ -248,7 +248,7 @@ impl Session {
                 Ok(Some(fed.message(self.channel, &turn.space.types[place].ty)))
             }
             Err(Halt::Waits(key)) if !turn.runs.jobs.is_crowded() => {
-                turn.runs.jobs.wait(*key, (self.conn, self.channel));
+                turn.runs.wait(*key, self.conn, self.channel);
                 self.waiting = Some(place);
                 Ok(None)
             }

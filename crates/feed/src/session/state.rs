@@ -1,6 +1,6 @@
 //! A session's state, and what is due in it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Weak, time::Duration};
 
 use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
 use instep_store::Offset;
@@ -181,9 +181,9 @@ impl Session {
     }
 
     /// The job that it waited for has made this `run`.
-    pub fn run_made(&mut self, key: &Key, run: &Arc<Run>) {
+    pub fn run_made(&mut self, key: &Key, run: &Weak<Run>) {
         if let Some(place) = self.waiting.take() {
-            self.tracks[place].run = Some((key.clone(), Arc::downgrade(run)));
+            self.tracks[place].run = Some((key.clone(), run.clone()));
         }
     }
 

@@ -16,13 +16,6 @@ use crate::{
     space::Mark,
 };
 
-/// The stored run that a track's content goes on in. It is at `cursor` in the owner's log, and on its way to `limit`.
-pub(super) struct Stored {
-    key: Key,
-    cursor: Offset,
-    limit: Offset,
-}
-
 impl Track {
     /// The next piece of content, and the offset of the state that goes with it. Sets the run that is its `source`.
     pub(super) fn content(
@@ -63,13 +56,13 @@ impl Track {
         Ok((batch, self.pass_content(cut.map(|cut| (through, cut)), goal)))
     }
 
-    /// The stored run with the next content, which is from before the history, and the track's place in the owner's log.
+    /// The key for all the content that is still to come, by its places in the owner's log.
     pub(super) fn stored_key(
         &self,
         turn: &mut Turn<'_, '_>,
         (place, goal): (usize, &Mark),
         piece_bytes: usize,
-    ) -> Option<Stored> {
+    ) -> Option<Key> {
         let log = &turn.space.log;
         let (cursor, limit) = match self.trailing.zip(self.cursor.content.as_ref()) {
             Some((trailing, cut)) => {
@@ -77,28 +70,61 @@ impl Track {
             }
             None => (log.place_of_reader(self.heads, &self.cursor.heads)?, log.place_of(goal.offset)?),
         };
-        if cursor >= limit {
-            return None;
-        }
-        let key = turn.runs.stored_content(turn.space, place, cursor..limit, piece_bytes)?;
-        Some(Stored { key, cursor, limit })
+        let form = Form::Stored(log.id, None);
+        (cursor < limit).then_some(Key { space: turn.space.id, place, form, from: cursor, to: limit, piece_bytes })
     }
 
-    /// [`Track::content`], from a stored run.
+    /// [`Track::content`], where the `rest` starts before the history.
     pub(super) fn stored_content(
         &mut self,
         turn: &mut Turn<'_, '_>,
-        Stored { key, cursor, limit }: &Stored,
+        rest: &Key,
         goal: &Mark,
         source: &mut Option<Arc<Run>>,
     ) -> Result<(Bytes, Option<Offset>), Halt> {
-        let run = self.run(turn, key)?;
-        let piece = piece_after(&run, *cursor);
+        let run = self.stored_run(turn, rest)?;
+        let piece = piece_after(&run, rest.from);
+        let (history, log) = (&turn.space.types[rest.place], &turn.space.log);
+        if rest.from < run.pieces[0].through {
+            // The link would run dry while the next were made or fetched.
+            let is_in_memory = |from| log.offset_of(from).is_some_and(|from| history.reaches(from, Detail::Content));
+            for &from in run.following.iter().filter(|from| **from < rest.to && !is_in_memory(**from)) {
+                turn.runs.foresee(Key { from, to: Offset::MAX, ..*rest });
+            }
+        }
+        if run.pieces.last().is_some_and(|last| last.through == piece.through) {
+            self.run = None;
+        }
         // On a relay, a place from before its stream has no offset. The cursor alone then says where the track is.
-        let through = turn.space.log.offset_of(piece.through).unwrap_or(self.trailing.unwrap_or(self.heads));
-        let cut = (piece.through < *limit).then(|| turn.cut_after(piece)).transpose()?;
+        let through = log.offset_of(piece.through).unwrap_or(self.trailing.unwrap_or(self.heads));
+        let to = if self.trailing.is_some() { self.heads } else { goal.offset };
+        let has_more = piece.through < rest.to && history.has_changed(through, to);
+        let cut = has_more.then(|| turn.cut_after(piece)).transpose()?;
         *source = Some(run.clone());
         Ok((piece.batch.clone(), self.pass_content(cut.map(|cut| (through, cut)), goal)))
+    }
+
+    /// A stored run whose next piece takes the track further, and not beyond the end of the `rest`.
+    fn stored_run(&mut self, turn: &mut Turn<'_, '_>, rest: &Key) -> Result<Arc<Run>, Halt> {
+        let is_begun = |key: &&Key| {
+            matches!(key.form, Form::Stored(log, _) if Some(log) == rest.form.log())
+                && (key.from..key.to).contains(&rest.from)
+                && key.piece_bytes <= rest.piece_bytes
+        };
+        // A key with no end is the same whatever the goal, so a crowd shares all runs but its last.
+        let open = Key { to: Offset::MAX, ..*rest };
+        let mut key = self.run.as_ref().map(|(key, _)| key).filter(is_begun).unwrap_or(&open).clone();
+        loop {
+            let run = self.run(turn, &key)?;
+            let through = piece_after(&run, rest.from).through;
+            let is_writer = turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes));
+            key = match key.form {
+                _ if through <= rest.from => open.clone(),
+                _ if through > rest.to => rest.clone(),
+                Form::Stored(log, None) if is_writer => Key { form: Form::Stored(log, turn.reader), ..key },
+                _ => return Ok(run),
+            };
+        }
     }
 
     /// Moves past a piece of content, which ends at this offset and cut unless it is the last. Gives the offset of the state that
@@ -106,7 +132,10 @@ impl Track {
     fn pass_content(&mut self, end: Option<(Offset, Cut)>, goal: &Mark) -> Option<Offset> {
         if self.trailing.is_some() {
             self.trailing = end.as_ref().map(|(through, _)| *through);
-            self.cursor.content = end.map(|(_, cut)| cut);
+            match &end {
+                Some((_, cut)) => self.cursor.content.get_or_insert_default().advance(cut),
+                None => self.cursor.content = None,
+            }
             return None;
         }
         let Some((through, cut)) = end else {

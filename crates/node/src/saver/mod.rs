@@ -111,7 +111,7 @@ impl Saver {
         let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(config.reserve_bytes);
         // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
         files.sync_folders();
-        let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone());
+        let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone(), disk.clone());
         let saver = Self {
             replication: Replication::new(&config, &log, &ledger, now),
             intake: Intake::default(),

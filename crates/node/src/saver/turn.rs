@@ -333,6 +333,9 @@ impl Saver {
     }
 
     fn on_beat(&mut self) {
+        if self.timers.is_disk_failing() || self.payloads.fetcher.lacks_room() {
+            self.tell(instep_feed::Notice::LacksRoom);
+        }
         let now = self.now;
         let Self { log, ledger, ready, replication, intake, timers, .. } = self;
         timers.is_set_apart_due =

@@ -102,6 +102,9 @@ fn options_of(seed: u64, sizes: [usize; 5], trace: bool) -> Options {
             page_bytes: 1,
             link_bytes: 100,
             history_bytes: 4096,
+            block_changes: 1 + (seed / 3 % 5) as usize,
+            run_cache_bytes: [16 << 10, usual.run_cache_bytes][(seed / 15 % 2) as usize],
+            directory_bytes: [2000, usual.directory_bytes][(seed / 30 % 2) as usize],
             request_bytes: 2000,
             ..usual
         },
@@ -140,6 +143,11 @@ fn play(mut run: Run, seed: u64) -> Outcome {
         }
         if seed % 6 == 5 && step == 20 {
             run.trouble_payloads();
+        }
+        if step % 16 == 15 {
+            for node in run.world.nodes().to_vec() {
+                run.world.spoil_cache(node);
+            }
         }
         let struck: u64 = run.struck.values().sum();
         if run.chance(fault_percent) {

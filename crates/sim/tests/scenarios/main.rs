@@ -18,6 +18,7 @@ mod large_data;
 mod links;
 mod maps;
 mod names;
+mod old_content;
 mod orphans;
 mod payloads;
 mod persisting;

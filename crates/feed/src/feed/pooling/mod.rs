@@ -4,5 +4,6 @@ mod notes;
 mod owning;
 mod relaying;
 mod spreading;
+mod stored;
 
 pub(super) use spreading::Welcome;

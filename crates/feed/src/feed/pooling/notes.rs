@@ -52,6 +52,8 @@ impl Feed {
             Note::Counted(count) => {
                 self.relays.mirrors.entry(space).and_modify(|it| it.counted = it.counted.max(Some(count)));
             }
+            Note::WantRun(request, name) => self.take_run_request(source, (space, node), request, name),
+            Note::Run(request, parcel) => return self.take_run((space, node), request, parcel.as_deref()),
             Note::Up(stream, up) => self.take_up(source, (space, node), stream, up),
             Note::Down(stream, number, down) => return self.take_down(space, (node, stream, number), down),
         }

@@ -115,6 +115,7 @@ impl Feed {
     fn take_event(&mut self, space: SpaceId, event: Event) {
         match event {
             Event::Advanced => self.flush_by(Now::ZERO),
+            Event::Spliced => self.runs.stored.ask_anew(space),
             Event::Answered(mut forwarded, answer) => {
                 if let Some((ty, fetch)) = forwarded.page.take() {
                     self.desk.pages.keep(space, ty, &fetch, &answer, self.now);

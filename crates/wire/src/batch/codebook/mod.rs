@@ -111,6 +111,11 @@ impl Codebook {
         self.bytes.len()
     }
 
+    /// Whether it was learned here. One that has been brought only decodes.
+    pub fn can_encode(&self) -> bool {
+        self.index.is_some()
+    }
+
     /// What a batch calls it.
     pub fn name(&self) -> [u8; 4] {
         self.name

@@ -1,0 +1,182 @@
+//! Content from before a node's history in memory, which is made once from the log and cached on disk.
+
+use instep_model::TreeId;
+use instep_node::FeedConfig;
+use instep_sim::{Crash, Host, Options, Tablet, Traffic, World, ms, secs};
+
+use crate::{cluster, fill, link};
+
+const WALK: &str = "find a type's changes in the log";
+const OBJECTS: usize = 50;
+/// Each object gets so many edits while all readers are away.
+const EDITS: usize = 20;
+const BLOCK_CHANGES: usize = 32;
+/// About how many runs those fill.
+const BLOCKS: u64 = (OBJECTS * EDITS / BLOCK_CHANGES) as u64;
+
+/// Nodes that remember a few dozen changes.
+pub fn forgetful() -> FeedConfig {
+    FeedConfig { history_bytes: 4096, block_changes: BLOCK_CHANGES, codebook_changes: 256, ..FeedConfig::default() }
+}
+
+struct Night {
+    world: World,
+    owners: [Host; 3],
+    writer: Tablet,
+    readers: Vec<Tablet>,
+    objects: Vec<TreeId>,
+    /// Each reader's, when it left.
+    traffic: Vec<Traffic>,
+}
+
+impl Night {
+    /// Readers of orders, who left one after another and have missed new orders, edits and forks. The logs are packed.
+    fn new(readers: usize) -> Self {
+        let (mut world, space, owners) =
+            cluster(Options { feed: forgetful(), segment_bytes: Some(50_000), ..Options::large(1) });
+        let writer = world.join(space, &["order"]);
+        let readers = Vec::from_iter((0..readers).map(|_| world.join(space, &["order"])));
+        let mut objects = fill(&mut world, writer, "order", OBJECTS / 2, None);
+        for reader in &readers {
+            world.sync(*reader);
+            world.isolate(*reader);
+            world.drop_connections(*reader, None);
+            let first = world.create(writer, "order");
+            world.edit(writer, first.object);
+            world.fork(writer, &first);
+            world.sync(writer);
+        }
+        objects.extend(fill(&mut world, writer, "order", OBJECTS / 2, None));
+        let traffic = readers.iter().map(|reader| world.traffic(*reader)).collect();
+        let mut night = Self { world, owners, writer, readers, objects, traffic };
+        night.edit_all(EDITS);
+        night.world.run_for(secs(2));
+        night
+    }
+
+    fn edit_all(&mut self, times: usize) {
+        for _ in 0..times {
+            for object in &self.objects {
+                self.world.edit(self.writer, *object);
+            }
+            self.world.sync(self.writer);
+        }
+    }
+
+    /// A reader comes back to the first owner.
+    fn bring_back(&mut self, reader: usize) {
+        self.world.reconnect(self.readers[reader]);
+        self.world.reach_only(self.readers[reader], self.owners[0]);
+        self.world.call(self.readers[reader], |replica, now| replica.wake(now));
+    }
+
+    /// Gets a reader in step by the feed alone, and gives the bytes that it has had since it left.
+    fn finish(&mut self, reader: usize) -> usize {
+        self.world.sync(self.readers[reader]);
+        self.world.check_content(self.readers[reader]);
+        let (before, after) = (self.traffic[reader], self.world.traffic(self.readers[reader]));
+        assert_eq!((after.comparisons, after.pulls), (before.comparisons, before.pulls));
+        after.bytes_down - before.bytes_down
+    }
+
+    fn catch_up(&mut self, reader: usize) -> usize {
+        self.bring_back(reader);
+        self.finish(reader)
+    }
+
+    fn runs(&self) -> instep_node::StoredRuns {
+        self.world.node(self.owners[0]).feed_stats().totals.stored
+    }
+
+    /// The first reader has caught up, so long ago that its runs are only on the disk.
+    fn with_a_warm_cache(readers: usize) -> Self {
+        let mut night = Self::new(readers);
+        night.catch_up(0);
+        night.world.run_for(secs(20));
+        assert!(night.runs().made >= BLOCKS && night.world.cached_files(night.owners[0]).len() as u64 >= BLOCKS);
+        night
+    }
+}
+
+#[test]
+fn a_crowd_with_different_cursors_and_goals_shares_one_walk_and_all_runs_but_its_ends() {
+    let mut night = Night::with_a_warm_cache(6);
+    let first = night.runs();
+    for reader in 1..6 {
+        night.world.edit(night.writer, night.objects[0]);
+        night.catch_up(reader);
+    }
+    let runs = night.runs();
+    assert!(runs.walks == 1 && runs.made <= first.made + 5 * 2 && runs.read >= BLOCKS - 2, "{first:?}, then {runs:?}");
+}
+
+#[test]
+fn a_damaged_cache_costs_only_time() {
+    let mut night = Night::with_a_warm_cache(2);
+    night.world.spoil_cache(night.owners[0]);
+    night.catch_up(1);
+    assert!(night.runs().unreadable >= BLOCKS - 2 && night.runs().read == 0, "{:?}", night.runs());
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_brings_no_cached_run_with_it() {
+    let mut night = Night::with_a_warm_cache(2);
+    let (owner, backup) = (night.owners[0], night.world.disk(night.owners[0]).snapshot());
+    night.edit_all(2);
+    night.world.crash(owner, Crash::Kill);
+    night.world.restore(owner, &backup, false);
+    night.world.start(owner);
+    night.world.run_for(secs(5));
+    assert_eq!(night.world.cached_files(owner).len() as u64, night.runs().made, "only those made since the start");
+    night.catch_up(1);
+}
+
+#[test]
+fn the_cache_gives_way_to_saves_under_a_quota() {
+    let mut night = Night::with_a_warm_cache(1);
+    let [owner, _, third] = night.owners;
+    night.world.set_quota(owner, 0);
+    night.world.crash(third, Crash::Kill);
+    let change = night.world.edit(night.writer, night.objects[0]);
+    assert!(night.world.wait_saved(change) < secs(10));
+    assert_eq!(night.world.cached_files(owner), []);
+}
+
+#[test]
+fn a_slow_device_gets_in_step_although_the_history_moves_on_past_its_goal() {
+    let mut night = Night::new(2);
+    night.world.set_link(night.readers[0], link(0.2, 60));
+    night.bring_back(0);
+    let token = night.world.start_sync(night.readers[0]).unwrap();
+    while !night.world.has_synced(night.readers[0], token) {
+        assert!(night.world.now() < secs(300));
+        night.edit_all(1);
+        night.world.run_for(ms(700));
+    }
+    night.finish(0);
+    assert!(night.runs().walks > 1, "the history has moved on past the first walk");
+}
+
+#[test]
+fn a_device_whose_node_dies_half_way_goes_on_from_there() {
+    let mut night = Night::new(2);
+    let whole = night.catch_up(0);
+    let (reader, before) = (night.readers[1], night.traffic[1].bytes_down);
+    night.world.set_link(reader, link(0.5, 20));
+    night.bring_back(1);
+    night.world.wait_until("half has come", secs(20), |world| world.traffic(reader).bytes_down > before + whole / 2);
+    night.world.crash(night.owners[0], Crash::Kill);
+    night.world.reconnect(reader);
+    let bytes = night.finish(1);
+    assert!(bytes < whole * 3 / 2, "{bytes} bytes against {whole}");
+}
+
+#[test]
+fn a_device_leaves_a_node_whose_walk_does_not_end() {
+    let mut night = Night::new(1);
+    night.world.hold_jobs(night.owners[0], Some(WALK));
+    night.bring_back(0);
+    night.world.wait_until("a walk has begun", secs(10), |world| world.held_jobs(night.owners[0]) > 0);
+    night.world.heal();
+    night.world.try_sync(night.readers[0], secs(12)).expect("another owner serves it");
+}
