@@ -138,10 +138,6 @@ impl File for ForgivingFile {
         self.0.taken_bytes()
     }
 
-    fn free_start(&self, len: u64) -> io::Result<()> {
-        self.beside_other_writers(|file| file.free_start(len))
-    }
-
     fn truncate(&self, len: u64) -> io::Result<()> {
         let outcome = self.beside_other_writers(|file| file.truncate(len));
         if !is_bad_sector(&outcome) || len.is_multiple_of(PAGE_BYTES) {

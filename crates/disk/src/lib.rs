@@ -144,11 +144,6 @@ pub trait File: Debug + Send + Sync {
     /// Sets the length, cutting the file or extending it with zeros.
     fn truncate(&self, len: u64) -> io::Result<()>;
 
-    /// Gives back the room of the first `len` bytes, if the file system can. Those may then read as zeros.
-    fn free_start(&self, _len: u64) -> io::Result<()> {
-        Ok(())
-    }
-
     /// Makes the bytes and the length durable.
     fn sync(&self) -> io::Result<()>;
 }

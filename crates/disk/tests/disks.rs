@@ -32,17 +32,6 @@ fn both_disks_keep_the_contract() {
 }
 
 #[test]
-fn freeing_the_start_of_a_file_keeps_its_length_and_the_rest() {
-    let (folder, simulated) = (tempfile::tempdir().unwrap(), SimDisk::new(0));
-    for disk in [&simulated as &dyn Disk, &RealDisk::open(&folder).unwrap()] {
-        let file = disk.create("a").unwrap();
-        file.write_at(0, &[7; 20_000]).and_then(|()| file.free_start(8192)).unwrap();
-        assert_eq!(disk.read("a").unwrap().unwrap()[8192..], [7; 20_000 - 8192]);
-    }
-    assert_eq!(simulated.used_bytes(), 20_000 - 8192);
-}
-
-#[test]
 fn a_shadow_acts_as_the_real_disk_would_and_leaves_it_alone() {
     let paths = ["a", "d/a", "d/b", "d/e/a"];
     let state = |disk: &dyn Disk| (paths.map(|path| disk.read(path).unwrap()), disk.list("d/e").unwrap());

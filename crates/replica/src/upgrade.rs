@@ -6,6 +6,9 @@ use serde::de::DeserializeOwned;
 
 use crate::{Error, Result, meta::decode};
 
+/// The file in which 0.8.0 held the room for a backlog, beside its reserve.
+pub(crate) const BACKLOG_RESERVE_PATH: &str = "reserve-for-outbox";
+
 /// The stamp of what 0.7.0 wrote of the log of changed objects.
 pub(crate) const UNSTAMPED: u64 = 0;
 

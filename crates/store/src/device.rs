@@ -31,7 +31,8 @@ impl Keeper for ContentFiles {
         if has_lost_commit {
             store.suspect_lost_commit();
         }
-        store.recall_losses().map(|()| store)
+        store.recall_losses()?;
+        store.shorten_segments().map(|()| store)
     }
 
     fn changes<'a>(&'a self, index: &'a Index, space: SpaceId, ty: &TypeName) -> Option<View<'a>> {
@@ -48,10 +49,20 @@ impl Store {
         self.index.commits.insist_on_spare();
     }
 
-    /// Gives back the room of flushed commits that share a file with later ones, if the file system can. Says whether
-    /// there were any since the last call.
-    pub fn free_flushed_commits(&mut self) -> bool {
-        self.index.free_flushed_commits()
+    /// The length of the commits that a flush would free.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.index.unflushed_bytes()
+    }
+
+    /// About the length of the outbox's files that a flush would free, in one copy.
+    pub fn dead_outbox_bytes(&self) -> u64 {
+        self.index.outbox.dead_bytes()
+    }
+
+    /// Deletes the second copy of each of the outbox's files whose records are all sound, and by their keys are saved.
+    /// It reads all records. Those that are still there at the next opening are then copied again.
+    pub fn drop_outbox_spares(&mut self, is_saved: impl Fn(&[u8]) -> bool) -> Result<()> {
+        self.index.drop_outbox_spares(|key| is_saved(&key[1..]))
     }
 
     /// Stores a change that is [`Fit::New`](crate::Fit::New), and advances `tip`. Then pass the stub to [`Store::update`].

@@ -2,10 +2,11 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
-use instep_disk::{Disk, ForgivingDisk, Lock};
+use instep_disk::{Disk, ForgivingDisk, Lock, is_bad_sector};
 
 use crate::{
     Error, Result,
+    log::Segments,
     spare::{self, Mends, Twins, spare_path},
     table::{seal, unseal},
 };
@@ -104,6 +105,9 @@ impl Folder {
         if layout != wanted {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
+        if version < VERSION && layout == Layout::Device {
+            crate::upgrade::drop_short_segments(&*disk)?;
+        }
         // The last process may have died before the names here were durable.
         if stored.is_some() {
             disk.sync_dir("store")?;
@@ -174,6 +178,15 @@ impl Folder {
     /// The disk for what can be fetched again. An unreadable sector there is damage like any other.
     pub fn forgiving_disk(&self) -> Arc<dyn Disk> {
         if self.is_node() { self.disk.clone() } else { ForgivingDisk::shared(self.disk.clone()) }
+    }
+
+    /// Writes to a device's files, and says whether that has met a bad sector. The rest of that page is then zeros.
+    pub fn write_forgivingly(&self, files: &Segments, offset: u64, bytes: &[u8]) -> std::io::Result<bool> {
+        let outcome = files.write(offset, bytes);
+        if is_bad_sector(&outcome) {
+            return files.through(self.forgiving_disk()).write(offset, bytes).map(|()| true);
+        }
+        outcome.map(|()| false)
     }
 
     /// Marks the store with this format, and records that the upgrade has come this far, unless it had.

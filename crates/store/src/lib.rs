@@ -36,6 +36,7 @@ mod store;
 mod stub;
 mod sweep;
 mod table;
+mod upgrade;
 mod verify;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

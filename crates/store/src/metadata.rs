@@ -1,4 +1,6 @@
 //! The caller's own ordered keys and values, committed together with the entries.
+//!
+//! On a device, the keys that begin with `o` or `r` are a queue's, and have their values in files of their own.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Error, Result, Side, StoreOf,
-    index::{Section, TableId},
+    index::{Section, TableId, is_outbox_key},
 };
 
 const KEY_BYTES: usize = 1 << 10;
@@ -21,7 +23,13 @@ fn stored_key(key: &[u8]) -> SmallVec<[u8; 128]> {
 impl<S: Side> StoreOf<S> {
     /// The value of a metadata key.
     pub fn meta(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.index.table(TableId::Meta).get(&stored_key(key), <[u8]>::to_vec)
+        let key = stored_key(key);
+        let stored = self.index.table(TableId::Meta).get(&key, <[u8]>::to_vec)?;
+        stored.map_or(Ok(None), |stored| self.value_of(&key, stored))
+    }
+
+    fn value_of(&self, key: &[u8], stored: Vec<u8>) -> Result<Option<Vec<u8>>> {
+        if !S::IS_NODE && is_outbox_key(key) { self.index.outbox_record(key, stored) } else { Ok(Some(stored)) }
     }
 
     /// Whether a key that has been read may have been removed or set again in a block that is lost. The next merge of
@@ -51,7 +59,11 @@ impl<S: Side> StoreOf<S> {
             return Err(Error::Invalid("a metadata key is limited to 1 KiB, and a value to 16 MiB"));
         }
         self.index.check_room()?;
-        self.index.put(TableId::Meta, &stored_key(key), value);
+        let key = stored_key(key);
+        if !S::IS_NODE && is_outbox_key(&key) {
+            return self.index.put_outbox_record(&key, value);
+        }
+        self.index.put(TableId::Meta, &key, value);
         Ok(())
     }
 
@@ -62,6 +74,10 @@ impl<S: Side> StoreOf<S> {
         from: &[u8],
     ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<'a, S> {
         let entries = self.index.table(TableId::Meta).scan(&stored_key(prefix), &stored_key(from));
-        entries.map(|key, value| Some((key.get(1..)?.to_vec(), value.to_vec())))
+        let read = |key: &[u8], stored: &[u8]| {
+            let (name, value) = (key.get(1..)?.to_vec(), self.value_of(key, stored.to_vec()).transpose()?);
+            Some(value.map(|value| (name, value)))
+        };
+        entries.map(read).map(Result::flatten)
     }
 }

@@ -251,7 +251,7 @@ impl<S: Side> StoreOf<S> {
 
     fn heed_alarm(&mut self) {
         if self.index.alarm.swap(false, Ordering::AcqRel) {
-            self.suspect_everything(self.index.table(TableId::Meta).holes() > 0);
+            self.suspect_everything(self.index.table(TableId::Meta).holes() > 0 || self.index.outbox.has_lost());
             self.index.doubts_places = !self.index.trusts_places();
         }
     }
@@ -260,7 +260,7 @@ impl<S: Side> StoreOf<S> {
     pub fn needs_scrub(&self) -> bool {
         let is_checking = self.scrub.long.front().is_some_and(|long| long.is_suspect);
         let is_indexing = self.index.doubts_places || self.is_indexing();
-        let is_checking = is_checking || self.scrub.spots.sweep.is_some();
+        let is_checking = is_checking || self.scrub.spots.sweep.is_some() || self.index.outbox.needs_scrub();
         self.entries_in_doubt() || is_indexing || is_checking || !locked(&self.suspects).histories.is_empty()
     }
 
@@ -334,6 +334,7 @@ impl<S: Side> StoreOf<S> {
         if self.scrub.has_lost_metadata && self.index.number(Section::Loss, UNREPORTED)?.is_none() {
             self.note_loss(UNREPORTED);
         }
+        self.index.remove_lost_outbox_records()?;
         while *budget > 0
             && let Some((number, tree)) = { locked(&self.suspects).histories.pop_first() }
         {
@@ -372,6 +373,11 @@ impl<S: Side> StoreOf<S> {
             self.scrub.lost_commit = false;
         }
         self.index_backlog(budget)?;
+        if !S::IS_NODE {
+            // A record that is stored again would no longer show that damage may have brought it back.
+            let may_move = self.index.table(TableId::Meta).holes() == 0;
+            self.index.check_outbox_records(*budget, may_move)?;
+        }
         if self.scrub.spots.sweep.is_some() {
             return self.sweep_content(budget).map(|()| false);
         } else if !S::IS_NODE {

@@ -164,6 +164,11 @@ impl<S: Side> StoreOf<S> {
         self.index.is_flushing()
     }
 
+    /// Whether a flush could begin now, since the last one has succeeded.
+    pub fn can_flush(&self) -> bool {
+        self.index.is_flush_due(true)
+    }
+
     /// Whether jobs are behind, so that bulk writers should pause until one ends.
     pub fn is_backlogged(&self) -> bool {
         self.index.is_backlogged()

@@ -177,6 +177,7 @@ impl<S: Side> StoreOf<S> {
         self.index.table(TableId::Meta).scan(&[], &[]).read_through()?;
         self.index.table(TableId::Changes).scan(&[], &[]).read_through()?;
         self.index.table(TableId::Meta).check_spares();
+        while !self.index.check_outbox_records(STEP, false)? {}
         if let files @ 1.. = self.index.folder.mends.count() {
             report.add(format!("{files} files are damaged; their second copies are enough to mend them"));
         }

@@ -342,17 +342,6 @@ impl File for RealFile {
         self.handle.change(|file| file.set_len(len)).map_err(write_failure)
     }
 
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    fn free_start(&self, len: u64) -> io::Result<()> {
-        use rustix::{fs::FallocateFlags, io::Errno};
-        self.claim.rule_out_a_successor()?;
-        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.handle.change(|file| match rustix::fs::fallocate(file, hole, 0, len) {
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            outcome => Ok(outcome?),
-        })
-    }
-
     fn sync(&self) -> io::Result<()> {
         self.handle.sync().and_then(|()| self.claim.confirm())
     }

@@ -21,8 +21,6 @@ pub(super) struct Content {
     pub(super) visible: Vec<u8>,
     pub(super) durable: Vec<u8>,
     unsynced: Vec<Write>,
-    /// How many bytes at the start take no room.
-    freed: usize,
     pub(super) weak_spots: Vec<WeakSpot>,
     /// The bytes that the medium cannot read.
     pub(super) unreadable: Vec<Range<usize>>,
@@ -43,7 +41,6 @@ impl Content {
     pub(super) fn write(&mut self, offset: usize, bytes: &[u8]) {
         if !bytes.is_empty() {
             put(&mut self.visible, offset, bytes);
-            self.freed = self.freed.min(offset);
             self.unreadable.retain(|bad| bad.start < offset || offset + bytes.len() < bad.end);
             self.unsynced.push(Write::Bytes(offset, bytes.to_vec()));
         }
@@ -51,23 +48,13 @@ impl Content {
 
     pub(super) fn truncate(&mut self, len: usize) {
         self.visible.resize(len, 0);
-        self.freed = self.freed.min(len);
         self.unreadable.retain(|bad| bad.start < len);
         self.weak_spots.iter_mut().for_each(|spot| spot.truncate(len as u64));
         self.unsynced.push(Write::Length(len));
     }
 
-    /// No power cut brings those bytes back, which is the worst case.
-    pub(super) fn free_start(&mut self, len: usize) {
-        for copy in [&mut self.visible, &mut self.durable] {
-            let end = len.min(copy.len());
-            copy[..end].fill(0);
-        }
-        self.freed = self.freed.max(len.min(self.visible.len()));
-    }
-
     pub(super) fn taken_bytes(&self) -> u64 {
-        self.visible.len().saturating_sub(self.freed) as u64
+        self.visible.len() as u64
     }
 
     pub(super) fn sync(&mut self) {

@@ -52,7 +52,6 @@ struct State {
     syncs_to_fail: u32,
     refuses_truncation: bool,
     denied_prefix: Option<&'static str>,
-    makes_holes: bool,
     capacity_bytes: Option<u64>,
     /// Whether the capacity does not show in [`Disk::room`].
     is_quota: bool,
@@ -76,7 +75,6 @@ impl SimDisk {
             syncs_to_fail: 0,
             refuses_truncation: false,
             denied_prefix: None,
-            makes_holes: true,
             capacity_bytes: None,
             is_quota: false,
         })))
@@ -165,11 +163,6 @@ impl SimDisk {
     /// Lets no file be made or moved under this prefix, as in a folder of another user, or ends that.
     pub fn deny_new_names(&self, prefix: Option<&'static str>) {
         locked(&self.0).denied_prefix = prefix;
-    }
-
-    /// Has [`File::free_start`] free nothing from now on, as on exFAT.
-    pub fn make_no_holes(&self) {
-        locked(&self.0).makes_holes = false;
     }
 
     /// Limits the sum of the files' lengths, or lifts the limit.
@@ -478,15 +471,6 @@ impl File for SimFile {
             return Err(io::Error::new(ErrorKind::StorageFull, "the simulated quota allows no truncation"));
         }
         locked(&self.inode).truncate(len as usize);
-        Ok(())
-    }
-
-    fn free_start(&self, len: u64) -> io::Result<()> {
-        let mut state = self.state()?;
-        state.count_write()?;
-        if state.makes_holes {
-            locked(&self.inode).free_start(len as usize);
-        }
         Ok(())
     }
 

@@ -88,6 +88,7 @@ impl Core {
 
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
     pub fn collect_store_jobs(&mut self) {
+        self.flush_for_room();
         self.store.put_off_merges(!self.clock.due(self.catching_up_until));
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
@@ -126,7 +127,7 @@ impl Core {
 
     /// Whether the disk is so far behind that received data should wait.
     pub fn is_backlogged(&self) -> bool {
-        self.store.is_backlogged() || self.unsynced_bytes() >= 4 * UNSYNCED_BYTES
+        self.store.is_backlogged() || self.unsynced_bytes() >= 4 * UNSYNCED_BYTES || self.awaits_flush()
     }
 
     /// Starts an fsync if one is due. Whatever is committed while it runs shares the next.

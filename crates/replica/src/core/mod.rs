@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_disk::{Disk, Job, Ticket};
+use instep_disk::{Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::{Fetcher, Files};
 use instep_store::device::Store;
@@ -24,7 +24,7 @@ pub use self::probes::LargeWrite;
 use self::{durability::Durability, lately_saved::LatelySaved, txn::Txn};
 pub(crate) use self::{
     durability::STORAGE_PAUSE,
-    room::{Claim, DiskRoom, Level},
+    room::{Claim, DiskRoom, Level, Purpose, Reserve},
 };
 use crate::{
     Config, Event, Output, Result, Stager,
@@ -59,16 +59,16 @@ pub(crate) struct Core {
 }
 
 impl Core {
-    /// Opens all else that is on the `disk` of a `store`.
+    /// Opens all else that is on the disk of a `store`, which has been opened on the `reserve`.
     pub fn open(
-        disk: Arc<dyn Disk>,
+        reserve: Reserve,
         store: Store,
         config: Config,
         (seed, mut rng): (u64, StdRng),
         now: Now,
     ) -> Result<Self> {
-        let room = DiskRoom::new(disk.clone(), config.reserve_bytes);
-        let files = Files::open_on_device(disk, seed)?;
+        let files = Files::open_on_device(reserve.plain_disk().clone(), seed)?;
+        let room = DiskRoom::new(reserve, config.reserve_bytes, store.overlay_bytes());
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         Ok(Self {
             stager: Stager { files: files.clone(), key: config.key.clone(), nonces },

@@ -12,7 +12,9 @@
 
 use std::mem::take;
 
-use super::Core;
+use instep_store::device::Store;
+
+use super::{Core, Purpose};
 use crate::{Commit, Error, Event, Result};
 
 /// What goes with the store's open commit.
@@ -21,6 +23,7 @@ pub(crate) struct Txn {
     told: Vec<Event>,
     told_durably: Vec<Event>,
     is_written_at_once: bool,
+    purpose: Purpose,
 }
 
 impl Txn {
@@ -39,6 +42,11 @@ impl Txn {
     pub fn write_at_once(&mut self) {
         self.is_written_at_once = true;
     }
+
+    /// Lets the commit draw on the reserve for this purpose too.
+    pub fn set_purpose(&mut self, purpose: Purpose) {
+        self.purpose = self.purpose.max(purpose);
+    }
 }
 
 impl Core {
@@ -46,6 +54,7 @@ impl Core {
     pub fn commit<T>(&mut self, writes: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         debug_assert!(self.txn.told_durably.is_empty(), "a call has begun in the middle of a slice of syncing");
         self.room.look(self.clock.now);
+        self.txn.set_purpose(Purpose::Call);
         if self.room.is_tight() {
             self.txn.write_at_once();
         }
@@ -65,20 +74,12 @@ impl Core {
 
     /// [`Core::transact`] for a step that may free room, which gets all of the reserve if it needs that. It is written at
     /// once, so a step that does not fit never shows.
-    pub fn transact_freeing(&mut self, writes: impl Fn(&mut Self) -> Result<()>) -> Result<Commit> {
+    pub fn transact_freeing(&mut self, writes: impl FnOnce(&mut Self) -> Result<()>) -> Result<Commit> {
         // A full disk is what the step is for.
         self.check_disk().or_else(|error| if matches!(error, Error::StorageFull) { Ok(()) } else { Err(error) })?;
-        let attempt = |core: &mut Self| {
-            core.txn.write_at_once();
-            core.transact(&writes).map(|(commit, ())| commit)
-        };
-        match attempt(self) {
-            Err(Error::StorageFull) => {
-                self.room.give_up_reserve();
-                attempt(self)
-            }
-            outcome => outcome,
-        }
+        self.txn.write_at_once();
+        self.txn.set_purpose(Purpose::Freeing);
+        self.transact(writes).map(|(commit, ())| commit)
     }
 
     /// Runs `writes` as one commit, and blocks until that is durable. Only an opening may.
@@ -92,11 +93,8 @@ impl Core {
 
     /// Commits all that has been written, and tells what waited for that. After a failure, call [`Core::roll_back`].
     pub fn seal(&mut self) -> Result<()> {
-        if take(&mut self.txn.is_written_at_once) {
-            self.store.commit_written()?;
-        } else {
-            self.store.commit()?;
-        }
+        let commit = if take(&mut self.txn.is_written_at_once) { Store::commit_written } else { Store::commit };
+        self.room.spend(take(&mut self.txn.purpose), || commit(&mut self.store))?;
         for event in take(&mut self.txn.told) {
             self.tell(event);
         }

@@ -62,7 +62,7 @@ impl Local {
         self.trees.load(core)?;
         self.load_outbox(core)?;
         self.load_dropped_payloads(core)?;
-        core.room.note_claim(self.id, self.outbox.claim);
+        core.room.note_outbox(self.id, self.outbox.claim, false);
         for (ty, _) in core.store.types(self.id) {
             self.reclaim.note(ty, !self.trees.selects(ty));
         }

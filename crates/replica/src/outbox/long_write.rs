@@ -22,8 +22,6 @@ use crate::{Commit, Edit, Error, Result, Stager, Written, core::Core, outbox::Lo
 
 /// One slice stops storing at this size.
 const SLICE_BYTES: usize = 32 << 10;
-/// The most that removing one record takes on the disk, in all copies.
-const REMOVAL_BYTES: u64 = 64;
 
 /// A write from [`crate::Replica::begin_write`]. Nothing of it can be seen until it is finished; dropping it undoes it.
 #[derive(Debug)]
@@ -39,7 +37,6 @@ pub struct LongWrite {
     created: BTreeMap<TypeName, Vec<TreeId>>,
     leases: Vec<Lease>,
     unstored: VecDeque<(Seq, Vec<u8>)>,
-    stored_bytes: usize,
 }
 
 /// What [`crate::Replica::store_slice`] has come to.
@@ -70,12 +67,6 @@ impl LongWrite {
             content.signed.into_iter().for_each(|signed| self.queue(signed));
         }
         Ok(written)
-    }
-
-    /// The room that it takes to give this write's room back: for the flushes that it has begun, and for its removals.
-    fn undoing_bytes(&self, core: &Core) -> u64 {
-        let unflushed = self.stored_bytes.min(3 * core.store.overlay_bytes());
-        unflushed as u64 + REMOVAL_BYTES * (self.apart.changes.len() - self.unstored.len()) as u64
     }
 
     fn queue(&mut self, Signed { record, .. }: Signed) {
@@ -115,7 +106,6 @@ impl Local {
             created,
             leases,
             unstored,
-            stored_bytes: 0,
         })
     }
 
@@ -123,10 +113,6 @@ impl Local {
         self.check_long_write(core, write, 0)?;
         if core.is_backlogged() {
             return Ok(Stored::Nothing);
-        }
-        core.room.look(core.clock.now);
-        if !core.room.could_take(write.undoing_bytes(core)) {
-            return Err(Error::StorageFull);
         }
         let (count, bytes) = core.commit(|core| {
             let (mut count, mut bytes) = (0, 0);
@@ -141,7 +127,7 @@ impl Local {
             core.txn.write_at_once();
             Ok((count, bytes))
         })?;
-        write.stored_bytes += bytes;
+        self.marks.note_stored(write.first, count, bytes);
         write.unstored.drain(..count);
         Ok(if write.unstored.is_empty() { Stored::All } else { Stored::Some })
     }

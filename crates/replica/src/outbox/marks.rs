@@ -17,7 +17,7 @@ use instep_wire::{Record, TreeRef};
 use super::{Lane, Outbox, Seq, decode_record};
 use crate::{
     Result,
-    core::Core,
+    core::{Claim, Core, Purpose},
     meta::{self, Table},
     outbox::Local,
     upgrade,
@@ -25,8 +25,8 @@ use crate::{
 
 /// One slice stores or clears away at most this many records.
 pub(super) const SLICE_RECORDS: usize = 64;
-/// The commit log is freed in files of this size, so clearing away less may free nothing.
-const WORTH_THE_RESERVE_BYTES: usize = 4 << 20;
+/// The most that removing one record takes on the disk, in all copies.
+const REMOVAL_BYTES: u64 = 64;
 
 /// Names a long write: the end of the commits when it began. Unlike an outbox number, it is never used again.
 pub(super) type Tag = u64;
@@ -50,7 +50,8 @@ struct Mark {
     origin: Origin,
     /// The name of the next record to clear away, so that no scan wades through the removals before it.
     next: Option<Vec<u8>>,
-    cleared_bytes: usize,
+    /// Of the records that this opening has stored under it.
+    claim: Claim,
 }
 
 #[derive(Debug, Clone)]
@@ -65,7 +66,7 @@ enum Origin {
 
 impl Mark {
     fn new(is_tagged: bool, origin: Origin) -> Self {
-        Self { is_tagged, origin, next: None, cleared_bytes: 0 }
+        Self { is_tagged, origin, next: None, claim: Claim::default() }
     }
 
     fn decode(value: &[u8]) -> Self {
@@ -194,6 +195,14 @@ impl Marks {
         }
     }
 
+    /// Counts so many `records` of so many `bytes` in all, which have been stored under the mark at `first`.
+    pub fn note_stored(&mut self, first: Seq, records: usize, bytes: usize) {
+        if let Some(mark) = self.marks.get_mut(&first) {
+            mark.claim.record_bytes += bytes as u64;
+            mark.claim.leaving_bytes += REMOVAL_BYTES * records as u64;
+        }
+    }
+
     /// After damage: fails the writes that are going on, since they may have lost records, and stores all again.
     pub fn distrust(&mut self, store: &mut Store, space: SpaceId) -> Result<()> {
         for mark in self.marks.values_mut() {
@@ -206,6 +215,15 @@ impl Marks {
 }
 
 impl Local {
+    /// What the outbox takes, with the writes that are not finished.
+    pub fn claim(&self) -> Claim {
+        let mut claim = self.outbox.claim;
+        for mark in self.marks.marks.values() {
+            claim.add(mark.claim);
+        }
+        claim
+    }
+
     /// Removes the oldest receipts, as far as their records have left the outbox.
     pub fn drop_receipts(&mut self, core: &mut Core) -> Result<()> {
         while let Some(receipt) = self.marks.receipts.first_entry()
@@ -230,7 +248,6 @@ impl Local {
         let records = Table::Outbox.scan_from(&core.store, self.id, &from);
         let records = records.take_while(|entry| entry.as_ref().map_or(true, |(name, _)| name[..] < end[..]));
         let records: Vec<_> = records.take(SLICE_RECORDS + 1).collect::<Result<_>>()?;
-        let mut cleared_bytes = mark.cleared_bytes;
         for (name, value) in records.iter().take(SLICE_RECORDS) {
             let seq = name[..].try_into().map_or(first, Seq::from_be_bytes);
             if self.marks.counts(seq, value) {
@@ -242,21 +259,18 @@ impl Local {
                 Err(_) => {}
             }
             Table::Outbox.remove(&mut core.store, self.id, name)?;
-            cleared_bytes += if is_in_doubt { 0 } else { value.len() };
         }
-        // A quota gives no warning, so there the write has taken all the room that its removals need.
-        if cleared_bytes >= WORTH_THE_RESERVE_BYTES {
-            core.room.lend_reserve(core.clock.now);
+        if !is_in_doubt {
+            // The write may have failed because it has filled the disk.
+            core.txn.set_purpose(Purpose::Clearing);
+            core.txn.write_at_once();
         }
         if let Some((next, _)) = records.into_iter().nth(SLICE_RECORDS) {
-            self.marks
-                .marks
-                .entry(first)
-                .and_modify(|mark| (mark.next, mark.cleared_bytes) = (Some(next), cleared_bytes));
+            self.marks.marks.entry(first).and_modify(|mark| mark.next = Some(next));
         } else {
             remove_mark(&mut core.store, self.id, first)?;
             self.marks.marks.remove(&first);
-            // Removals are too small to bring on the flush and the merge that give the write's room back.
+            // Removals are too small to bring on the flush that gives the write's room back.
             core.store.flush_next();
         }
         core.clock.again();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
-use super::{Outbox, Reason, Seq, read_record, refused::Place};
+use super::{Outbox, Reason, Seq, read_record, refused::Place, settle::TIGHT_SLICE_BYTES};
 use crate::{Result, core::Core, outbox::Local};
 
 /// No further batch is moved once a commit has moved this many bytes.
@@ -60,7 +60,8 @@ impl Local {
             *bytes = 0;
         }
         let mut slice = BTreeMap::new();
-        while *bytes < SLICE_BYTES
+        let slice_bytes = if core.room.is_tight() { TIGHT_SLICE_BYTES } else { SLICE_BYTES };
+        while *bytes < slice_bytes
             && let Some((seq, reason)) = doomed.pop_last()
         {
             let Some(queued) = self.outbox.changes.get(&seq) else { continue };
@@ -78,6 +79,7 @@ impl Local {
         }
         for (&seq, &reason) in &slice {
             core.store.make_durable_twice();
+            core.txn.write_at_once();
             let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
             let changes = self.outbox.size(last).changes as u32;
             self.list_refused(core, &record, reason, Place { seq, last, changes })?;

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// A commit takes three times the room of the content in it, so on a tight disk no more than this leaves in one.
-const TIGHT_SLICE_BYTES: usize = 512 << 10;
+pub(super) const TIGHT_SLICE_BYTES: usize = 512 << 10;
 
 /// How a queued change relates to its tree's held content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -361,7 +361,7 @@ impl Local {
             let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];
             let (id, mut is_dropped) = (*id, *overlaid);
             let is_bulk = core.room.note_drained((*bytes).into());
-            // Records give their room back only in a merge, which needs some. Content can be fetched after that.
+            // Records give their room back only in a flush, which needs some. Content can be fetched after that.
             let has_room = !is_bulk || large.is_some() || core.room.level() == Level::Content;
             // An object with more than one change could be held in part, now or on its way back, and its next edit would
             // then not follow this one.
@@ -385,7 +385,6 @@ impl Local {
             self.change_trees(core, |trees, core| trees.drain_stash(core, ty, &mut stub))?;
             self.move_heads(core, ty, Move::Update(&stub))?;
         }
-        core.flush_if_drained(self.outbox.claim);
         self.has_moved = true;
         Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))
     }

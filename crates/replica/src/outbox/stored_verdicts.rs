@@ -28,13 +28,21 @@ pub(super) struct Unstored {
     paused_until: Now,
 }
 
+impl Outbox {
+    /// Whether a key of this space's metadata is that of a queued change which is saved.
+    pub fn is_key_of_saved(&self, key: &[u8]) -> bool {
+        let seq = key.last_chunk().filter(|_| key[0] == Table::Outbox as u8).map(|seq| Seq::from_be_bytes(*seq));
+        seq.is_some_and(|seq| self.changes.contains_key(&seq) && !self.unsaved.contains(&seq))
+    }
+}
+
 impl Local {
     /// Stores a slice of the new verdicts, in a commit of its own: a disk that is full must not hold up saving.
     pub fn store_verdicts(&mut self, core: &mut Core) {
         let Unstored { seqs, paused_until } = &self.outbox.unstored;
         // They would take about as much as the heads, without which no change leaves. One with a large payload cannot wait:
         // if that is damaged after a restart, only its verdict keeps it from being refused.
-        let lacks_room = core.room.is_short_for_backlog() && self.outbox.payloads.is_empty();
+        let lacks_room = core.room.is_overdrawn(self.outbox.claim) && self.outbox.payloads.is_empty();
         if seqs.is_empty() || self.must_reload || lacks_room || !core.clock.due(*paused_until) {
             return;
         }

@@ -104,7 +104,7 @@ impl Local {
         if self.must_reload {
             return Err(Error::Storage(std::io::Error::other("the outbox cannot be read")));
         }
-        if core.is_backlog_overdrawn(self.outbox.claim) || core.room.is_down_to_last_reserve() {
+        if core.room.is_overdrawn(self.claim()) {
             return Err(Error::StorageFull);
         }
         self.outbox.check_room(more)

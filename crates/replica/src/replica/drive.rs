@@ -16,6 +16,7 @@ use crate::{
     core::Level,
     links::Upload,
     meta,
+    meta::Table,
     space::Space,
     stream::{self, Following, INBOX_BYTES, Inbox, NEWS_BYTES, Stream},
 };
@@ -264,10 +265,24 @@ impl Replica {
         self.agenda.plan(id, std::mem::replace(&mut core.clock.wake_at, others_wake), is_restless, core.clock.now);
     }
 
+    /// Frees the second copies of the queued changes that the cluster has. Each takes more than its change needs to leave.
+    fn keep_saved_changes_once(&mut self) {
+        let is_saved = |key: &[u8]| {
+            let space = Table::space_of(key).and_then(|space| self.spaces.get(&space));
+            space.is_some_and(|space| space.local().outbox().is_key_of_saved(key))
+        };
+        if let Err(error) = self.core.store.drop_outbox_spares(is_saved) {
+            tracing::warn!(%error, "cannot free the second copies of saved changes");
+        }
+    }
+
     fn take_turns(&mut self) {
         self.stirred = false;
         self.go_on_leaving();
         self.take_abandoned_payloads();
+        if self.core.room.take_stuck() {
+            self.keep_saved_changes_once();
+        }
         let core = &mut self.core;
         core.room.keep_time(core.clock.now, core.store.committed());
         let was_full = self.agenda.setting.level == Level::Nothing;

@@ -33,8 +33,7 @@ impl Replica {
         let (space, core) = self.enter(id, now)?;
         space.local().check_leaving(core)?;
         let commit = core.transact_freeing(|core| remove_stored(&mut core.store, id))?;
-        core.room.note_claim(id, Default::default());
-        core.tend_backlog_reserve(false);
+        core.room.note_outbox(id, Default::default(), false);
         self.spaces.remove(&id).expect("it has been entered").close(&mut self.core);
         // Both go by places in the content, which are used again if the space is joined anew.
         self.long_histories = Default::default();

@@ -23,7 +23,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use self::{agenda::Agenda, leave::Leaving};
 use crate::{
     Barrier, Commit, Config, Error, LargeWrite, Passage, Result, SyncToken,
-    core::{Core, DiskRoom},
+    core::{Core, DiskRoom, Reserve},
     meta::{self, Joined, Table, undamaged},
     outbox::{Work, decode_record},
     read::LongHistories,
@@ -60,7 +60,8 @@ impl Replica {
         let mut store_config = instep_store::Config::device(rng.random());
         let usual = store_config.overlay_bytes.min(DiskRoom::most_overlay_bytes(disk.room()));
         store_config.overlay_bytes = config.overlay_bytes.unwrap_or(usual);
-        let mut store = Store::open(disk.clone(), store_config).map_err(|error| match error {
+        let reserve = Reserve::open(disk);
+        let mut store = Store::open(Arc::new(reserve.clone()), store_config).map_err(|error| match error {
             instep_store::Error::Damaged(_) => Error::Storage(io::Error::other(error)),
             _ => error.into(),
         })?;
@@ -77,7 +78,7 @@ impl Replica {
         }
         let lacks_owner = meta::check_owner(&store, config.key.id())?;
         let scrub = Scrub::new(now, config.scrub_pause);
-        let mut core = Core::open(disk, store, config, (seed, rng), now)?;
+        let mut core = Core::open(reserve, store, config, (seed, rng), now)?;
         if lacks_owner {
             // A full disk must still open. The outbox keeps other authors' writes back even without the mark.
             core.commit_blocking(|core| meta::put_identity(&mut core.store, core.config.key.id())).ok();

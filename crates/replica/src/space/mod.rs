@@ -123,8 +123,7 @@ impl Space {
             }
             self.guarded(core, Self::sync_on);
         }
-        core.room.note_claim(self.id(), self.local.outbox().claim);
-        core.tend_backlog_reserve(self.is_draining(core));
+        core.room.note_outbox(self.id(), self.local.claim(), self.is_draining(core));
         self.local.store_verdicts(core);
         self.local.forget_confirmed(core);
         if self.local.free_remains(core) {

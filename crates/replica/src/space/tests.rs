@@ -17,7 +17,9 @@ fn a_sync_whose_end_is_in_a_failed_commit_ends_in_a_later_one() {
     let config = Config::new(key(8), ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap());
     let disk = SimDisk::new(0).shared();
     let store = Store::open(disk.clone(), instep_store::Config::device(0)).unwrap();
-    let core = &mut Core::open(disk, store, config, (0, StdRng::seed_from_u64(0)), Now::ZERO).unwrap();
+    let core =
+        &mut Core::open(crate::core::Reserve::open(disk), store, config, (0, StdRng::seed_from_u64(0)), Now::ZERO)
+            .unwrap();
     let mut space = Space::new(core, id, Joined { selection: Selection::from_iter([]), index_complete: false });
     let token = space.sync(core).unwrap();
     space.syncs.note_subscribed(1);

@@ -242,7 +242,7 @@ fn many_writes_share_one_fsync_and_are_confirmed_only_after_it() {
 #[test]
 fn a_power_cut_at_any_point_keeps_all_of_a_write_or_none() {
     let mut outcomes = [0, 0];
-    for (writes, seed) in (0..12).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+    for (writes, seed) in (0..24).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
         let mut alone = Alone::new(seed);
         let mut edits: Vec<_> = (0..9).map(|number| alone.patch(note(), json!(number))).collect();
         edits.push(alone.photo(&[3; 200_000]));
@@ -305,7 +305,7 @@ fn a_long_write_appears_all_at_once_and_as_it_does_after_opening() {
 #[test]
 fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() {
     let mut outcomes = [0, 0];
-    for (writes, seed) in (0..48).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
+    for (writes, seed) in (0..96).flat_map(|writes| (0..3).map(move |seed| (writes, seed))) {
         let mut alone = Alone::new(seed);
         alone.disk.crash_after(writes);
         let commit = alone.begin(399).and_then(|write| alone.finish(write));

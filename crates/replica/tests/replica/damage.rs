@@ -150,6 +150,7 @@ fn no_lost_commit_has_a_discarded_write_saved() {
 }
 
 /// The write is in one run of `meta`. Its refusal and its discard are in the next two, which are lost in both copies.
+/// Its record is still there, since another write keeps their file.
 #[test]
 fn no_lost_block_has_a_discarded_write_saved() {
     for is_met_while_open in [false, true] {
@@ -164,6 +165,7 @@ fn no_lost_block_has_a_discarded_write_saved() {
         };
         let mistake = depot.be_refused(|depot| {
             let mistake = depot.world.create(crew, "order");
+            depot.world.create(crew, "order");
             flush(depot, &["order", "log"]);
             mistake
         });
@@ -181,7 +183,7 @@ fn no_lost_block_has_a_discarded_write_saved() {
         runs.iter().rev().take(2).for_each(|run| depot.world.flip_both_copies(crew.host, run, 20));
         if is_met_while_open {
             let stored = depot.world.call(crew, |replica, _| replica.store_mut().scan_meta(b"o", b"o").count());
-            assert_eq!(stored, 1, "the damage brings the record back");
+            assert_eq!(stored, 2, "the damage brings the records back");
             depot.world.run_for(secs(5));
         }
         restart(&mut depot);
@@ -190,7 +192,7 @@ fn no_lost_block_has_a_discarded_write_saved() {
         depot.catch_up();
         assert!(!depot.office_has(mistake.object, mistake.change), "the discarded write is saved");
         let refused = depot.world.replica(crew).refused(space, None, 9).unwrap().items;
-        assert!(matches!(&refused[..], [only] if only.reason.contains("unknown")), "{refused:?}");
+        assert!(refused.len() == 2 && refused.iter().all(|it| it.reason.contains("unknown")), "{refused:?}");
         depot.world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
         depot.catch_up();
         assert!(depot.office_has(mistake.object, mistake.change));
@@ -376,7 +378,7 @@ fn real_folders_of_earlier_releases_open_whole_wherever_the_upgrade_is_cut_short
             assert_whole(&disk.snapshot());
             if !was_cut_short {
                 assert!(writes > 20);
-                let originals = ["format", "index-1/checkpoint", "index-1/commits/00000000", "index-1/meta-1-1"];
+                let originals = ["format", "index-1/checkpoint", "index-1/commits/0000000000", "index-1/meta-1-1"];
                 originals.iter().for_each(|name| disk.shared().remove(&format!("store/{name}")).unwrap());
                 assert_whole(&disk);
                 break;

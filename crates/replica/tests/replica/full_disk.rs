@@ -10,6 +10,9 @@ use crate::{
     ty,
 };
 
+/// What a device holds back without a backlog.
+const RESERVE_BYTES: u64 = 1 << 20;
+
 type Batch = Vec<(Target, Option<usize>)>;
 
 /// A world whose devices hold back as much of their disks as real ones.
@@ -68,7 +71,13 @@ fn wait_until_saved(world: &mut World, tablet: Tablet) {
 #[track_caller]
 fn get_in_step(world: &mut World, tablet: Tablet) {
     world.heal();
-    world.wait_until("all is saved and present", secs(180), |world| world.status(tablet).in_step);
+    let waited = world.run_until(secs(180), |world| world.status(tablet).in_step);
+    assert!(waited.is_some(), "not in step: {:?}\n{:?}", world.status(tablet), world.disk(tablet).files());
+}
+
+/// Leaves a stopped device with no more of a reserve than 0.7.0 had.
+fn drop_backlogs_reserve(world: &World, tablet: Tablet) {
+    world.disk(tablet).shared().open("reserve").unwrap().truncate(RESERVE_BYTES).unwrap();
 }
 
 /// The length of all files whose paths have `part` in them.
@@ -169,8 +178,6 @@ fn a_backlog_that_has_filled_the_disk_gives_its_room_back_once_it_is_saved() {
 enum Limit {
     Disk,
     Quota,
-    /// On a file system that cannot free the start of a file.
-    QuotaWithoutHoles,
     /// Another program takes all that is free, once the backlog has a third of the disk.
     Neighbour,
     /// As the disk, and 0.7.0 has written the backlog, so the room of its reserve is taken too.
@@ -191,11 +198,8 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
     world.sync(tablet);
     world.isolate(tablet);
     let disk = world.disk(tablet).clone();
-    if limit == Limit::QuotaWithoutHoles {
-        disk.make_no_holes();
-    }
     match limit {
-        Limit::Quota | Limit::QuotaWithoutHoles => world.set_quota(tablet, room_bytes),
+        Limit::Quota => world.set_quota(tablet, room_bytes),
         Limit::Disk | Limit::Unreserved => world.set_free_bytes(tablet, Some(room_bytes)),
         Limit::Neighbour => world.set_free_bytes(tablet, Some(3 * room_bytes)),
     }
@@ -213,7 +217,7 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
     }
     if limit == Limit::Unreserved {
         world.crash(tablet, Crash::Kill);
-        disk.shared().remove("reserve-for-outbox").unwrap();
+        drop_backlogs_reserve(&world, tablet);
         world.set_free_bytes(tablet, Some(0));
         world.start(tablet);
     }
@@ -223,7 +227,7 @@ fn fill(limit: Limit, room_mib: u64, (bytes, count): (usize, usize), are_edits: 
 fn fill_and_save(limit: Limit, room_mib: u64, batch: (usize, usize), are_edits: bool) {
     let (mut world, tablet) = fill(limit, room_mib, batch, are_edits);
     get_in_step(&mut world, tablet);
-    assert_eq!(file_bytes(&world, tablet, "reserve-for-outbox"), 0);
+    assert_eq!(file_bytes(&world, tablet, "reserve"), RESERVE_BYTES);
 }
 
 #[test]
@@ -260,19 +264,17 @@ fn writes_between_short_spells_online_do_not_use_up_the_reserve() {
     get_in_step(&mut world, tablet);
 }
 
-/// An open bug: see journal/bugs/writes-fail-beside-free-room-during-a-loan.md.
 #[test]
-#[should_panic(expected = "writes fail beside free room: StorageFull")]
-fn writes_resume_during_a_loan_once_there_is_room() {
+fn writes_resume_while_a_backlog_leaves_once_there_is_room() {
     let (mut world, tablet) = fill(Limit::Disk, 50, (100, 300), false);
-    let kept = |world: &World| file_bytes(world, tablet, "reserve-for-outbox");
+    let kept = |world: &World| file_bytes(world, tablet, "reserve");
     let before = kept(&world);
     world.heal();
     for _ in 0..100 {
         world.set_free_bytes(tablet, Some(0));
         world.run_for(ms(20));
     }
-    assert!(kept(&world) + (5 << 20) < before, "too little is on loan");
+    assert!(kept(&world) + (5 << 20) < before, "too little is drawn");
     world.isolate(tablet);
     world.set_free_bytes(tablet, Some(2 << 30));
     world.run_for(secs(3));
@@ -320,31 +322,14 @@ fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
         alone.select(&["photo"]);
         alone.write((0..100).map(|_| alone.photo(&[1; 16_000])).collect()).unwrap();
         alone.run();
-        assert_eq!(alone.disk.files().iter().any(|(path, _)| path == "reserve-for-outbox"), reserve_bytes > 0);
+        let holds_room = alone.disk.files().iter().any(|(path, len)| path == "reserve" && *len > RESERVE_BYTES);
+        assert_eq!(holds_room, reserve_bytes > 0);
     }
 }
 
 #[test]
 fn a_backlog_leaves_a_quota_that_the_commit_logs_take_half_of() {
-    [8, 16].into_iter().for_each(|mib| fill_and_save(Limit::Quota, mib, (4000, 20), false));
-}
-
-#[test]
-fn a_backlog_leaves_a_quota_of_24_mib_where_files_cannot_have_holes() {
-    fill_and_save(Limit::QuotaWithoutHoles, 24, (4000, 20), false);
-}
-
-/// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
-#[test]
-#[should_panic(expected = "flushed commits keep the quota used up")]
-fn a_backlog_leaves_a_smaller_quota_where_files_cannot_have_holes() {
-    let (mut world, tablet) = fill(Limit::QuotaWithoutHoles, 8, (4000, 20), false);
-    world.heal();
-    let is_in_step = world.run_until(secs(180), |world| world.status(tablet).in_step).is_some();
-    let status = world.status(tablet);
-    let is_stuck = status.unsaved == 0 && status.storage_full && file_bytes(&world, tablet, "commits/") > 3 << 20;
-    assert!(!is_stuck, "flushed commits keep the quota used up");
-    assert!(is_in_step, "{status:?}");
+    [8, 16, 24].into_iter().for_each(|mib| fill_and_save(Limit::Quota, mib, (4000, 20), false));
 }
 
 #[test]
@@ -377,7 +362,7 @@ fn a_photos_verdict_is_stored_although_the_backlog_beside_it_is_short_of_room() 
     (0..20).for_each(|_| _ = world.write_batch(tablet, new_orders(20, 4000)).unwrap());
     world.run_for(secs(2));
     world.crash(tablet, Crash::Kill);
-    world.disk(tablet).shared().remove("reserve-for-outbox").unwrap();
+    drop_backlogs_reserve(&world, tablet);
     world.set_free_bytes(tablet, Some(150_000));
     world.start(tablet);
     world.heal();
@@ -391,7 +376,7 @@ fn a_photos_verdict_is_stored_although_the_backlog_beside_it_is_short_of_room() 
 
 /// Whether the records and their spares have given back all but a few mebibytes.
 fn are_records_gone(world: &World, tablet: Tablet) -> bool {
-    file_bytes(world, tablet, "meta-") < 4 << 20
+    file_bytes(world, tablet, "meta-") + file_bytes(world, tablet, "outbox/") < 4 << 20
 }
 
 /// Saves a backlog of tiny writes that has no reserve, from a disk that has so much free.
@@ -410,9 +395,7 @@ fn a_backlog_of_tiny_writes_that_has_no_reserve_needs_little_more_room_than_its_
     assert!(are_records_gone(&world, tablet));
 }
 
-/// An open bug: see journal/bugs/saved-outbox-keeps-the-disk-full.md.
 #[test]
-#[should_panic(expected = "saved records keep the disk full")]
 fn a_backlog_of_tiny_writes_that_has_no_reserve_leaves_a_disk_with_no_room_for_its_heads() {
     let (world, tablet) = save_unreserved(0);
     assert!(are_records_gone(&world, tablet) || !world.status(tablet).storage_full, "saved records keep the disk full");
@@ -474,9 +457,7 @@ fn new_photos_do_not_take_the_room_that_is_lent_to_saved_ones() {
     save_photos_while(|world, tablet| while world.try_create(tablet, "photo", Some(100_000)).is_ok() {});
 }
 
-/// An open bug: see journal/bugs/saved-photos-keep-the-disk-full.md.
 #[test]
-#[should_panic(expected = "the photos keep their room")]
 fn photos_give_their_room_back_although_another_program_takes_what_is_lent() {
     save_photos_while(|world, tablet| world.set_free_bytes(tablet, Some(0)));
 }
@@ -521,17 +502,16 @@ fn narrow_twice(fill: impl Fn(&mut World, Tablet), take: impl Fn(&mut World, Tab
     fill(&mut world, tablet);
     write_in_all_crumbs(&mut world, tablet);
     fill(&mut world, tablet);
+    let kept = file_bytes(&world, tablet, "reserve");
     world.select(tablet, &["photo", "order"]);
-    assert_eq!(file_bytes(&world, tablet, "reserve"), 0, "the first narrowing has not needed the reserve");
+    assert!(file_bytes(&world, tablet, "reserve") < kept, "the first narrowing has not needed the reserve");
     take(&mut world, tablet);
     let outcome = try_select(&mut world, tablet, &["order"]);
     assert!(!matches!(outcome, Err(instep_replica::Error::StorageFull)), "the second narrowing has no room");
     outcome.unwrap();
 }
 
-/// An open bug: see journal/bugs/second-narrowing-fails-on-a-full-disk.md.
 #[test]
-#[should_panic(expected = "the second narrowing has no room")]
 fn a_second_narrowing_works_although_another_program_takes_what_the_first_was_given() {
     let fill = |world: &mut World, tablet| world.set_free_bytes(tablet, Some(0));
     narrow_twice(fill, |world, tablet| {
@@ -540,9 +520,7 @@ fn a_second_narrowing_works_although_another_program_takes_what_the_first_was_gi
     });
 }
 
-/// The same open bug.
 #[test]
-#[should_panic(expected = "the second narrowing has no room")]
 fn a_second_narrowing_works_under_a_quota_although_the_app_writes_in_between() {
     narrow_twice(|world, tablet| world.set_quota(tablet, 0), write_in_all_crumbs);
 }
@@ -552,9 +530,7 @@ fn a_second_narrowing_works_under_a_quota_if_the_app_does_not_write_in_between()
     narrow_twice(|world, tablet| world.set_quota(tablet, 0), |world, _| world.run_for(secs(6)));
 }
 
-/// An open bug: see journal/bugs/saved-photos-keep-the-disk-full.md. Without the photos there is room for all these heads.
 #[test]
-#[should_panic(expected = "the photos keep their room")]
 fn photos_give_their_room_back_although_the_missed_heads_take_more_than_the_reserve() {
     let (mut world, tablet) = fill_with_photos(Limit::Disk, 300_000);
     let office = world.join(tablet.space, &["log"]);
@@ -621,9 +597,7 @@ fn a_refused_backlog_of_long_writes_leaves_room() {
     fill_and_be_refused(None, (4000, 20));
 }
 
-/// An open bug, as above: refusing copies each record, and the copies outgrow the reserve before any run is half dead.
 #[test]
-#[should_panic(expected = "dead records keep the disk full")]
 fn a_refused_backlog_of_long_writes_that_is_much_longer_than_its_reserve_leaves_room() {
     let (mut world, tablet) = refuse_all(130, None, (4000, 20));
     world.run_for(secs(60));

@@ -99,7 +99,7 @@ fn a_write_that_is_confirmed_after_a_failed_fsync_is_in_the_log_itself() {
         assert!(alone.replica.durable() >= commit);
         alone.disk.lose_unsynced();
         let disk = alone.disk.shared();
-        disk.remove("store/index-1/spare-commits/00000000").unwrap();
+        disk.remove("store/index-1/spare-commits/0000000000").unwrap();
         disk.sync_dir("store/index-1/spare-commits").unwrap();
         assert_eq!(alone.lose_power().objects(), 1, "seed {seed}");
     }

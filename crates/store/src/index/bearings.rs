@@ -9,10 +9,10 @@ use instep_disk::Disk;
 
 use super::{
     Index, Section, TableId,
-    open::{COMMIT_SEGMENT_BYTES, checkpoint_path, index_dir},
+    open::{checkpoint_path, commit_files, index_dir},
 };
 use crate::{
-    Offset, Result,
+    Layout, Offset, Result,
     folder::{FORMAT_PATH, MAGIC, lock, write_numbers},
     log::{HEADER_BYTES, Segments, View},
     spare::{self, Twins, is_lost},
@@ -118,8 +118,8 @@ fn find(disk: &Arc<dyn Disk>, for_checkpoint: bool) -> Result<Option<Bearings>> 
         sealed.push(trailer);
         search(0..len, |at, bytes| file.read_at(at, bytes), |note| notes.push((note, Place::Run)))?;
     }
-    let logs = ["commits", "spare-commits"];
-    let logs = logs.map(|name| Segments::new(disk.clone(), format!("{dir}/{name}"), COMMIT_SEGMENT_BYTES));
+    let log = |name| commit_files(disk, format!("{dir}/{name}"), Layout::Device);
+    let logs = [log("commits")?, log("spare-commits")?];
     let mut starts = Vec::new();
     for log in &logs {
         let Some(start) = log.stored_start()? else { continue };

@@ -10,6 +10,7 @@ use super::{
     hashing::Lot,
     open::{checkpoint_path, index_dir},
     operation::{self, Operation},
+    outbox_files::{COPY_NUMBERS, DeadFiles},
 };
 use crate::{
     Error, Offset, Result,
@@ -128,6 +129,7 @@ struct Flush {
     /// Whether a device has asked for it, which it does to free room.
     frees_room: bool,
     rewrites: Vec<Rewrite>,
+    dead_outbox_files: DeadFiles,
     live: LiveTypes,
 }
 
@@ -137,7 +139,11 @@ impl Flush {
         if self.recopy {
             let commits = View { segments: &*self.commit_files, salt: *salt, tail_start: self.commits.end, tail: &[] };
             copy_content(commits, self.commits.start, |number, offset, bytes| {
-                self.content.get(&number).map_or(Ok(()), |(files, _)| files.write(offset, bytes))
+                let copies = if number == COPY_NUMBERS[0] { &COPY_NUMBERS[..] } else { &[number] };
+                copies
+                    .iter()
+                    .filter_map(|copy| self.content.get(copy))
+                    .try_for_each(|(files, _)| self.folder.write_forgivingly(files, offset, bytes).map(drop))
             })?;
         }
         self.content.values().try_for_each(|(files, range)| files.sync(range.clone()))?;
@@ -150,6 +156,7 @@ impl Flush {
         for files in [&self.commit_files].into_iter().chain(&self.spare_commit_files) {
             files.drop_before(self.commits.end).ok();
         }
+        self.dead_outbox_files.delete();
         Ok(runs)
     }
 }
@@ -176,8 +183,6 @@ pub struct Jobs {
     /// The last flush begun, and the end of the commits that it covers.
     generation: u64,
     flushed: Offset,
-    /// The room of the commits before this has been given back.
-    freed: Offset,
     content: WrittenContent,
     /// What [`Flush::recopy`] will be.
     recopy: bool,
@@ -240,11 +245,16 @@ impl Jobs {
         self.note_content(number, files, offset, len);
     }
 
-    /// Notes content that an earlier process has written. If an fsync of its failed, that may be in the system's cache alone,
-    /// where no further fsync looks. So it is written again before its commits go.
-    pub fn found_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
-        self.recopy = true;
-        self.note_content(number, files, offset, len);
+    /// Sees to content that an earlier process has committed. If an fsync of its failed, what the files seem to have may be in
+    /// the system's cache alone, where no further fsync looks. So it is written again before its commits go.
+    pub fn restore_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, bytes: &[u8]) {
+        if files.has(offset, bytes) {
+            self.recopy = true;
+            self.note_content(number, files, offset, bytes.len());
+        } else {
+            self.wrote_content(number, files, offset, bytes.len());
+            files.write_or_owe(offset, bytes);
+        }
     }
 
     fn note_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
@@ -278,7 +288,8 @@ impl Index {
 
     /// How full the overlay is.
     pub fn load_bytes(&self) -> usize {
-        let commit_bytes = (self.commits.end() - self.jobs.flushed) as usize + self.draft.bytes.len();
+        // A flush frees the outbox's dead files along with the commits.
+        let commit_bytes = (self.unflushed_bytes() + self.outbox.dead_bytes()) as usize + self.draft.bytes.len();
         // A flush stores the hashes that are in memory, and frees them.
         let held_bytes =
             self.tables.iter().map(Table::overlay_bytes).sum::<usize>() + self.unsettled.len() * HASH_LOAD_BYTES;
@@ -291,7 +302,7 @@ impl Index {
         !self.folder.is_node() && self.table(TableId::Stubs).holes() > self.jobs.holes_at_flush
     }
 
-    pub(super) fn is_flush_due(&self, wanted: bool) -> bool {
+    pub fn is_flush_due(&self, wanted: bool) -> bool {
         let due = wanted
             || self.jobs.flush_wanted
             || self.has_unflushed_holes()
@@ -326,6 +337,7 @@ impl Index {
             };
             jobs.flush = Some(Flush {
                 rewrites: TableId::ALL.map(freeze).into(),
+                dead_outbox_files: self.outbox.take_dead(),
                 folder: self.folder.clone(),
                 edition: self.edition,
                 generation: jobs.generation,
@@ -355,16 +367,9 @@ impl Index {
         self.jobs.flush.is_some() && self.jobs.flush_error.is_none()
     }
 
-    /// Gives back the room of the commits that the checkpoint covers, and that share a file with later ones.
-    pub fn free_flushed_commits(&mut self) -> bool {
-        let covered = self.jobs.flush.as_ref().map_or(self.jobs.flushed, |flush| flush.commits.start);
-        let is_news = std::mem::replace(&mut self.jobs.freed, covered) < covered;
-        if is_news {
-            for files in [self.commits.segments()].into_iter().chain(self.commits.spare_segments()) {
-                files.free_before(covered).ok();
-            }
-        }
-        is_news
+    /// The length of the commits since the last flush began.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.commits.end() - self.jobs.flushed
     }
 
     /// Takes in the results of the jobs that have run.
@@ -462,17 +467,12 @@ impl Index {
         Some(Job::new("hash", move || lots.into_iter().for_each(|lot| _ = lot.sum())).0)
     }
 
-    fn flush_job(&mut self) -> Option<Job> {
+    pub fn flush_job(&mut self) -> Option<Job> {
         let jobs = &mut self.jobs;
         if jobs.flushing.is_some() || jobs.syncing_content.is_some() || !jobs.flush_backoff.is_over() {
             return None;
         }
-        let (mut flush, save) = (jobs.flush.clone()?, self.commits.saver());
-        // A write that has filled the disk is removed again, and its records must not keep this from freeing their commits.
-        if jobs.flush_error == Some(io::ErrorKind::StorageFull) && self.draft.bytes.is_empty() {
-            let meta = TableId::Meta as usize;
-            self.tables[meta].leave_out_removed(&mut flush.rewrites[meta]).ok()?;
-        }
+        let (flush, save) = (jobs.flush.clone()?, self.commits.saver());
         Some(start("flush", &self.folder, &mut jobs.flushing, move || {
             save().map_err(Error::from).and_then(|()| flush.run())
         }))
@@ -543,12 +543,14 @@ impl Index {
         })?;
         // The merge removes the trace of any damage, so what was done about it has to be durable first.
         let save = (self.table(id).holes() > 0).then(|| self.commits.saver());
-        let may_thin = id == TableId::Meta && !self.folder.is_node() && save.is_none();
+        let may_wait = !self.folder.is_node() && save.is_none();
         let (disk, dir) = (self.folder.disk.clone(), index_dir(self.edition));
         Some(start("merge", &self.folder, &mut self.jobs.merging, move || {
             save.map_or(Ok(()), |save| save())?;
-            let merged = if may_thin { rewrite.run_if_it_fits()? } else { Some(rewrite.run()?) };
-            let Some(run) = merged else { return Ok(rewrite.thin()?.map(|run| (id, run))) };
+            let run = match rewrite.run() {
+                Err(Error::Full) if may_wait => return Ok(None),
+                outcome => outcome?,
+            };
             disk.sync_dir(&dir)?;
             // Opening deletes what this fails to.
             rewrite.replaced().for_each(|path| drop(disk.remove(&path)));

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use instep_model::{SpaceId, TypeName};
 
-use super::{Index, TableId, TypeState, recent::Recent};
+use super::{Index, OutboxFiles, TableId, TypeState, recent::Recent};
 use crate::{Error, Logged, Result, Store, locked, table::shard_of};
 
 /// Waking other threads takes about as long as indexing this many changes. With the tiny overlays of tests it is fewer.
@@ -62,7 +62,7 @@ impl Index {
         let lent = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era, authors, scratch, written: false, first_of_changes, doubts_places, crowded, at_hand: None, revision,
-            installs: Default::default(), has_noted_bearings: false,
+            installs: Default::default(), has_noted_bearings: false, outbox: OutboxFiles::new(&self.folder),
         };
         lent
     }

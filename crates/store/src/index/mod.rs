@@ -15,6 +15,7 @@ mod lending;
 mod look_ahead;
 mod open;
 mod operation;
+mod outbox_files;
 mod prior;
 mod recent;
 mod root_range;
@@ -44,6 +45,8 @@ pub use lending::Shard;
 pub use look_ahead::{Candidates, Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
 pub use operation::{counted, put_counted};
+use outbox_files::OutboxFiles;
+pub use outbox_files::is_outbox_key;
 use prior::AtHand;
 pub use prior::Prior;
 use recent::Recent;
@@ -101,6 +104,7 @@ pub enum Section {
     Padding = 9,
     Bearings = 10,
     Deletion = 11,
+    OutboxEnd = 16,
 }
 
 impl Section {
@@ -145,6 +149,8 @@ pub struct Index {
     /// Whether that table may lack entries, or have wrong ones, that no damaged block shows.
     pub doubts_places: bool,
     pub crowded: Crowded,
+    /// Always empty on a node.
+    pub outbox: OutboxFiles,
     pub commits: Log,
     pub catalog: Catalog,
     draft: Draft,
@@ -394,6 +400,7 @@ impl Index {
             self.folder.reach(Upgrade::Begun)?;
         }
         self.write_content()?;
+        self.write_outbox_records()?;
         let flush = self.has_writes() && self.is_flush_due(self.uncommitted.must_flush);
         let edited = self.catalog.edited();
         let hashes = edited.iter().filter_map(|number| self.catalog.get(*number)?.hash.as_ref());
@@ -406,6 +413,9 @@ impl Index {
         let settle = self.has_writes() && (flush || due || self.uncommitted.must_settle);
         if settle {
             self.store_catalog();
+        }
+        if flush {
+            self.note_outbox_end();
         }
         let notes_bearings = self.has_writes() && !self.folder.is_node() && (flush || !self.has_noted_bearings);
         if notes_bearings {
@@ -432,6 +442,7 @@ impl Index {
         self.tables.iter_mut().for_each(Table::commit);
         self.catalog.commit();
         self.crowded.commit();
+        self.outbox.commit();
         self.draft.clear();
         self.has_noted_bearings |= notes_bearings;
         for number in edited {
@@ -454,7 +465,8 @@ impl Index {
             let Some(TypeState { content, files: Some(files), .. }) = self.catalog.edit(number) else { continue };
             let bytes = std::mem::take(&mut content.uncommitted);
             if !bytes.is_empty() {
-                files.write(content.end, &bytes)?;
+                // A part that stayed would keep the last of the disk's room.
+                files.write(content.end, &bytes).inspect_err(|_| drop(files.shorten(content.end)))?;
                 self.draft.push(Operation::Content(number, content.end, &bytes));
                 self.jobs.wrote_content(number, files, content.end, bytes.len());
                 content.end += bytes.len() as u64;
@@ -476,6 +488,7 @@ impl Index {
         self.tables.iter_mut().for_each(Table::rollback);
         self.catalog.rollback();
         self.crowded.rollback();
+        self.outbox.rollback();
         self.draft.clear();
         self.uncommitted = Uncommitted::default();
         self.forget_recent();

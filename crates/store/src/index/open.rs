@@ -5,6 +5,8 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
+use instep_disk::Disk;
+
 use super::{
     Index, Section, TableId, TypeState,
     crowded::amended,
@@ -12,19 +14,41 @@ use super::{
     jobs::{Jobs, copy_content},
     last_number,
     operation::{self, Operation},
+    outbox_files::{COPY_NUMBERS, OutboxFiles},
     recent::Recent,
 };
 use crate::{
-    Error, Offset, Result, Stub,
+    Error, Layout, Offset, Result, Stub,
     folder::{Folder, needs_repair},
     log::{Log, Segments, Spare},
     plausible,
     spare::is_lost,
     stub::{PREFIX_KEY_BYTES, tree_of},
     table::{Shape, Table},
+    upgrade::has_long_segments,
 };
 
-pub const COMMIT_SEGMENT_BYTES: u64 = 4 << 20;
+const COMMIT_SEGMENT_BYTES: u64 = 4 << 20;
+
+/// The files of a commit log, or of its spare, in the folder `dir`.
+pub fn commit_files(disk: &Arc<dyn Disk>, dir: String, layout: Layout) -> Result<Arc<Segments>> {
+    Ok(match layout == Layout::Node || has_long_segments(&**disk)? {
+        true => Segments::new(disk.clone(), dir, COMMIT_SEGMENT_BYTES),
+        false => Segments::short(disk.clone(), dir),
+    })
+}
+
+/// Opens the commit log from the offset `flushed` on, and shows `each` its records.
+fn open_log(folder: &Folder, edition: u64, flushed: Offset, mut each: impl FnMut(Offset, &[u8])) -> Result<Log> {
+    let dir = format!("{}/commits", index_dir(edition));
+    let files = commit_files(&folder.disk, dir.clone(), folder.layout)?;
+    files.drop_before(flushed)?;
+    let spare = (!folder.is_node()).then(|| Spare::open(folder, &dir, &files, flushed)).transpose()?;
+    Ok(Log::open_with(files, spare, folder.salt, flushed, 0, |offset, body| {
+        each(offset, body);
+        true
+    })?)
+}
 
 pub fn index_dir(edition: u64) -> String {
     format!("store/index-{edition}")
@@ -103,28 +127,24 @@ impl Index {
             table("changes", trees, 24)?,
         ];
 
-        let commits_dir = format!("{dir}/commits");
-        let files = Segments::new(disk.clone(), commits_dir.clone(), COMMIT_SEGMENT_BYTES);
-        files.drop_before(flushed)?;
-        let spare = (!folder.is_node()).then(|| Spare::open(folder, &commits_dir, &files, flushed)).transpose()?;
         let mut settled = Vec::new();
-        let commits = Log::open_with(files, spare, folder.salt, flushed, 0, |offset, body| {
+        let commits = open_log(folder, edition, flushed, |offset, body| {
             settled.extend((body[0] == operation::SETTLED).then_some(offset));
-            true
         })?;
         let last_settled = settled.into_iter().rfind(|&offset| offset < commits.end());
         let (catalog, draft, uncommitted, unsettled, authors, scratch, crowded) = Default::default();
-        let recent = Recent::new(folder).into();
+        let (recent, outbox) = (Recent::new(folder).into(), OutboxFiles::new(folder));
         let (folder, jobs) = (folder.clone(), Jobs::new(generation, flushed));
         #[rustfmt::skip]
         let mut index = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era: 0, authors, scratch, written: false, first_of_changes, doubts_places: false, crowded,
-            at_hand: None, revision: 0, installs: Default::default(), has_noted_bearings: false,
+            at_hand: None, revision: 0, installs: Default::default(), has_noted_bearings: false, outbox,
         };
         let lost = index.replay(generation + 1, flushed, last_settled)?;
         index.tables.iter().for_each(|table| table.end_replay(generation + 1));
         if !index.folder.is_node() {
+            index.load_outbox_files()?;
             index.restore_content(flushed)?;
         }
         index.catalog.commit();
@@ -132,6 +152,12 @@ impl Index {
             index.note_durable_types();
         }
         Ok((index, lost))
+    }
+
+    /// Goes on in the files that a new commit log would have. The checkpoint must cover all of the old one.
+    pub fn reopen_empty_log(&mut self) -> Result<()> {
+        self.commits = open_log(&self.folder, self.edition, self.commits.end(), |_, _| ())?;
+        Ok(())
     }
 
     fn replay(&mut self, generation: u64, from: Offset, last_settled: Option<Offset>) -> Result<bool> {
@@ -239,16 +265,17 @@ impl Index {
             }
         }
         copy_content(self.commits.view(), from, |number, offset, bytes| {
+            if number == COPY_NUMBERS[0] {
+                self.outbox.note_replayed(offset, bytes.len());
+                for (files, number) in self.outbox.copies.iter().zip(COPY_NUMBERS) {
+                    self.jobs.restore_content(number, files, offset, bytes);
+                }
+            }
             let Some(TypeState { files: Some(files), content, .. }) = self.catalog.edit(number) else { return Ok(()) };
             if offset >= content.start {
                 content.end = content.end.max(offset + bytes.len() as u64);
                 self.unsettled.insert(number);
-                if files.has(offset, bytes) {
-                    self.jobs.found_content(number, files, offset, bytes.len());
-                } else {
-                    self.jobs.wrote_content(number, files, offset, bytes.len());
-                    files.write_or_owe(offset, bytes);
-                }
+                self.jobs.restore_content(number, files, offset, bytes);
             }
             Ok(())
         })

@@ -15,12 +15,12 @@ use instep_model::codec::Reader;
 use super::{
     Section, TableId,
     bearings::{EDITION, are_lost_for_good},
-    open::{COMMIT_SEGMENT_BYTES, index_dir},
+    open::{commit_files, index_dir},
     operation::{self, Operation},
 };
 use crate::{
-    Result,
-    log::{HEADER_BYTES, Segments},
+    Layout, Result,
+    log::HEADER_BYTES,
     table::{Block, seal, stored_len},
 };
 
@@ -39,7 +39,7 @@ pub fn read_unchecked_meta(disk: &Arc<dyn Disk>) -> Result<Option<Meta>> {
         read_run(&disk.read(&format!("{dir}/{name}"))?.unwrap_or_default(), &mut meta);
     }
     // Commits that a run covers may be read again, since all later ones follow.
-    let commits = Segments::new(disk.clone(), format!("{dir}/commits"), COMMIT_SEGMENT_BYTES);
+    let commits = commit_files(disk, format!("{dir}/commits"), Layout::Device)?;
     if let Some(start) = commits.stored_start()? {
         let mut bytes = vec![0; (commits.stored_end()? - start) as usize];
         commits.read(start, &mut bytes)?;

@@ -24,6 +24,8 @@ pub struct Segments {
     /// The name of the only file, if it is never split.
     single: Option<String>,
     segment_bytes: u64,
+    /// The length of the files' names.
+    digits: usize,
     files: Mutex<BTreeMap<u64, Arc<dyn File>>>,
     /// The segments whose names are known to be durable.
     named: Mutex<BTreeSet<u64>>,
@@ -62,17 +64,26 @@ fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<
 }
 
 impl Segments {
+    pub const DIGITS: usize = 8;
+    /// Tells [short](Self::short) segments from any others in their folder.
+    pub const SHORT_DIGITS: usize = 10;
+
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, dir: String, segment_bytes: u64) -> Arc<Self> {
-        Self::with(disk, dir, None, segment_bytes)
+        Self::with(disk, dir, None, segment_bytes, Self::DIGITS)
+    }
+
+    /// Segments of 1 MiB, which soon give their room back. Touches no file.
+    pub fn short(disk: Arc<dyn Disk>, dir: String) -> Arc<Self> {
+        Self::with(disk, dir, None, 1 << 20, Self::SHORT_DIGITS)
     }
 
     /// The bytes of one file, however many. Touches no file.
     pub fn single(disk: Arc<dyn Disk>, dir: String, name: String) -> Arc<Self> {
-        Self::with(disk, dir, Some(name), 1 << 60)
+        Self::with(disk, dir, Some(name), 1 << 60, Self::DIGITS)
     }
 
-    fn with(disk: Arc<dyn Disk>, dir: String, single: Option<String>, segment_bytes: u64) -> Arc<Self> {
+    fn with(disk: Arc<dyn Disk>, dir: String, single: Option<String>, segment_bytes: u64, digits: usize) -> Arc<Self> {
         let (files, named, floor, owed, owed_cut, extents, extents_end, are_overwrites_synced, stand_in) =
             Default::default();
         Arc::new(Self {
@@ -80,6 +91,7 @@ impl Segments {
             dir,
             single,
             segment_bytes,
+            digits,
             files,
             named,
             floor,
@@ -94,7 +106,12 @@ impl Segments {
 
     /// Files of the same size in another folder.
     pub fn alike(&self, disk: Arc<dyn Disk>, dir: String) -> Arc<Self> {
-        Self::new(disk, dir, self.segment_bytes)
+        Self::with(disk, dir, None, self.segment_bytes, self.digits)
+    }
+
+    /// The same files, by way of another view of their disk.
+    pub fn through(&self, disk: Arc<dyn Disk>) -> Arc<Self> {
+        self.alike(disk, self.dir.clone())
     }
 
     pub fn stand_in(&self, copy: Arc<Self>) {
@@ -142,15 +159,21 @@ impl Segments {
     fn path(&self, segment: u64) -> String {
         match &self.single {
             Some(name) => format!("{}/{name}", self.dir),
-            None => format!("{}/{segment:08}", self.dir),
+            None => format!("{}/{segment:0digits$}", self.dir, digits = self.digits),
         }
     }
 
-    fn stored(&self) -> io::Result<BTreeSet<u64>> {
+    /// The numbers of the segments that have a file.
+    pub fn stored(&self) -> io::Result<BTreeSet<u64>> {
         if self.single.is_some() {
             return Ok(self.file(0, false)?.map(|_| 0).into_iter().collect());
         }
-        Ok(self.disk.list(&self.dir)?.iter().filter_map(|name| name.parse::<u32>().ok().map(u64::from)).collect())
+        let names = self.disk.list(&self.dir)?.into_iter().filter(|name| self.is_own_name(name));
+        Ok(names.filter_map(|name| name.parse::<u32>().ok().map(u64::from)).collect())
+    }
+
+    fn is_own_name(&self, name: &str) -> bool {
+        (name.len() == Self::SHORT_DIGITS) == (self.digits == Self::SHORT_DIGITS)
     }
 
     fn file(&self, segment: u64, create: bool) -> io::Result<Option<Arc<dyn File>>> {
@@ -433,10 +456,11 @@ impl Segments {
         self.disk.remove_dir(&self.dir)
     }
 
-    /// Gives back the room of the whole pages before `offset` in its segment, if the file system can.
-    pub fn free_before(&self, offset: u64) -> io::Result<()> {
-        let len = offset % self.segment_bytes - offset % PAGE_BYTES;
-        self.file(offset / self.segment_bytes, false)?.filter(|_| len > 0).map_or(Ok(()), |file| file.free_start(len))
+    /// Deletes one segment, without an fsync.
+    pub fn drop_segment(&self, segment: u64) -> io::Result<()> {
+        locked(&self.files).remove(&segment);
+        locked(&self.named).remove(&segment);
+        self.disk.remove(&self.path(segment))
     }
 
     /// Where the segments begin that have not been dropped.

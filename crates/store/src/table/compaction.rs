@@ -1,7 +1,7 @@
 //! Turning an overlay into a run, and many runs into one: when, and how.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
 };
 
@@ -11,7 +11,6 @@ use instep_disk::{File, folder_of};
 
 use super::{
     Cursor, GrowingFile, Shape, Table,
-    key::Key,
     run::{Run, RunFile},
     shards::Shards,
     writer::RunWriter,
@@ -45,20 +44,16 @@ pub struct Remains {
 /// The writing of one run, which any thread can do.
 #[derive(Debug, Clone)]
 pub struct Rewrite {
-    pub(super) shape: Arc<Shape>,
-    pub(super) overlay: Option<Arc<Shards>>,
+    shape: Arc<Shape>,
+    overlay: Option<Arc<Shards>>,
     /// The file that a flush has to seal first, and the run that it holds if it has any slab.
-    pub(super) growing: Option<(Arc<GrowingFile>, Option<Arc<RunFile>>)>,
+    growing: Option<(Arc<GrowingFile>, Option<Arc<RunFile>>)>,
     /// Newest first.
-    pub(super) runs: Vec<((u64, u64), Arc<RunFile>)>,
-    pub(super) generations: (u64, u64),
-    pub(super) live: LiveTypes,
+    runs: Vec<((u64, u64), Arc<RunFile>)>,
+    generations: (u64, u64),
+    live: LiveTypes,
     /// The damaged blocks among the inputs whose loss has been accounted for.
-    pub(super) known_holes: usize,
-    /// Keys that later commits have removed, so that their values need no room.
-    pub(super) removed: Arc<BTreeSet<Key>>,
-    /// Whether it writes a spare, if that fits.
-    pub(super) has_spare: bool,
+    known_holes: usize,
 }
 
 impl Rewrite {
@@ -72,7 +67,7 @@ impl Rewrite {
             disk.remove(&draft).ok();
         }
         written?;
-        if self.has_spare {
+        if self.shape.spares.is_some() {
             // A full disk needs its flushes and merges most, so there the run goes without a spare until there is room.
             match write_spare(&self.shape, &path) {
                 Err(Error::Full) => disk.remove(&spare_path(&path))?,
@@ -95,7 +90,7 @@ impl Rewrite {
         runs.iter().for_each(|run| entries.add_run(run, &[]));
         let mut last_type = None;
         while entries.advance_to_any()? {
-            let (key, value) = (entries.key(), entries.value().filter(|_| !self.removed.contains(entries.key())));
+            let (key, value) = (entries.key(), entries.value());
             if let Some((live, number)) = self.live.as_ref().zip(key.first_chunk()) {
                 let number = u64::from_be_bytes(*number);
                 if last_type.is_none_or(|(last, _)| last != number) {
@@ -175,30 +170,7 @@ impl Table {
         let growing = self.growing.as_ref().map(|growing| (growing.file.clone(), grown));
         self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
-        Rewrite {
-            shape,
-            overlay,
-            growing,
-            runs: Vec::new(),
-            generations,
-            live,
-            known_holes: 0,
-            removed: Arc::default(),
-            has_spare: self.shape.spares.is_some(),
-        }
-    }
-
-    /// Has a `flush` that did not fit leave out the values of the caller's keys that have been removed since it began.
-    /// Nothing may be uncommitted, and the commits have to be durable before it runs.
-    pub fn leave_out_removed(&self, flush: &mut Rewrite) -> Result<()> {
-        let Some(section) = self.shape.lasting_section else { return Ok(()) };
-        let (mut entries, mut removed) = (Cursor::new(&[section], false), BTreeSet::new());
-        self.overlay.within(&[section]).iter().for_each(|overlay| entries.add_overlay(overlay, &[section]));
-        while entries.advance_to_any()? {
-            removed.extend(entries.value().is_none().then(|| Key::from_slice(entries.key())));
-        }
-        flush.removed = Arc::new(removed);
-        Ok(())
+        Rewrite { shape, overlay, growing, runs: Vec::new(), generations, live, known_holes: 0 }
     }
 
     /// A writer of a run for [`Table::adopt`].
@@ -266,7 +238,7 @@ impl Table {
         };
         let runs: Vec<_> = runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
         let generations = (runs.last()?.0.0, runs.first()?.0.1);
-        let (shape, removed, has_spare) = (self.shape.clone(), Arc::default(), self.shape.spares.is_some());
-        Some(Rewrite { shape, overlay: None, growing: None, runs, generations, live, known_holes, removed, has_spare })
+        let shape = self.shape.clone();
+        Some(Rewrite { shape, overlay: None, growing: None, runs, generations, live, known_holes })
     }
 }

@@ -16,7 +16,6 @@ mod salvage;
 mod shards;
 mod sieve;
 mod snapshot;
-mod thinning;
 mod writer;
 
 use std::{

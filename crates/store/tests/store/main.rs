@@ -15,5 +15,4 @@ mod packs;
 mod parity;
 mod shards;
 mod spares;
-mod thinning;
 mod world;

@@ -259,7 +259,7 @@ fn a_repair_of_the_small_files_gets_over_a_fault_in_any_other_file() {
 fn a_repair_of_the_small_files_is_not_misled_by_a_write_that_holds_another_store() {
     let (other, disk) = (SimDisk::new(0), SimDisk::new(0));
     put(&mut Store::open(other.shared(), instep_store::Config::device(77)).unwrap(), 1);
-    let foreign = other.shared().read("store/index-1/commits/00000000").unwrap().unwrap();
+    let foreign = other.shared().read("store/index-1/commits/0000000000").unwrap().unwrap();
     let mut store = device(&disk, 1 << 20);
     for key in ["before its own note", "after it"] {
         store.put_meta(key.as_bytes(), &foreign).and_then(|()| store.commit_durably()).unwrap();
@@ -410,7 +410,7 @@ fn a_bad_sector_at_the_end_of_the_commit_log_fails_no_write() {
         for number in 1..60u32 {
             put(&mut store, number);
             (!store.synced().is_multiple_of(PAGE))
-                .then(|| disk.ruin_page("store/index-1/commits/00000000", store.synced()));
+                .then(|| disk.ruin_page("store/index-1/commits/0000000000", store.synced()));
             store.put_meta(&[9, number as u8], &vec![7; number as usize * 100]).unwrap();
             if is_written_ahead { store.commit_written() } else { store.commit() }.unwrap();
             store.sync().unwrap();
@@ -453,7 +453,7 @@ fn a_spare_of_the_commit_log_that_is_far_behind_leaves_the_last_room_to_new_writ
 
 #[test]
 fn a_bad_sector_beyond_the_end_of_the_spare_stops_neither_writes_nor_opening() {
-    const LOG: &str = "store/index-1/commits/00000000";
+    const LOG: &str = "store/index-1/commits/0000000000";
     for next in ["kill", "write", "sync"] {
         let disk = SimDisk::new(0);
         let mut store = device(&disk, 1 << 20);
@@ -488,7 +488,7 @@ fn a_bad_sector_is_not_given_up_if_it_has_the_only_copy_of_a_write() {
     disk.lose_unsynced();
     drop(store);
     disk.set_capacity(None);
-    disk.ruin_page("store/index-1/commits/00000000", end - 1);
+    disk.ruin_page("store/index-1/commits/0000000000", end - 1);
     assert!(Store::open(disk.shared(), instep_store::Config::device(0)).is_err());
     // Without the note of how far the spare has to reach, nothing shows that the sector can be done without.
     disk.shared().replace("store/index-1/commits-length", b"").unwrap();

@@ -1,30 +1,35 @@
-//! What the disk still has room for. As it fills, the device gives up first what is easiest to get again.
+//! The device's budget of disk space. As the disk fills, the device gives up first what is easiest to get again.
 //!
-//! Other programs can fill the disk too, so a file of noise holds a *reserve*. Half of it is given up for small writes
-//! when the disk is full, and the rest only for a step that frees room. A long outbox has a reserve of its own.
+//! Other programs can fill the disk too, so the device holds a [`Reserve`], and puts back what it has drawn before it uses
+//! free space for anything else. The [`Purpose`] of a write decides how much of the reserve it may draw.
 
 mod backlog;
-mod noise;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io::ErrorKind, time::Duration};
 
 use instep_disk::{Disk, Room};
+use instep_model::SpaceId;
 use instep_wire::{Backoff, Now};
 
-pub(crate) use self::backlog::Claim;
-use self::{backlog::BacklogReserve, noise::Noise};
+use self::backlog::Backlog;
+pub(crate) use self::{backlog::Claim, reserve::Reserve};
 
-const RESERVE_PATH: &str = "reserve";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// After the disk has refused a write, the reserve is made whole after one of these.
+/// After the disk has refused a write, receiving goes on after one of these.
 const PAUSES: Backoff = Backoff::new(LOOK_EVERY, Duration::from_secs(16));
-const LOAN: Duration = Duration::from_secs(8);
 /// With less free than this, a commit that stays in memory might never fit, and would hold up all later ones.
 const TIGHT_BYTES: u64 = 256 << 20;
 /// What is received can take this many times its length on the disk: it is compressed, and is in a commit too.
 const GROWTH: u64 = 8;
+/// The reserve grows by this much at one look.
+const STEP_BYTES: u64 = 1 << 20;
+/// On a full disk, a flush is worth its own room once it frees this much of the commit log,
+const FREED_COMMIT_BYTES: u64 = 1 << 20;
+/// and on a tight one, this much of the outbox's files.
+const FREED_OUTBOX_BYTES: u64 = 256 << 10;
 
 /// What is taken from the cluster.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,43 +42,68 @@ pub(crate) enum Level {
     Content,
 }
 
+/// What a commit is for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// It draws only to let a backlog leave, or when it brings nothing in.
+    #[default]
+    Syncing,
+    /// A call of the application. Together those draw up to half of the ordinary reserve.
+    Call,
+    /// It removes records, and draws as much as a flush may.
+    Clearing,
+    /// A call that frees room, which may draw all.
+    Freeing,
+}
+
 #[derive(Debug)]
 pub(crate) struct DiskRoom {
-    disk: Arc<dyn Disk>,
+    reserve: Reserve,
+    /// The size of the reserve without a backlog.
+    ordinary_bytes: u64,
+    overlay_bytes: u64,
+    backlog: Backlog,
     room: Room,
     level: Level,
     /// The next look is at this time, or once the store has committed this much.
     look_at: (Now, u64),
-    reserve: Noise,
-    /// How long that should be.
-    whole_bytes: u64,
-    backlog: BacklogReserve,
-    /// Whether a write has been refused since the reserve was last made whole. A quota shows in no other way.
-    is_refused: bool,
+    /// Whether the reserve is short, and the disk had no room for more of it at the last look.
+    is_squeezed: bool,
+    /// What calls have drawn since the reserve was last whole.
+    drawn_by_calls: u64,
+    /// A quota shows only when a write fails.
+    has_met_quota: bool,
+    refused_until: Now,
+    /// See [`DiskRoom::take_stuck`].
+    is_stuck: bool,
+    pause: Duration,
     /// See [`Core::drop_earlier_commits`](super::Core::drop_earlier_commits).
     is_flush_owed: bool,
-    refill_at: Now,
-    pause: Duration,
 }
 
 impl DiskRoom {
-    pub fn new(disk: Arc<dyn Disk>, whole_bytes: u64) -> Self {
-        let reserve = Noise::open(disk.clone(), RESERVE_PATH, whole_bytes);
-        let backlog = BacklogReserve::new(Noise::open(disk.clone(), backlog::PATH, u64::MAX));
-        let (level, look_at, is_refused, is_flush_owed, refill_at, pause) = Default::default();
-        Self {
-            disk,
-            room: Room::UNKNOWN,
-            level,
-            look_at,
-            reserve,
-            whole_bytes,
-            backlog,
-            is_refused,
-            is_flush_owed,
-            refill_at,
-            pause,
+    pub fn new(reserve: Reserve, ordinary_bytes: u64, overlay_bytes: usize) -> Self {
+        if ordinary_bytes > 0 {
+            reserve.absorb(crate::upgrade::BACKLOG_RESERVE_PATH);
         }
+        let room = Self {
+            reserve,
+            ordinary_bytes,
+            overlay_bytes: overlay_bytes as u64,
+            backlog: Backlog::default(),
+            room: Room::UNKNOWN,
+            level: Level::default(),
+            look_at: Default::default(),
+            is_squeezed: false,
+            drawn_by_calls: 0,
+            has_met_quota: false,
+            refused_until: Now::ZERO,
+            is_stuck: false,
+            pause: Duration::ZERO,
+            is_flush_owed: false,
+        };
+        room.reserve.set_floor(room.floor(Purpose::Clearing));
+        room
     }
 
     /// The largest overlay for a disk, such that the commits between two flushes fit in its headroom.
@@ -86,7 +116,7 @@ impl DiskRoom {
     }
 
     pub fn is_tight(&self) -> bool {
-        self.room.free_bytes < TIGHT_BYTES || self.reserve.bytes() < self.whole_bytes || self.backlog.has_met_quota()
+        self.room.free_bytes < TIGHT_BYTES || self.has_met_quota
     }
 
     /// How many bytes of bulk may be on their way.
@@ -94,78 +124,133 @@ impl DiskRoom {
         if self.level == Level::Content { self.room.spare_bytes() / GROWTH } else { 0 }
     }
 
-    /// Whether a step that takes so many bytes would fit, with the reserve.
-    pub fn could_take(&self, bytes: u64) -> bool {
-        self.room.free_bytes.saturating_add(self.reserve.bytes()) >= bytes
+    /// Takes in what a space's outbox has queued. If it `is_draining`, some of that needs only room to leave.
+    pub fn note_outbox(&mut self, space: SpaceId, claim: Claim, is_draining: bool) {
+        let (was_long, was_leaving) = (self.backlog.is_long(), self.backlog.is_leaving());
+        self.backlog.note(space, claim, is_draining);
+        // Removals are too small to bring on the flush that gives the last of a backlog's room back.
+        self.is_flush_owed |= was_long && !self.backlog.is_long() && self.is_tight();
+        if was_long != self.backlog.is_long() || was_leaving != self.backlog.is_leaving() {
+            self.look_at.0 = Now::ZERO;
+        }
     }
 
-    /// Whether the little that is free is the second half of the reserve. A step that was given it may have freed next
-    /// to nothing, so local writes must leave it for the next.
-    pub fn is_down_to_last_reserve(&self) -> bool {
-        self.reserve.bytes() < self.whole_bytes / 2
-            && self.disk.room().free_bytes.saturating_add(self.reserve.bytes()) < self.whole_bytes / 4 * 3
+    /// The length of the records in all outboxes.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog.total.record_bytes
+    }
+
+    /// Counts a record that leaves for the index, and says whether it is bulk.
+    pub fn note_drained(&mut self, bytes: u64) -> bool {
+        self.backlog.note_drained(bytes)
+    }
+
+    /// Whether an outbox with this `claim` has to stop growing, since the room that it needs to leave cannot be held.
+    pub fn is_overdrawn(&self, claim: Claim) -> bool {
+        self.is_squeezed && self.backlog.is_due_to(claim)
     }
 
     /// When to look again, if more room would change anything.
     pub fn next_look(&self) -> Option<Now> {
-        (self.bulk_bytes() == 0).then_some(self.look_at.0)
+        (self.bulk_bytes() == 0 || self.reserve.bytes() < self.wanted_bytes()).then_some(self.look_at.0)
     }
 
-    /// [`DiskRoom::look`], if time has passed or much has been `committed`.
+    /// [`DiskRoom::look`], if time has passed, much has been `committed`, or the reserve is owed what comes free.
     pub fn keep_time(&mut self, now: Now, committed: u64) {
-        if now >= self.look_at.0 || committed >= self.look_at.1 {
+        if now >= self.look_at.0 || committed >= self.look_at.1 || self.reserve.owed_bytes() > 0 {
+            let before = self.reserve.bytes();
             self.look(now);
-            self.look_at = (now + LOOK_EVERY, committed.saturating_add(1 + self.room.free_bytes / (4 * GROWTH)));
+            let next = if self.reserve.bytes() == before + STEP_BYTES { now } else { now + LOOK_EVERY };
+            self.look_at = (next, committed.saturating_add(1 + self.room.free_bytes / (4 * GROWTH)));
         }
     }
 
     pub fn look(&mut self, now: Now) {
-        self.room = self.disk.room();
-        let is_full =
-            self.room.free_bytes.saturating_add(self.reserve.bytes()) < self.whole_bytes + self.whole_bytes / 4;
-        if self.room.free_bytes < self.whole_bytes / 8 {
-            self.reserve.shrink_to(self.whole_bytes / 2);
-        } else if !is_full && now >= self.refill_at && (self.is_refused || self.reserve.bytes() < self.whole_bytes) {
-            self.refill(now);
-        }
+        self.room = self.reserve.room();
+        self.fit_reserve();
+        let is_full = self.is_squeezed || self.room.free_bytes < self.ordinary_bytes / 4;
         self.level = match () {
-            () if is_full || self.is_refused => Level::Nothing,
-            () if self.room.free_bytes < self.room.headroom_bytes() / 2 || self.backlog.is_on_loan(now) => Level::Heads,
+            () if now < self.refused_until => Level::Nothing,
+            () if is_full && self.backlog.is_leaving() => Level::Heads,
+            () if is_full => Level::Nothing,
+            () if self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
             () => Level::Content,
         };
     }
 
+    fn wanted_bytes(&self) -> u64 {
+        if self.ordinary_bytes == 0 { 0 } else { self.ordinary_bytes + self.backlog.wanted_bytes(self.overlay_bytes) }
+    }
+
+    /// Brings the reserve a step nearer to the size that is wanted.
+    fn fit_reserve(&mut self) {
+        let (kept, wanted) = (self.reserve.bytes(), self.wanted_bytes());
+        self.is_squeezed = false;
+        if wanted > 0 && (kept > 2 * wanted || self.reserve.owed_bytes() > 0 || !self.backlog.is_long()) {
+            // A backlog that is leaving keeps what it has, since its files go later than its claims.
+            let is_needed = self.backlog.is_long() && kept <= 2 * wanted;
+            self.reserve.limit_to(if is_needed { wanted.max(kept) } else { wanted });
+        }
+        if kept >= wanted {
+            self.drawn_by_calls = 0;
+            return;
+        }
+        // It takes the very last of a disk only if that was its own.
+        let free_bytes = self.room.free_bytes;
+        let may_take =
+            free_bytes.saturating_sub(self.ordinary_bytes / 4).max(self.reserve.owed_bytes().min(free_bytes));
+        let step = (wanted - kept).min(STEP_BYTES);
+        let grown = if may_take > 0 { self.reserve.grow_to(kept + step.min(may_take)) } else { Ok(()) };
+        let was_refused = grown.is_err_and(|error| error.kind() == ErrorKind::StorageFull);
+        self.has_met_quota |= was_refused && free_bytes >= TIGHT_BYTES;
+        self.is_squeezed = was_refused || may_take < wanted - kept || self.has_met_quota && step < wanted - kept;
+        self.room = self.reserve.room();
+    }
+
     /// Takes in that the disk was too full for a write.
     pub fn note_refusal(&mut self, now: Now) {
-        if now >= self.refill_at {
-            let is_again = now < self.refill_at + 2 * PAUSES.longest;
+        if now >= self.refused_until {
+            let is_again = !self.pause.is_zero() && now < self.refused_until + 2 * PAUSES.longest;
             self.pause = if is_again { PAUSES.following(self.pause) } else { PAUSES.first };
-            self.refill_at = now + self.pause;
+            self.refused_until = now + self.pause;
+            self.is_stuck = self.backlog.is_leaving();
         }
-        self.is_refused = true;
+        self.has_met_quota |= self.reserve.room().free_bytes >= TIGHT_BYTES;
         self.level = Level::Nothing;
-        self.reserve.shrink_to(self.whole_bytes / 2);
     }
 
-    /// Gives up all of the reserve, for a step that frees more.
-    pub fn give_up_reserve(&mut self) {
-        self.reserve.give_up();
+    /// Whether a backlog has run out of reserve on its way out, since the last call.
+    pub fn take_stuck(&mut self) -> bool {
+        std::mem::take(&mut self.is_stuck)
     }
 
-    /// [`DiskRoom::give_up_reserve`] if a write has been refused lately, for long enough that a flush can use the room.
-    pub fn lend_reserve(&mut self, now: Now) {
-        if !self.pause.is_zero() && now < self.refill_at + 2 * PAUSES.longest {
-            self.give_up_reserve();
-            self.refill_at = self.refill_at.max(now + LOAN);
+    /// How much of the reserve a write has to leave. The store's jobs count as [`Purpose::Clearing`].
+    fn floor(&self, purpose: Purpose) -> u64 {
+        let half = self.ordinary_bytes / 2;
+        match purpose {
+            Purpose::Syncing if self.backlog.is_leaving() => half,
+            Purpose::Syncing if self.level > Level::Nothing => u64::MAX,
+            Purpose::Syncing | Purpose::Call => {
+                half.max(self.reserve.bytes().saturating_sub(half.saturating_sub(self.drawn_by_calls)))
+            }
+            Purpose::Clearing => self.ordinary_bytes / 8,
+            Purpose::Freeing => 0,
         }
     }
 
-    fn refill(&mut self, now: Now) {
-        match self.reserve.grow_to(self.whole_bytes) {
-            Ok(()) => self.is_refused = false,
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => self.note_refusal(now),
-            Err(_) => (self.is_refused, self.refill_at) = (false, now + PAUSES.longest),
+    /// Lets a `commit` draw as much as its `purpose` allows.
+    pub fn spend<T>(&mut self, purpose: Purpose, commit: impl FnOnce() -> instep_store::Result<T>) -> crate::Result<T> {
+        let before = self.reserve.bytes();
+        self.reserve.set_floor(self.floor(purpose));
+        let outcome = commit();
+        self.reserve.set_floor(self.floor(Purpose::Clearing));
+        let drawn = before.saturating_sub(self.reserve.bytes());
+        if outcome.is_err() && drawn > 0 {
+            self.reserve.grow_to(before).ok();
+        } else if purpose == Purpose::Call {
+            self.drawn_by_calls += drawn;
         }
+        Ok(outcome?)
     }
 }
 
@@ -179,12 +264,29 @@ impl super::Core {
         }
     }
 
-    /// Starts a flush that is owed, once there is room. Nothing may be uncommitted.
-    fn pay_owed_flush(&mut self) {
-        if self.room.is_flush_owed && self.room.level() > Level::Nothing {
+    /// Starts a flush that is owed, or that frees room which is needed. Nothing may be uncommitted.
+    pub fn flush_for_room(&mut self) {
+        let room = &self.room;
+        let is_owed = room.is_flush_owed && room.level > Level::Nothing;
+        if (is_owed || self.would_flush_free_room()) && self.store.can_flush() {
             self.store.flush_next();
-            self.room.is_flush_owed = self.seal().is_err();
+            self.txn.set_purpose(Purpose::Clearing);
+            self.txn.write_at_once();
+            if self.seal().is_ok() {
+                self.room.is_flush_owed = false;
+            }
         }
+    }
+
+    fn would_flush_free_room(&self) -> bool {
+        let (room, store) = (&self.room, &self.store);
+        room.is_tight() && store.dead_outbox_bytes() >= FREED_OUTBOX_BYTES
+            || room.is_squeezed && room.backlog.is_long() && store.unflushed_bytes() >= FREED_COMMIT_BYTES
+    }
+
+    /// Whether a flush has to give room back before more of the reserve is drawn.
+    pub fn awaits_flush(&self) -> bool {
+        self.room.is_squeezed && (self.store.is_flushing() || self.store.can_flush() && self.would_flush_free_room())
     }
 
     /// Whether the disk can take nothing that is received. Turning to another node would only have it sent again.

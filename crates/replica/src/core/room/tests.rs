@@ -1,10 +1,10 @@
 //! The rules one at a time. They overlap, so a whole device often gets off a full disk without any one of them.
 
 use instep_disk::SimDisk;
-use instep_model::{ClusterMap, NodeInfo, SecretKey, SpaceId};
+use instep_model::{ClusterMap, NodeInfo, SecretKey};
 
 use super::*;
-use crate::{Config, core::Core};
+use crate::{Config, Error, Result, core::Core};
 
 const MIB: u64 = 1 << 20;
 
@@ -18,9 +18,9 @@ fn device(free_bytes: u64) -> (SimDisk, Core) {
     let config = Config::new(key(8), ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap());
     let mut store_config = instep_store::Config::device(0);
     store_config.overlay_bytes = store_config.overlay_bytes.min(DiskRoom::most_overlay_bytes(disk.room()));
-    let store = instep_store::device::Store::open(disk.shared(), store_config).unwrap();
-    let mut core =
-        Core::open(disk.shared(), store, config, (0, rand::SeedableRng::seed_from_u64(0)), Now::ZERO).unwrap();
+    let reserve = Reserve::open(disk.shared());
+    let store = instep_store::device::Store::open(std::sync::Arc::new(reserve.clone()), store_config).unwrap();
+    let mut core = Core::open(reserve, store, config, (0, rand::SeedableRng::seed_from_u64(0)), Now::ZERO).unwrap();
     core.room.look(Now::ZERO);
     assert_eq!(core.room.reserve.bytes(), MIB);
     leave_free(&disk, free_bytes);
@@ -36,18 +36,18 @@ fn records(bytes: u64) -> Claim {
     Claim { record_bytes: bytes, payload_bytes: 0, leaving_bytes: bytes }
 }
 
-/// Queues photos, and lets their reserve grow. Then the disk refuses a write, so that they are lent some of it.
-fn lend_to_photos(core: &mut Core, fill_disk: impl FnOnce()) -> Claim {
-    let claim = Claim { record_bytes: 1000, payload_bytes: 10 * MIB, leaving_bytes: 1000 };
-    core.room.note_claim(SpaceId::default(), claim);
-    (0..10).for_each(|_| core.tend_backlog_reserve(false));
-    assert!(!core.is_backlog_overdrawn(claim));
-    fill_disk();
-    core.room.look(core.clock.now);
-    core.room.note_refusal(core.clock.now);
-    core.tend_backlog_reserve(true);
-    assert!(core.room.backlog.is_on_loan(core.clock.now));
-    claim
+/// Commits so many bytes for a purpose.
+fn store(core: &mut Core, purpose: Purpose, bytes: u64) -> Result<()> {
+    core.store.put_meta(b"test", &vec![1; bytes as usize])?;
+    core.txn.set_purpose(purpose);
+    core.txn.write_at_once();
+    core.seal()
+}
+
+fn look_often(core: &mut Core) {
+    for _ in 0..20 {
+        core.room.look(core.clock.now);
+    }
 }
 
 #[test]
@@ -73,68 +73,97 @@ fn the_disk_is_looked_at_after_many_commits_and_each_second_while_bulk_waits() {
 }
 
 #[test]
-fn a_quota_gets_half_of_the_reserve_and_is_tried_ever_less_often() {
-    let (disk, Core { mut room, .. }) = device(20 * MIB);
-    disk.set_quota(disk.used_bytes() - MIB / 4);
-    room.note_refusal(Now::ZERO);
-    assert_eq!(room.reserve.bytes(), MIB / 2);
+fn each_purpose_leaves_the_next_one_its_share_of_the_reserve() {
+    for is_quota in [false, true] {
+        let (disk, mut core) = device(20 * MIB);
+        if is_quota {
+            disk.set_quota(disk.used_bytes())
+        } else {
+            leave_free(&disk, 0)
+        }
+        let shares =
+            [(Purpose::Syncing, MIB), (Purpose::Call, MIB / 2), (Purpose::Clearing, MIB / 8), (Purpose::Freeing, 0)];
+        for (purpose, left) in shares {
+            while store(&mut core, purpose, 10_000).is_ok() {}
+            assert!(matches!(store(&mut core, purpose, 10_000), Err(Error::StorageFull)));
+            assert!((left..left + 20_000).contains(&core.room.reserve.bytes()), "{purpose:?}");
+            assert!(is_quota || disk.room().free_bytes < 20_000, "another program could take the reserve");
+        }
+    }
+}
+
+#[test]
+fn the_reserve_is_drawn_on_a_disk_that_refuses_to_truncate() {
+    let (disk, mut core) = device(0);
+    disk.refuse_truncation(true);
+    store(&mut core, Purpose::Call, 10_000).unwrap();
+    core.room.keep_time(Now::ZERO, 0);
+    assert!(core.room.reserve.bytes() > MIB - 20_000);
+}
+
+#[test]
+fn a_disk_that_refuses_writes_is_tried_ever_less_often() {
+    let (_, Core { mut room, .. }) = device(20 * MIB);
     let pauses = [(); 6].map(|()| {
-        let now = room.refill_at;
+        let now = room.refused_until;
         room.look(now);
-        (room.refill_at - now).as_secs()
+        assert_eq!(room.level(), Level::Content);
+        room.note_refusal(now);
+        (room.refused_until - now).as_secs()
     });
-    assert_eq!(pauses, [2, 4, 8, 16, 16, 16]);
+    assert_eq!(pauses, [1, 2, 4, 8, 16, 16]);
 }
 
 #[test]
 fn short_outboxes_that_add_up_stop_growing_but_one_that_has_next_to_nothing_does_not() {
     let (_, mut core) = device(MIB);
-    (0..20).for_each(|number| core.room.note_claim(SpaceId([number; 32]), records(MIB / 2)));
-    core.room.note_claim(SpaceId([20; 32]), records(1000));
-    assert!(core.is_backlog_overdrawn(records(MIB / 2)));
-    assert!(!core.is_backlog_overdrawn(records(1000)));
+    for number in 0..20 {
+        core.room.note_outbox(SpaceId([number; 32]), records(MIB / 2), false);
+    }
+    core.room.note_outbox(SpaceId([20; 32]), records(1000), false);
+    look_often(&mut core);
+    assert!(core.room.is_overdrawn(records(MIB / 2)));
+    assert!(!core.room.is_overdrawn(records(1000)));
 }
 
 #[test]
-fn a_backlog_without_its_reserve_stops_content_only_while_it_leaves() {
-    let (_, mut core) = device(20 * MIB);
-    let level_with = |core: &mut Core, claim| {
-        core.room.note_claim(SpaceId::default(), claim);
-        core.tend_backlog_reserve(false);
-        core.room.look(core.clock.now);
-        core.room.level()
-    };
-    assert_eq!(level_with(&mut core, records(40 * MIB)), Level::Content, "an outbox that is stuck stops content");
-    core.room.note_drained(MIB);
-    assert_eq!(level_with(&mut core, records(39 * MIB)), Level::Heads, "content takes the backlog's room");
-    assert_eq!(level_with(&mut core, Claim::default()), Level::Content, "the loan outlasts the backlog");
+fn a_full_disk_takes_heads_only_while_a_backlog_leaves() {
+    let (_, mut core) = device(0);
+    for (is_draining, level) in [(false, Level::Nothing), (true, Level::Heads)] {
+        core.room.note_outbox(SpaceId::default(), records(2 * MIB), is_draining);
+        look_often(&mut core);
+        assert_eq!(core.room.level(), level);
+    }
 }
 
 #[test]
 fn writes_after_a_backlog_has_left_are_not_bulk() {
     let (_, Core { mut room, .. }) = device(20 * MIB);
-    room.note_claim(SpaceId::default(), records(2 * MIB));
+    room.note_outbox(SpaceId::default(), records(2 * MIB), true);
     assert!(room.note_drained(2 * MIB));
-    room.note_claim(SpaceId::default(), Claim::default());
+    room.note_outbox(SpaceId::default(), Claim::default(), false);
     assert!(!room.note_drained(1000));
 }
 
 #[test]
-fn new_photos_wait_during_a_loan_only_until_there_is_room() {
-    let (disk, mut core) = device(20 * MIB);
-    let photos = lend_to_photos(&mut core, || leave_free(&disk, 0));
-    assert!(core.is_backlog_overdrawn(photos));
-    leave_free(&disk, 20 * MIB);
-    core.room.look(core.clock.now);
-    assert!(!core.is_backlog_overdrawn(photos));
-}
-
-#[test]
-fn a_disk_that_has_shown_a_quota_stays_tight_however_much_seems_free() {
-    let (_, mut core) = device(1 << 30);
-    assert!(!core.room.is_tight());
-    let photos = lend_to_photos(&mut core, || ());
-    assert!(core.is_backlog_overdrawn(photos));
-    core.room.look(PAUSES.longest);
-    assert!(core.room.reserve.bytes() == MIB && core.room.is_tight());
+fn new_photos_wait_only_until_the_reserve_is_whole_again() {
+    for is_quota in [false, true] {
+        let (disk, mut core) = device(1 << 30);
+        let photos = Claim { record_bytes: 1000, payload_bytes: 10 * MIB, leaving_bytes: 1000 };
+        core.room.note_outbox(SpaceId::default(), photos, true);
+        look_often(&mut core);
+        assert!(!core.room.is_overdrawn(photos) && !core.room.is_tight());
+        if is_quota {
+            disk.set_quota(disk.used_bytes())
+        } else {
+            leave_free(&disk, 0)
+        }
+        store(&mut core, Purpose::Syncing, 2 * MIB).unwrap();
+        look_often(&mut core);
+        assert!(core.room.is_overdrawn(photos));
+        leave_free(&disk, 1 << 30);
+        look_often(&mut core);
+        assert!(!core.room.is_overdrawn(photos));
+        assert_eq!(core.room.is_tight(), is_quota, "a quota does not show in the free room");
+    }
 }

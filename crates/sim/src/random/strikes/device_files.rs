@@ -11,7 +11,7 @@ use crate::{Crash, Host, World};
 
 /// The path of a file's second copy, if it is of a kind that has one.
 fn spare_of(path: &str) -> Option<String> {
-    let at = ["/commits/", "/meta-", "/checkpoint", "/format"].iter().find_map(|name| path.find(name))? + 1;
+    let at = ["/commits/", "/outbox/", "/meta-", "/checkpoint", "/format"].iter().find_map(|name| path.find(name))? + 1;
     (!path.ends_with(".new")).then(|| format!("{}spare-{}", &path[..at], &path[at..]))
 }
 

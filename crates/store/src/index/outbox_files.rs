@@ -1,0 +1,439 @@
+//! The records of a device's unsaved and refused writes, in short files of their own, each of which is kept twice.
+//!
+//! The metadata has only a *reference* to each, so no flush or merge copies a backlog, and a file is deleted as soon as a flush
+//! finds none of its records referred to. Like content, a record is also in its commit, whose fsync covers it until then.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use instep_disk::is_bad_sector;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Index, Section, TableId, operation::Operation};
+use crate::{
+    Offset, Result,
+    folder::Folder,
+    locked,
+    log::Segments,
+    spare::spare_path,
+    table::{seal, unseal},
+};
+
+const DIR: &str = "store/outbox";
+/// What stands for each copy among the numbers of the types. A commit names only the first.
+pub const COPY_NUMBERS: [u64; 2] = [u64::MAX - 1, u64::MAX - 2];
+/// The caller's keys that begin with one of these have their values here.
+const KEY_STARTS: [u8; 2] = *b"or";
+/// File `N` has the offsets from `N` times this on. It closes long before it is that long, so no record spans two.
+const STRIDE_BYTES: u64 = 2 << 20;
+const FILE_BYTES: u64 = 512 << 10;
+/// Far more than any change takes. A longer value stays in the metadata.
+const VALUE_BYTES: usize = 1 << 20;
+/// The scrub moves a file's records once they take less than one part in this many of it.
+const SPARSE_RATIO: u64 = 4;
+
+/// Whether a key of the metadata table has its value here.
+pub fn is_outbox_key(key: &[u8]) -> bool {
+    matches!(key, [section, start, ..] if *section == Section::Caller as u8 && KEY_STARTS.contains(start))
+}
+
+/// Where a record is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Reference {
+    offset: Offset,
+    len: u32,
+}
+
+impl Reference {
+    const BYTES: usize = 20;
+
+    /// The salt keeps a value that an earlier format has left in the metadata from posing as one.
+    fn encode(self, salt: u64) -> Vec<u8> {
+        let mut bytes = [&self.offset.to_le_bytes()[..], &self.len.to_le_bytes()].concat();
+        seal(&mut bytes, 0, salt);
+        bytes
+    }
+
+    fn decode(value: &[u8], salt: u64) -> Option<Self> {
+        let value = Some(value).filter(|value| value.len() == Self::BYTES)?;
+        let (offset, len) = unseal(value, salt)?.split_first_chunk()?;
+        let offset = crate::plausible(u64::from_le_bytes(*offset)).ok()?;
+        let len = u32::from_le_bytes(len.try_into().ok()?);
+        (offset % STRIDE_BYTES + u64::from(len) < STRIDE_BYTES).then_some(Self { offset, len })
+    }
+
+    fn file(self) -> u64 {
+        self.offset / STRIDE_BYTES
+    }
+
+    fn end(self) -> Offset {
+        self.offset + u64::from(self.len)
+    }
+
+    /// A record passes its check only at its own place, and for its own key.
+    fn seed(self, key: &[u8], salt: u64) -> u64 {
+        xxh3_64_with_seed(key, salt ^ self.offset)
+    }
+}
+
+#[derive(Debug)]
+enum Undo {
+    Added(Reference),
+    Released(Reference),
+}
+
+#[derive(Debug)]
+pub struct OutboxFiles {
+    pub copies: [Arc<Segments>; 2],
+    /// A file closes at this length.
+    file_bytes: u64,
+    /// Where the committed records end.
+    end: Offset,
+    /// The uncommitted ones, by where they begin in each file.
+    uncommitted: BTreeMap<Offset, Vec<u8>>,
+    /// The length of each record that is referred to. It is never stored, so no damage can set it apart from the metadata.
+    live: BTreeMap<Offset, u32>,
+    /// How many bytes of each file those take.
+    files: BTreeMap<u64, u64>,
+    /// How many of the files have none.
+    dead_files: u64,
+    /// The files whose second copy has been given up.
+    single: BTreeSet<u64>,
+    undo: Vec<Undo>,
+    /// The keys whose records are lost in both copies, until the scrub removes them.
+    lost: Mutex<BTreeMap<Vec<u8>, Reference>>,
+    /// Whether a record has been mended since the scrub last began with the first. Such damage seldom comes alone.
+    has_mended: AtomicBool,
+    is_checking_all: bool,
+    /// The key at which the scrub goes on.
+    next_key: Vec<u8>,
+}
+
+impl OutboxFiles {
+    pub fn new(folder: &Folder) -> Self {
+        Self {
+            copies: [DIR.into(), spare_path(DIR)].map(|dir| Segments::new(folder.disk.clone(), dir, STRIDE_BYTES)),
+            file_bytes: FILE_BYTES.min(folder.overlay_bytes as u64 / 2).max(1),
+            end: 0,
+            uncommitted: BTreeMap::new(),
+            live: BTreeMap::new(),
+            files: BTreeMap::new(),
+            dead_files: 0,
+            single: BTreeSet::new(),
+            undo: Vec::new(),
+            lost: Mutex::default(),
+            has_mended: AtomicBool::new(false),
+            is_checking_all: false,
+            next_key: Vec::new(),
+        }
+    }
+
+    /// About how much the next flush frees in each copy.
+    pub fn dead_bytes(&self) -> u64 {
+        let is_last_dead = self.files.get(&(self.end / STRIDE_BYTES)) == Some(&0);
+        let last_bytes = if is_last_dead { self.end % STRIDE_BYTES } else { 0 };
+        (self.dead_files - u64::from(is_last_dead)) * self.file_bytes + last_bytes
+    }
+
+    pub fn has_lost(&self) -> bool {
+        !locked(&self.lost).is_empty()
+    }
+
+    pub fn needs_scrub(&self) -> bool {
+        self.is_checking_all || self.has_mended.load(Ordering::Relaxed)
+    }
+
+    fn note_file(&mut self, file: u64) -> &mut u64 {
+        self.files.entry(file).or_insert_with(|| {
+            self.dead_files += 1;
+            0
+        })
+    }
+
+    fn hold(&mut self, reference: Reference) {
+        if self.live.insert(reference.offset, reference.len).is_none() {
+            let live_bytes = self.note_file(reference.file());
+            let was_dead = *live_bytes == 0;
+            *live_bytes += u64::from(reference.len.max(1));
+            self.dead_files -= u64::from(was_dead);
+        }
+    }
+
+    /// Says whether it was held. One that damage has brought back is not.
+    fn release(&mut self, reference: Reference) -> bool {
+        if self.live.get(&reference.offset) != Some(&reference.len) {
+            return false;
+        }
+        self.live.remove(&reference.offset);
+        let live_bytes = self.note_file(reference.file());
+        *live_bytes -= u64::from(reference.len.max(1));
+        self.dead_files += u64::from(*live_bytes == 0);
+        true
+    }
+
+    fn append(&mut self, key: &[u8], value: &[u8], salt: u64) -> Reference {
+        let last = self.uncommitted.last_key_value();
+        let (mut start, mut offset) =
+            last.map_or((self.end, self.end), |(start, bytes)| (*start, start + bytes.len() as u64));
+        if offset % STRIDE_BYTES >= self.file_bytes {
+            offset = offset.next_multiple_of(STRIDE_BYTES);
+            start = offset;
+        }
+        let bytes = self.uncommitted.entry(start).or_default();
+        let (before, mut reference) = (bytes.len(), Reference { offset, len: 0 });
+        bytes.extend_from_slice(value);
+        seal(bytes, before, reference.seed(key, salt));
+        reference.len = (bytes.len() - before) as u32;
+        self.hold(reference);
+        self.undo.push(Undo::Added(reference));
+        reference
+    }
+
+    pub fn commit(&mut self) {
+        if let Some((start, bytes)) = std::mem::take(&mut self.uncommitted).pop_last() {
+            self.end = start + bytes.len() as u64;
+        }
+        self.undo.clear();
+        self.undo.shrink_to(1024);
+    }
+
+    pub fn rollback(&mut self) {
+        while let Some(undo) = self.undo.pop() {
+            match undo {
+                Undo::Added(reference) => _ = self.release(reference),
+                Undo::Released(reference) => self.hold(reference),
+            }
+        }
+        if !std::mem::take(&mut self.uncommitted).is_empty() {
+            self.dead_files -= self.files.split_off(&self.end.div_ceil(STRIDE_BYTES)).len() as u64;
+            for copy in &self.copies {
+                // It is only for the room, and the next records take that too.
+                copy.shorten(self.end).ok();
+            }
+        }
+    }
+
+    /// Takes out the files that a flush which begins now makes unnecessary.
+    pub fn take_dead(&mut self) -> DeadFiles {
+        let numbers = Vec::from_iter(self.files.extract_if(.., |_, live_bytes| *live_bytes == 0).map(|it| it.0));
+        self.dead_files = 0;
+        self.single.retain(|file| self.files.contains_key(file));
+        if numbers.contains(&(self.end / STRIDE_BYTES)) {
+            self.end = (self.end + 1).next_multiple_of(STRIDE_BYTES);
+        }
+        DeadFiles { copies: self.copies.clone(), numbers }
+    }
+
+    /// Has further records follow one that a commit has at `offset`, before opening writes it.
+    pub fn note_replayed(&mut self, offset: Offset, len: usize) {
+        self.note_file(offset / STRIDE_BYTES);
+        self.end = self.end.max(offset + len as u64);
+    }
+}
+
+/// Files that nothing refers to once a flush has succeeded.
+#[derive(Debug, Clone)]
+pub struct DeadFiles {
+    copies: [Arc<Segments>; 2],
+    numbers: Vec<u64>,
+}
+
+impl DeadFiles {
+    /// The next opening finds any that this fails to delete.
+    pub fn delete(&self) {
+        for number in &self.numbers {
+            for copy in &self.copies {
+                copy.drop_segment(*number).ok();
+            }
+        }
+    }
+}
+
+impl Index {
+    /// The references from the key `from` on.
+    fn references(&self, from: &[u8]) -> impl Iterator<Item = Result<(Vec<u8>, Reference)>> {
+        let salt = self.folder.salt;
+        KEY_STARTS.into_iter().flat_map(move |start| {
+            let entries = self.table(TableId::Meta).scan(&[Section::Caller as u8, start], from);
+            entries.map(move |key, value| Some((key.to_vec(), Reference::decode(value, salt)?)))
+        })
+    }
+
+    /// Works out at opening which records count.
+    pub(super) fn load_outbox_files(&mut self) -> Result<()> {
+        let references = self.references(&[]).map(|entry| Ok(entry?.1)).collect::<Result<Vec<_>>>()?;
+        let outbox = &mut self.outbox;
+        // Damage can bring an old reference back, so no offset is used twice, even once all files are gone.
+        outbox.end = self.tables[TableId::Meta as usize]
+            .get(&Section::OutboxEnd.key(0), super::last_number)?
+            .map_or(Ok(0), crate::plausible)?;
+        for reference in references {
+            outbox.hold(reference);
+            outbox.end = outbox.end.max(reference.end());
+        }
+        for copy in outbox.copies.clone() {
+            for file in copy.stored()? {
+                outbox.note_file(file);
+            }
+            outbox.end = outbox.end.max(copy.stored_end()?);
+        }
+        Ok(())
+    }
+
+    /// Stores how far the offsets have been used, in a commit that starts a flush which deletes the last file.
+    pub(super) fn note_outbox_end(&mut self) {
+        let end = self.outbox.end;
+        if self.outbox.files.get(&(end / STRIDE_BYTES)) == Some(&0) {
+            self.put_number(Section::OutboxEnd, 0, (end + 1).next_multiple_of(STRIDE_BYTES));
+        }
+    }
+
+    /// Sets or removes a key that [`is_outbox_key`].
+    pub fn put_outbox_record(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let salt = self.folder.salt;
+        if let Some(old) = self.reference(key)?
+            && self.outbox.release(old)
+        {
+            self.outbox.undo.push(Undo::Released(old));
+        }
+        let apart = value.filter(|value| value.len() <= VALUE_BYTES);
+        let reference = apart.map(|value| self.outbox.append(key, value, salt).encode(salt));
+        self.put(TableId::Meta, key, reference.as_deref().or(value));
+        Ok(())
+    }
+
+    fn reference(&self, key: &[u8]) -> Result<Option<Reference>> {
+        Ok(self.table(TableId::Meta).get(key, |value| Reference::decode(value, self.folder.salt))?.flatten())
+    }
+
+    /// Writes the new records to both copies, unsynced, and adds them to the commit.
+    pub(super) fn write_outbox_records(&mut self) -> Result<()> {
+        for (&offset, bytes) in &self.outbox.uncommitted {
+            for (copy, number) in self.outbox.copies.iter().zip(COPY_NUMBERS) {
+                let met_bad_sector = self.folder.write_forgivingly(copy, offset, bytes)?;
+                self.outbox.has_mended.fetch_or(met_bad_sector, Ordering::Relaxed);
+                self.jobs.wrote_content(number, copy, offset, bytes.len());
+            }
+            self.draft.push(Operation::Content(COPY_NUMBERS[0], offset, bytes));
+        }
+        Ok(())
+    }
+
+    /// The value of such a key, given what the metadata has for it. `None` if it is lost, which raises the alarm.
+    pub fn outbox_record(&self, key: &[u8], stored: Vec<u8>) -> Result<Option<Vec<u8>>> {
+        match Reference::decode(&stored, self.folder.salt) {
+            Some(reference) => self.read_outbox_record(key, reference, 1),
+            None => Ok(Some(stored)),
+        }
+    }
+
+    /// Reads copies until as many are sound as are `wanted`, and mends those that were not.
+    fn read_outbox_record(&self, key: &[u8], reference: Reference, wanted: usize) -> Result<Option<Vec<u8>>> {
+        let (outbox, offset, len) = (&self.outbox, reference.offset, reference.len as usize);
+        let value_of = |bytes: &[u8]| unseal(bytes, reference.seed(key, self.folder.salt)).map(<[u8]>::to_vec);
+        if let Some((start, bytes)) = outbox.uncommitted.range(..=offset).next_back() {
+            return Ok(bytes.get((offset - start) as usize..).and_then(|bytes| value_of(bytes.get(..len)?)));
+        }
+        let (mut sound, mut unsound, mut failure) = (Vec::new(), Vec::new(), None);
+        for copy in &outbox.copies[..if outbox.single.contains(&reference.file()) { 1 } else { 2 }] {
+            let mut bytes = vec![0; len];
+            match copy.read(offset, &mut bytes).map(|()| value_of(&bytes)) {
+                Ok(Some(value)) => sound.push((value, bytes)),
+                Ok(None) => unsound.push(copy),
+                outcome if is_bad_sector(&outcome) => {
+                    unsound.push(copy);
+                    failure = outcome.err();
+                }
+                Err(error) => failure = Some(error),
+            }
+            if sound.len() == wanted {
+                break;
+            }
+        }
+        let Some((value, bytes)) = sound.pop() else {
+            // A disk that fails its reads may recover.
+            if let Some(error) = failure {
+                return Err(error.into());
+            }
+            if locked(&outbox.lost).insert(key.to_vec(), reference).is_none() {
+                self.alarm.store(true, Ordering::Release);
+            }
+            return Ok(None);
+        };
+        for copy in unsound {
+            let is_mended = self.folder.write_forgivingly(copy, offset, &bytes).is_ok() && copy.has(offset, &bytes);
+            if is_mended && !outbox.has_mended.swap(true, Ordering::Relaxed) {
+                self.folder.mends.note(DIR);
+            }
+        }
+        Ok(Some(value))
+    }
+
+    /// See [`crate::device::Store::drop_outbox_spares`].
+    pub fn drop_outbox_spares(&mut self, is_saved: impl Fn(&[u8]) -> bool) -> Result<()> {
+        let OutboxFiles { copies: [first, spare], files, single, end, .. } = &self.outbox;
+        let closed = files.range(..end / STRIDE_BYTES).map(|(file, _)| *file);
+        let mut files = BTreeSet::from_iter(closed.filter(|file| !single.contains(file)));
+        for entry in self.references(&[]) {
+            let (key, reference) = entry?;
+            let is_sound = || {
+                let mut bytes = vec![0; reference.len as usize];
+                first.read(reference.offset, &mut bytes).is_ok()
+                    && unseal(&bytes, reference.seed(&key, self.folder.salt)).is_some()
+            };
+            if files.contains(&reference.file()) && !(is_saved(&key) && is_sound()) {
+                files.remove(&reference.file());
+            }
+        }
+        let spare = spare.clone();
+        self.outbox.single.extend(&files);
+        Ok(files.into_iter().try_for_each(|file| spare.drop_segment(file))?)
+    }
+
+    /// Removes the keys whose records are lost. Call it in the commit that notes the loss.
+    pub fn remove_lost_outbox_records(&mut self) -> Result<()> {
+        let lost = std::mem::take(&mut *locked(&self.outbox.lost));
+        for (key, reference) in lost {
+            if self.reference(&key)? == Some(reference) {
+                self.put_outbox_record(&key, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks both copies of the next records, up to `most`, and says whether those were the last. If it `may_move`
+    /// records, it stores those again that are all that keeps a file.
+    pub fn check_outbox_records(&mut self, most: usize, may_move: bool) -> Result<bool> {
+        let outbox = &mut self.outbox;
+        if !outbox.is_checking_all && std::mem::take(outbox.has_mended.get_mut()) {
+            outbox.is_checking_all = true;
+            outbox.next_key.clear();
+        }
+        // After an error it begins with the first again, at its usual pace.
+        let (from, was_checking_all) =
+            (std::mem::take(&mut outbox.next_key), std::mem::take(&mut outbox.is_checking_all));
+        if outbox.live.is_empty() {
+            return Ok(true);
+        }
+        let mut references = self.references(&from).take(most + 1).collect::<Result<Vec<_>>>()?;
+        let next = references.split_off(most.min(references.len())).pop();
+        for (key, reference) in references {
+            let Some(value) = self.read_outbox_record(&key, reference, 2)? else { continue };
+            let OutboxFiles { files, file_bytes, end, .. } = &self.outbox;
+            let is_sparse = files.get(&reference.file()).is_some_and(|bytes| SPARSE_RATIO * bytes < *file_bytes);
+            let is_closed = reference.file() < end / STRIDE_BYTES;
+            if may_move && is_sparse && is_closed && self.folder.disk.room().free_bytes > 4 * file_bytes {
+                self.put_outbox_record(&key, Some(&value))?;
+            }
+        }
+        let Some((key, _)) = next else { return Ok(true) };
+        self.outbox.next_key = key;
+        self.outbox.is_checking_all = was_checking_all;
+        Ok(false)
+    }
+}
