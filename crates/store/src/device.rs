@@ -4,10 +4,10 @@ use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
 use crate::{
     Error, Layout, Offset, Result, StoreOf, StoredChange, Stub, Tip,
+    content::record,
     folder::{Folder, Upgrade},
     index::{Index, TypeState},
-    log::{View, put_record},
-    record::Link,
+    log::View,
     side::Keeper,
 };
 
@@ -67,16 +67,23 @@ impl Store {
 
     /// Stores a change that is [`Fit::New`](crate::Fit::New), and advances `tip`. Then pass the stub to [`Store::update`].
     pub fn append(&mut self, space: SpaceId, ty: &TypeName, tip: &mut Tip, change: &Change) -> Result<()> {
-        let (number, salt) = (self.index.add_type(space, ty), self.index.folder.salt);
+        let number = self.index.add_type(space, ty);
         let TypeState { content, .. } = self.index.edit(number).ok_or(NO_TYPE)?;
         let offset = content.end + content.uncommitted.len() as u64;
         if tip.last.is_some_and(|last| !(content.start..offset).contains(&last)) {
             return Err(Error::Invalid("the tip is not in this type's content"));
         }
-        if content.uncommitted.is_empty() {
-            content.uncommitted.reserve(USUAL_COMMIT_BYTES);
+        let mut records = std::mem::take(&mut content.uncommitted);
+        if records.is_empty() {
+            records.reserve(USUAL_COMMIT_BYTES);
         }
-        put_record(&mut content.uncommitted, salt, offset, offset, |out| Link::put(out, tip.last, change));
+        let (before, outcome) =
+            (records.len(), record::put(&mut self.index, &mut records, number, offset, tip, change));
+        if outcome.is_err() {
+            records.truncate(before);
+        }
+        self.index.edit(number).ok_or(NO_TYPE)?.content.uncommitted = records;
+        outcome?;
         tip.last = Some(offset);
         tip.heads.advance(change);
         tip.has_tombstone |= change.kind == Kind::Tombstone;
@@ -109,6 +116,7 @@ impl Store {
         let start = files.boundary_from(content.end + std::mem::take(&mut content.uncommitted).len() as u64);
         (content.start, content.end, summary.present) = (start, start, 0);
         recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
+        self.index.drop_dictionary(number);
         self.free_content_before(number, start);
         kept.into_iter().try_for_each(|(history, stub)| self.store_again(space, ty, stub, &history))
     }

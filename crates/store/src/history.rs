@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Mutex};
 
-use instep_model::{Change, ChangeId, Heads, SpaceId, TreeId, TypeName, codec::Reader};
+use instep_model::{Change, ChangeId, Heads, SpaceId, TreeId, TypeName, codec::Reader, limits::INLINE_PAYLOAD_BYTES};
 
 use crate::{
     Error, Offset, Result, Side, StoreOf, Tip,
+    content::record,
     index::Index,
     locked,
     log::{HEADER_BYTES, View},
@@ -15,6 +16,8 @@ use crate::{
 
 /// The most records that are read to find a tree's earlier heads.
 const MOST_RETRACED: usize = 1 << 18;
+
+const LOST: Error = Error::Damaged("a type's content is lost");
 
 /// A change read back from a history, checked against its checksum and its id.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,9 +35,36 @@ pub(crate) struct Visited {
     pub offset: Offset,
     end: Offset,
     pub link: Link,
-    pub bytes: Vec<u8>,
-    /// Where, in `bytes`, the link ends.
-    rest: usize,
+    pub rest: Rest,
+}
+
+/// What a record has besides its link.
+pub(crate) enum Rest {
+    /// All its bytes, and where the link ends in them.
+    Unread(Vec<u8>, usize),
+    Checked(Change),
+}
+
+impl Visited {
+    /// About the memory that it takes, which on a node is the length of the record.
+    pub fn bytes(&self) -> usize {
+        match &self.rest {
+            Rest::Unread(bytes, _) => bytes.len(),
+            Rest::Checked(change) => {
+                size_of::<Change>() + change.payload.len().min(INLINE_PAYLOAD_BYTES as u64) as usize
+            }
+        }
+    }
+}
+
+impl Rest {
+    /// The body of a node's record.
+    pub fn body(&self) -> &[u8] {
+        match self {
+            Self::Unread(bytes, _) => &bytes[HEADER_BYTES..],
+            Self::Checked(_) => unreachable!("a node's records are all framed"),
+        }
+    }
 }
 
 /// A history, from its last change to its first. It ends at its first error.
@@ -48,12 +78,23 @@ pub(crate) struct Walk<'a> {
     /// The next record, or after an error the one that could not be read.
     pub next: Option<Offset>,
     failed: bool,
+    /// The records that come next, last first, if they had to be read for an earlier one.
+    ahead: Vec<Visited>,
 }
 
 impl<'a> Walk<'a> {
     /// A walk in a node's log, or in a part of it.
     pub fn apart(view: View<'a>, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Self {
-        Self { owner: None, view: Some(view), space, ty: ty.clone(), tree, next: last, failed: false }
+        Self {
+            owner: None,
+            view: Some(view),
+            space,
+            ty: ty.clone(),
+            tree,
+            next: last,
+            failed: false,
+            ahead: Vec::new(),
+        }
     }
 
     /// Loads each change in turn.
@@ -71,12 +112,12 @@ impl<'a> Walk<'a> {
         // A record leaves out many heads. Those follow from the last one that has them, and the changes since.
         let (mut since, mut changed) = (Vec::new(), None);
         for visited in self.take(MOST_RETRACED) {
-            let Visited { end, link, bytes, .. } = visited?;
+            let Visited { end, link, rest, .. } = visited?;
             if end > offset {
                 continue;
             }
             let changed = *changed.get_or_insert(end);
-            let Some(heads) = Address::read(&mut Reader::new(&bytes[HEADER_BYTES..]))?.heads else {
+            let Some(heads) = Address::read(&mut Reader::new(rest.body()))?.heads else {
                 since.push(link);
                 continue;
             };
@@ -91,8 +132,58 @@ impl<'a> Walk<'a> {
         Ok(None)
     }
 
-    fn read(&self, offset: Offset) -> Result<Visited> {
-        let view = self.view.ok_or(Error::Damaged("a type's content is lost"))?;
+    fn read(&mut self, offset: Offset) -> Result<Visited> {
+        let view = self.view.ok_or(LOST);
+        let read = match (self.ahead.pop_if(|visited| visited.offset == offset), self.owner) {
+            (Some(visited), _) => Ok(visited),
+            (None, Some((index, _))) if !index.folder.is_node() => {
+                view.and_then(|view| self.read_chain(index, view, offset))
+            }
+            (None, _) => view.and_then(|view| self.read_framed(view, offset)),
+        };
+        self.note(read)
+    }
+
+    /// Reads a device's record, and those before it that its id depends on.
+    fn read_chain(&mut self, index: &Index, view: View<'_>, offset: Offset) -> Result<Visited> {
+        let number = index.catalog.number(self.space, &self.ty).ok_or(LOST)?;
+        let (mut chain, mut next) = (Vec::new(), Some(offset));
+        self.ahead.clear();
+        while let Some(offset) = next {
+            let start = record::peek(view, offset)?;
+            // Before format 6, a device's records had the same form as a node's.
+            if view.is_header(&start, offset) {
+                match self.read_framed(view, offset) {
+                    Err(Error::Damaged(_)) => {}
+                    visited => {
+                        self.ahead.push(visited?);
+                        break;
+                    }
+                }
+            }
+            // A history's length, by which chains end, may have been counted again in the middle of one.
+            if chain.len() as u64 > 4 * record::CHAIN_RECORDS {
+                return Err(Error::Damaged("no record of a history names its parents"));
+            }
+            let unchecked = record::Unchecked::read(view, offset, start)?;
+            next = unchecked.parent_offset();
+            chain.push(unchecked);
+        }
+        for unchecked in chain.iter().rev() {
+            let parent = self.ahead.last().map(|visited| visited.link.id);
+            let change = unchecked.check(index, number, self.tree, parent)?;
+            let link = Link::of(unchecked.previous, &change);
+            self.ahead.push(Visited {
+                offset: unchecked.offset,
+                end: unchecked.end(),
+                link,
+                rest: Rest::Checked(change),
+            });
+        }
+        self.ahead.pop().ok_or(LOST)
+    }
+
+    fn read_framed(&self, view: View<'_>, offset: Offset) -> Result<Visited> {
         let bytes = view.record(offset)?;
         let input = &mut Reader::new(&bytes[HEADER_BYTES..]);
         if self.owner.is_none_or(|(index, _)| index.folder.is_node()) && Address::read(input)?.tree != self.tree {
@@ -103,7 +194,8 @@ impl<'a> Walk<'a> {
             return Err(Error::Damaged("a history leads forwards"));
         }
         let end = offset + bytes.len() as u64;
-        Ok(Visited { offset, end, link, rest: bytes.len() - input.rest().len(), bytes })
+        let link_end = bytes.len() - input.rest().len();
+        Ok(Visited { offset, end, link, rest: Rest::Unread(bytes, link_end) })
     }
 
     fn note<T>(&self, result: Result<T>) -> Result<T> {
@@ -115,7 +207,10 @@ impl<'a> Walk<'a> {
 
     /// Hashes a visited change.
     pub fn load(&self, visited: &Visited) -> Result<StoredChange> {
-        let change = self.note(visited.link.change(self.tree, &visited.bytes[visited.rest..]))?;
+        let change = match &visited.rest {
+            Rest::Unread(bytes, link_end) => self.note(visited.link.change(self.tree, &bytes[*link_end..]))?,
+            Rest::Checked(change) => change.clone(),
+        };
         Ok(StoredChange { offset: visited.offset, end: visited.end, change })
     }
 }
@@ -125,7 +220,7 @@ impl Iterator for Walk<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let offset = self.next.filter(|_| !self.failed)?;
-        let visited = self.note(self.read(offset));
+        let visited = self.read(offset);
         self.failed = visited.is_err();
         self.next = visited.as_ref().map_or(Some(offset), |visited| visited.link.previous);
         Some(visited)
@@ -146,13 +241,21 @@ pub(crate) struct Tree<'a> {
 impl<'a> Tree<'a> {
     pub fn walk(self, last: Option<Offset>) -> Walk<'a> {
         let (owner, ty) = (Some((self.index, self.suspects)), self.ty.clone());
-        Walk { owner, view: self.view, space: self.space, ty, tree: self.id, next: last, failed: false }
+        Walk {
+            owner,
+            view: self.view,
+            space: self.space,
+            ty,
+            tree: self.id,
+            next: last,
+            failed: false,
+            ahead: Vec::new(),
+        }
     }
 
     /// The record at `offset`.
     pub fn visit(self, offset: Offset) -> Result<Visited> {
-        let walk = self.walk(None);
-        walk.note(walk.read(offset))
+        self.walk(None).read(offset)
     }
 
     pub fn id_at(self, offset: Offset) -> Result<ChangeId> {
@@ -207,7 +310,7 @@ impl HistoryCheck {
 impl<S: Side> StoreOf<S> {
     pub(crate) fn walk<'a>(&'a self, space: SpaceId, ty: &TypeName, tree: TreeId, last: Option<Offset>) -> Walk<'a> {
         let (owner, view) = (Some((&self.index, &self.suspects)), self.side.changes(&self.index, space, ty));
-        Walk { owner, view, space, ty: ty.clone(), tree, next: last, failed: false }
+        Walk { owner, view, space, ty: ty.clone(), tree, next: last, failed: false, ahead: Vec::new() }
     }
 
     pub(crate) fn tree<'a>(&'a self, space: SpaceId, ty: &'a TypeName, id: TreeId) -> Tree<'a> {

@@ -52,18 +52,18 @@ impl Part {
     }
 
     fn add_older(&mut self, ordinal: u64, visited: Visited) {
-        self.bytes += visited.bytes.len();
+        self.bytes += visited.bytes();
         while self.bytes > self.max_bytes
             && let Some((_, newest)) = self.oldest.pop_back()
         {
-            self.bytes -= newest.bytes.len();
+            self.bytes -= newest.bytes();
             self.is_cut = true;
         }
         self.oldest.push_front((ordinal, visited));
     }
 
     fn add_newer(&mut self, ordinal: u64, visited: Visited) {
-        self.bytes += visited.bytes.len();
+        self.bytes += visited.bytes();
         self.is_cut |= self.bytes > self.max_bytes && !self.oldest.is_empty();
         self.oldest.extend((!self.is_cut).then_some((ordinal, visited)));
     }

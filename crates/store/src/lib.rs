@@ -9,6 +9,7 @@
 //! changes. The other modules each add one family of operations to one or both. `docs/disk-format.md` has the bytes.
 
 mod by_offset;
+mod content;
 mod copy;
 mod deletions;
 pub mod device;

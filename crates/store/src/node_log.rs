@@ -15,7 +15,7 @@ use crate::{
     folder::Folder,
     history::Walk,
     index::{Index, Reach, Section, SyncJob, TableId, sync_job_then},
-    log::{Files, HEADER_BYTES, Log, NodeFiles, View},
+    log::{Files, Log, NodeFiles, View},
     record::{Address, COPY, Link, NOTE, Repairs},
     scan::Scan,
     set_apart,
@@ -198,7 +198,7 @@ impl Keeper for NodeLog {
         let Some(first) = store.walk(state.space, &state.ty, stub.id, stub.held.last).last().transpose()? else {
             return Ok(None);
         };
-        Ok(match Entry::decode(&first.bytes[HEADER_BYTES..], 0, 0, 0)? {
+        Ok(match Entry::decode(first.rest.body(), 0, 0, 0)? {
             Entry::Change(logged, body) => logged.root.or(body.purged_root()).filter(|root| root.id() == stub.id),
             Entry::Note(_) | Entry::Dead { .. } | Entry::Damaged => None,
         })

@@ -1,4 +1,4 @@
-//! The stored form of a change, in a device's content and in a node's log.
+//! The stored form of a change, in a node's log, and in a device's content before format 6.
 
 use instep_model::{
     Body, Change, ChangeId, DeviceId, Heads, Kind, Nonce, Payload, Root, SpaceId, TreeId, TypeName,
@@ -216,6 +216,10 @@ impl Link {
         put_varint(out, previous.map_or(0, |offset| offset + 1));
         out.extend_from_slice(&change.id().0);
         change.encode(out);
+    }
+
+    pub fn of(previous: Option<Offset>, change: &Change) -> Self {
+        Self { previous, id: change.id(), author: change.author, parents: change.parents.clone() }
     }
 
     /// The record's offsets count from `origin`.

@@ -459,7 +459,7 @@ impl Index {
     pub fn next_job(&mut self, mended: bool) -> Option<Job> {
         self.collect();
         let urgent = self.hash_job().or_else(|| self.flush_job()).or_else(|| self.content_job());
-        urgent.or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
+        urgent.or_else(|| self.dictionaries.next_job()).or_else(|| self.chore_job()).or_else(|| self.merge_job(mended))
     }
 
     fn hash_job(&mut self) -> Option<Job> {

@@ -62,6 +62,7 @@ impl Index {
         let lent = Self {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era, authors, scratch, written: false, first_of_changes, doubts_places, crowded, at_hand: None, revision,
+            dictionaries: Default::default(),
             installs: Default::default(), has_noted_bearings: false, outbox: OutboxFiles::new(&self.folder),
         };
         lent

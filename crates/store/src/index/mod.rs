@@ -55,6 +55,7 @@ pub use unchecked::read_unchecked_meta;
 
 use crate::{
     Error, Result, Stub,
+    content::Dictionaries,
     folder::{Folder, Upgrade},
     locked,
     log::{BODY_BYTES, Log, Segments},
@@ -105,6 +106,7 @@ pub enum Section {
     Bearings = 10,
     Deletion = 11,
     OutboxEnd = 16,
+    Dictionary = 17,
 }
 
 impl Section {
@@ -149,8 +151,9 @@ pub struct Index {
     /// Whether that table may lack entries, or have wrong ones, that no damaged block shows.
     pub doubts_places: bool,
     pub crowded: Crowded,
-    /// Always empty on a node.
+    /// Always empty on a node, as are the dictionaries.
     pub outbox: OutboxFiles,
+    pub dictionaries: Dictionaries,
     pub commits: Log,
     pub catalog: Catalog,
     draft: Draft,
@@ -203,6 +206,7 @@ impl Index {
     pub fn forget_recent(&mut self) {
         locked(&self.recent).clear();
         locked(&self.authors).clear();
+        self.dictionaries.forget();
         (self.at_hand, self.era, self.revision) = (None, self.era + 1, self.revision + 1);
     }
 
@@ -353,6 +357,9 @@ impl Index {
         self.catalog.set(number, None);
         for section in [Section::Type, Section::Hash] {
             self.put(TableId::Meta, &section.key(number), None);
+        }
+        if !self.folder.is_node() {
+            self.drop_dictionary(number);
         }
         self.forget_recent();
         self.flush_next();

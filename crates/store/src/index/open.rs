@@ -140,6 +140,7 @@ impl Index {
             folder, edition, tables, commits, catalog, draft, uncommitted, unsettled, unsettled_stubs: 0, jobs, alarm,
             recent, era: 0, authors, scratch, written: false, first_of_changes, doubts_places: false, crowded,
             at_hand: None, revision: 0, installs: Default::default(), has_noted_bearings: false, outbox,
+            dictionaries: Default::default(),
         };
         let lost = index.replay(generation + 1, flushed, last_settled)?;
         index.tables.iter().for_each(|table| table.end_replay(generation + 1));

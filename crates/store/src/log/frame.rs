@@ -90,7 +90,7 @@ impl<'a> View<'a> {
     }
 
     /// Extends `bytes`, which start at `offset`, to `len` bytes or to the end.
-    fn extend(&self, bytes: &mut Vec<u8>, offset: Offset, len: usize) -> io::Result<()> {
+    pub fn extend(&self, bytes: &mut Vec<u8>, offset: Offset, len: usize) -> io::Result<()> {
         let (from, to) = (offset + bytes.len() as u64, self.end().min(offset.saturating_add(len as u64)));
         if from < to.min(self.tail_start) {
             let had = bytes.len();
@@ -102,6 +102,11 @@ impl<'a> View<'a> {
             bytes.extend_from_slice(&self.tail[in_tail(from)..in_tail(to)]);
         }
         Ok(())
+    }
+
+    /// Whether these `bytes`, which lie at `offset` and in no extent, begin with a record's header.
+    pub fn is_header(&self, bytes: &[u8], offset: Offset) -> bool {
+        Header::parse(bytes, self.salt, offset).is_some()
     }
 
     /// The whole record at `offset`, header included.

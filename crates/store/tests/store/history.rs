@@ -103,7 +103,8 @@ fn the_usual_questions_read_no_old_change() {
     let mut store = device(&disk, 1 << 20);
     let changes: Vec<_> = (0..5).map(|number| hold(&mut store, &root, &format!("step {number}")).unwrap()).collect();
     store.commit().unwrap();
-    assert_eq!(flip(&disk, "store/content", b"step 3"), 1);
+    // The last record takes its parent's id from the one before, which names its own.
+    assert_eq!(flip(&disk, "store/content", b"step 2"), 1);
     let tip = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;
     assert_eq!(store.fit(SPACE, &root.ty, &tip, &changes[4]).unwrap(), Fit::Held);
     assert_eq!(store.fit(SPACE, &root.ty, &tip, &change(root.id(), &tip.heads, "next")).unwrap(), Fit::New);

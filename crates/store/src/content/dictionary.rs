@@ -1,0 +1,221 @@
+//! A zstd dictionary for each large type of a device. One payload is too short to be compressed without.
+//!
+//! A job learns it from the payloads that are stored once the type has grown. All later records depend on it, so it is in the
+//! metadata, which is kept twice.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::{Arc, Mutex, OnceLock},
+};
+
+use instep_disk::{Job, Ticket};
+use instep_model::codec::{Reader, put_varint};
+use zstd::zstd_safe::{self, CCtx, CDict, DCtx, DDict};
+
+use crate::{
+    Error, Offset, Result,
+    index::{Index, Section, TableId},
+    locked,
+};
+
+/// Level 3 saves 3 more bytes of a change, for a fifth more time.
+const LEVEL: i32 = 1;
+/// A sample is this share of the overlay, or 128 KiB, and is taken once the type has as much content.
+const OVERLAY_BYTES_PER_SAMPLE_BYTE: usize = 96;
+const LEAST_SAMPLE_BYTES: usize = 512;
+const SAMPLE_BYTES_PER_DICTIONARY_BYTE: usize = 8;
+const LEAST_DICTIONARY_BYTES: usize = 256;
+const FEWEST_SAMPLED: usize = 8;
+/// How many types are sampled at a time, and how many have their dictionaries in memory.
+const MOST_SAMPLES: usize = 8;
+const MOST_CACHED: usize = 32;
+/// The header of a frame that states nothing but a window of 128 KiB. A record has only the frame's one block.
+const FRAME_HEADER: [u8; 6] = [0x28, 0xb5, 0x2f, 0xfd, 0, 0x38];
+
+/// The header of a frame's last block, which is compressed to `len` bytes.
+fn block_header(len: usize) -> [u8; 3] {
+    let [header @ .., _] = ((len as u32) << 3 | 0b101).to_le_bytes();
+    header
+}
+
+struct Dictionary {
+    bytes: Vec<u8>,
+    for_writing: OnceLock<Option<CDict<'static>>>,
+    for_reading: OnceLock<Option<DDict<'static>>>,
+}
+
+impl Dictionary {
+    fn new(bytes: Vec<u8>) -> Self {
+        Self { bytes, for_writing: OnceLock::new(), for_reading: OnceLock::new() }
+    }
+
+    /// The block for a payload, in `frame`, if that is shorter.
+    fn compress<'a>(&self, context: &mut CCtx<'_>, payload: &[u8], frame: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        let prepared = self.for_writing.get_or_init(|| CDict::try_create(&self.bytes, LEVEL)).as_ref()?;
+        frame.clear();
+        frame.reserve(zstd_safe::compress_bound(payload.len()));
+        context.compress_using_cdict(frame, payload, prepared).ok()?;
+        // RFC 8878, section 3.1.1.1.
+        let descriptor = usize::from(*frame.get(4)?);
+        let is_single_segment = descriptor >> 5 & 1;
+        let size_bytes = [is_single_segment, 2, 4, 8][descriptor >> 6];
+        let header_bytes = 6 - is_single_segment + [0, 1, 2, 4][descriptor & 3] + size_bytes;
+        let (header, block) = frame.get(header_bytes..)?.split_first_chunk()?;
+        (*header == block_header(block.len()) && block.len() < payload.len()).then_some(block)
+    }
+}
+
+#[derive(Default)]
+struct Sample {
+    /// Where its first record is.
+    start: Offset,
+    payloads: Vec<u8>,
+    lens: Vec<usize>,
+}
+
+impl Sample {
+    /// What the metadata gets, unless it would save next to nothing.
+    fn train(&self, end: Offset) -> Option<Vec<u8>> {
+        let most_bytes = (self.payloads.len() / SAMPLE_BYTES_PER_DICTIONARY_BYTE).max(LEAST_DICTIONARY_BYTES);
+        let is_noise = zstd::bulk::compress(&self.payloads, LEVEL).ok()?.len() * 10 >= self.payloads.len() * 9;
+        if is_noise {
+            return None;
+        }
+        let dictionary = zstd::dict::from_continuous(&self.payloads, &self.lens, most_bytes).ok()?;
+        // A dictionary has parts of the payloads in this range, which erasing one of them has to know.
+        let mut value = Vec::new();
+        put_varint(&mut value, self.start);
+        put_varint(&mut value, end);
+        value.extend_from_slice(&dictionary);
+        Some(value)
+    }
+}
+
+enum Learning {
+    Sampling(Sample),
+    Training(Ticket<Option<Vec<u8>>>),
+}
+
+#[derive(Default)]
+pub struct Dictionaries {
+    /// What the metadata has, by type.
+    cached: Mutex<BTreeMap<u64, Arc<Dictionary>>>,
+    learning: BTreeMap<u64, Learning>,
+    /// The types whose payloads do not compress, until the next opening.
+    declined: BTreeSet<u64>,
+    jobs: Mutex<Vec<Job>>,
+    compressor: Option<CCtx<'static>>,
+    decompressor: Mutex<Option<DCtx<'static>>>,
+    frame: Vec<u8>,
+}
+
+impl fmt::Debug for Dictionaries {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Dictionaries").finish_non_exhaustive()
+    }
+}
+
+impl Dictionaries {
+    /// Follows a rollback or damage.
+    pub fn forget(&mut self) {
+        locked(&self.cached).clear();
+    }
+
+    pub fn next_job(&mut self) -> Option<Job> {
+        locked(&self.jobs).pop()
+    }
+
+    /// Adds a payload to a type's sample. Gives what the metadata gets, once a job has made that.
+    fn learn(&mut self, number: u64, offset: Offset, payload: &[u8], sample_bytes: usize) -> Option<Vec<u8>> {
+        if self.learning.len() >= MOST_SAMPLES && !self.learning.contains_key(&number) {
+            // Types that have fallen quiet must not keep the others out.
+            let size = |(number, learning): (&u64, &Learning)| match learning {
+                Learning::Sampling(sample) => (sample.payloads.len(), *number),
+                Learning::Training(_) => (sample_bytes, *number),
+            };
+            let (_, least) = self.learning.iter().map(size).min()?;
+            self.learning.remove(&least);
+        }
+        let fresh = || Learning::Sampling(Sample { start: offset, ..Sample::default() });
+        match self.learning.entry(number).or_insert_with(fresh) {
+            Learning::Sampling(sample) => {
+                sample.payloads.extend_from_slice(payload);
+                sample.lens.push(payload.len());
+                if sample.payloads.len() >= sample_bytes && sample.lens.len() >= FEWEST_SAMPLED {
+                    let sample = std::mem::take(sample);
+                    let (job, ticket) = Job::new("train a dictionary", move || sample.train(offset + 1));
+                    locked(&self.jobs).push(job);
+                    self.learning.insert(number, Learning::Training(ticket));
+                }
+                None
+            }
+            Learning::Training(ticket) => {
+                let trained = ticket.take()?;
+                self.learning.remove(&number);
+                if trained.is_none() {
+                    self.declined.insert(number);
+                }
+                trained
+            }
+        }
+    }
+}
+
+impl Index {
+    fn dictionary(&self, number: u64) -> Result<Option<Arc<Dictionary>>> {
+        if let Some(dictionary) = locked(&self.dictionaries.cached).get(&number) {
+            return Ok(Some(dictionary.clone()));
+        }
+        let read = |value: &[u8]| {
+            let input = &mut Reader::new(value);
+            let _sampled = input.varint().ok()?..input.varint().ok()?;
+            Some(Arc::new(Dictionary::new(input.rest().to_vec())))
+        };
+        let stored = self.table(TableId::Meta).get(&Section::Dictionary.key(number), read)?.flatten();
+        if let Some(dictionary) = &stored {
+            let mut cached = locked(&self.dictionaries.cached);
+            if cached.len() >= MOST_CACHED {
+                cached.pop_first();
+            }
+            cached.insert(number, dictionary.clone());
+        }
+        Ok(stored)
+    }
+
+    /// The block for the payload of a record at `offset`, if its type has a dictionary and that pays.
+    pub(super) fn compress(&mut self, number: u64, offset: Offset, payload: &[u8]) -> Result<Option<&[u8]>> {
+        let sample_bytes = (self.folder.overlay_bytes / OVERLAY_BYTES_PER_SAMPLE_BYTE).max(LEAST_SAMPLE_BYTES);
+        let content_bytes = self.catalog.get(number).map_or(0, |state| offset - state.content.start);
+        if payload.is_empty() || content_bytes < sample_bytes as u64 || self.dictionaries.declined.contains(&number) {
+            return Ok(None);
+        }
+        let Some(dictionary) = self.dictionary(number)? else {
+            if let Some(value) = self.dictionaries.learn(number, offset, payload, sample_bytes) {
+                self.put(TableId::Meta, &Section::Dictionary.key(number), Some(&value));
+            }
+            return Ok(None);
+        };
+        let Dictionaries { compressor, frame, .. } = &mut self.dictionaries;
+        Ok(dictionary.compress(compressor.get_or_insert_with(CCtx::create), payload, frame))
+    }
+
+    /// The payload of `len` bytes that a block stands for.
+    pub(super) fn decompress(&self, number: u64, block: &[u8], len: usize) -> Result<Vec<u8>> {
+        const DAMAGED: Error = Error::Damaged("a payload does not decompress");
+        let dictionary = self.dictionary(number)?.ok_or(DAMAGED)?;
+        let prepared = dictionary.for_reading.get_or_init(|| DDict::try_create(&dictionary.bytes));
+        let frame = [&FRAME_HEADER[..], &block_header(block.len()), block].concat();
+        let (mut payload, mut context) = (Vec::with_capacity(len), locked(&self.dictionaries.decompressor));
+        let context = context.get_or_insert_with(DCtx::create);
+        context.decompress_using_ddict(&mut payload, &frame, prepared.as_ref().ok_or(DAMAGED)?).map_err(|_| DAMAGED)?;
+        Ok(payload)
+    }
+
+    /// Removes the dictionary of a type that has no content left.
+    pub fn drop_dictionary(&mut self, number: u64) {
+        self.put(TableId::Meta, &Section::Dictionary.key(number), None);
+        self.dictionaries.learning.remove(&number);
+        self.dictionaries.forget();
+    }
+}
