@@ -49,16 +49,30 @@ impl<S: Side> StoreOf<S> {
         self.write_meta(key, Some(value))
     }
 
+    /// [`Self::put_meta`], which takes next to no room if the value ends like that of `source`, and both keys are a queue's.
+    pub fn put_meta_like(&mut self, key: &[u8], value: &[u8], source: &[u8]) -> Result<()> {
+        let (stored, source) = (stored_key(key), stored_key(source));
+        if S::IS_NODE || !is_outbox_key(&stored) || !is_outbox_key(&source) {
+            return self.put_meta(key, value);
+        }
+        self.check_meta(key, Some(value))?;
+        self.index.share_outbox_record(&stored, value, &source)
+    }
+
     /// Removes a metadata key.
     pub fn remove_meta(&mut self, key: &[u8]) -> Result<()> {
         self.write_meta(key, None)
     }
 
-    fn write_meta(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+    fn check_meta(&self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         if key.len() > KEY_BYTES || value.is_some_and(|value| value.len() > VALUE_BYTES) {
             return Err(Error::Invalid("a metadata key is limited to 1 KiB, and a value to 16 MiB"));
         }
-        self.index.check_room()?;
+        self.index.check_room()
+    }
+
+    fn write_meta(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.check_meta(key, value)?;
         let key = stored_key(key);
         if !S::IS_NODE && is_outbox_key(&key) {
             return self.index.put_outbox_record(&key, value);

@@ -259,6 +259,11 @@ impl Local {
 
     /// Pins a tree. Gives its type, unless it was pinned already.
     pub fn pin(&mut self, core: &mut Core, tree: TreeId) -> Result<(Commit, Option<TypeName>)> {
+        // A full disk may have taken the payloads of its saved changes.
+        if self.outbox.of_tree(tree).any(|(_, queued)| queued.large.as_ref().is_some_and(|key| core.files.lacks(key))) {
+            self.outbox.upset(tree);
+            self.refresh_overlays(core, false)?;
+        }
         if self.trees.pins().has(tree) {
             return Ok((core.hurry(), None));
         }

@@ -139,6 +139,13 @@ impl Local {
         self.reclaim.note_payload(Some(key));
     }
 
+    /// Has the payloads of queued changes looked at whose types are skipped, since the disk has no other room left.
+    pub fn reclaim_saved_payloads(&mut self) {
+        for tree in self.outbox.trees_with_payloads() {
+            self.reclaim.note(&self.outbox.trees[&tree].ty, true);
+        }
+    }
+
     /// Whether any disk space is waiting to be given back.
     pub fn is_reclaiming(&self) -> bool {
         !self.reclaim.is_idle()
@@ -148,8 +155,13 @@ impl Local {
         let reclaim = &mut self.reclaim;
         let pinned = BTreeSet::from_iter(self.trees.pins().trees());
         let edited = BTreeSet::from_iter(self.outbox.trees_with_payloads());
-        let queued =
-            edited.iter().flat_map(|tree| self.outbox.of_tree(*tree)).filter_map(|(_, it)| it.large.as_deref());
+        // A saved change leaves only after the heads that were missed, and those may need the room of its payload.
+        let frees_saved = core.room.is_overdrawn(self.outbox.claim)
+            && self.outbox.unstored.seqs.is_empty()
+            && core.store.synced() == core.store.committed();
+        let queued = edited.iter().flat_map(|tree| self.outbox.of_tree(*tree));
+        let queued = queued.filter(|(seq, _)| !frees_saved || self.outbox.unsaved.contains(seq));
+        let queued = queued.filter_map(|(_, it)| it.large.as_deref());
         let local = BTreeSet::from_iter(queued.chain(self.refused.payloads.keys()).cloned());
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
         let (space, sweep, job_types, stop) = (self.id, core.files.sweep(), types.clone(), interrupted.clone());

@@ -308,7 +308,8 @@ impl RefusedList {
         let flags = upgrade::PLACED | if ruling.is_final { FINAL } else { 0 };
         let mut value = [&[ruling.reason as u8 | flags][..], &seq, &last, &changes.to_be_bytes()].concat();
         record.encode(&mut value);
-        Ok(store.put_meta(&Table::Refused.key(space, &record.change.id().0), &value)?)
+        let queued = Table::Outbox.key(space, &place.seq.to_be_bytes());
+        Ok(store.put_meta_like(&Table::Refused.key(space, &record.change.id().0), &value, &queued)?)
     }
 
     pub fn read(store: &Store, space: SpaceId, id: ChangeId) -> Result<Record> {

@@ -326,9 +326,13 @@ impl Local {
             let follows_queued = queued.parents.iter().any(|parent| unstored.contains_key(parent));
             let is_older = |id: &&ChangeId| !unstored.contains_key(*id) && !tip.heads.has(id);
             let older: Vec<_> = queued.parents.iter().filter(is_older).copied().collect();
+            let saved_payload = queued.large.as_ref().filter(|_| !self.outbox.unsaved.contains(&seq));
+            let lacks_payload = saved_payload.is_some_and(|key| core.files.lacks(key));
             let place = if tip.heads.has(&queued.id) {
                 Place::Stored
-            } else if queued.parents.iter().any(|parent| unstored.get(parent) == Some(&Place::Detached)) {
+            } else if lacks_payload
+                || queued.parents.iter().any(|parent| unstored.get(parent) == Some(&Place::Detached))
+            {
                 Place::Detached
             } else if older.is_empty() || (tip.heads.is_empty() && older == [tree.as_change()]) {
                 Place::Overlaid

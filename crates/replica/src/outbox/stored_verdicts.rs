@@ -12,7 +12,7 @@ use instep_wire::Now;
 use super::{Discard, Local, Notice, Outbox, Seq};
 use crate::{
     Error, Event, Result, SaveState, State,
-    core::Core,
+    core::{Core, Purpose},
     meta::{self, Table},
 };
 
@@ -69,6 +69,9 @@ impl Local {
         let saved = Vec::from_iter(saved.filter_map(|seq| Some((seq.to_be_bytes(), outbox.changes.get(seq)?.id))));
         if !saved.is_empty() {
             core.commit(|core| {
+                if !outbox.payloads.is_empty() {
+                    core.txn.set_purpose(Purpose::Clearing);
+                }
                 core.txn.write_at_once();
                 saved.iter().try_for_each(|(seq, id)| Table::Verdicts.put(&mut core.store, self.id, seq, id))
             })?;

@@ -265,8 +265,13 @@ impl Replica {
         self.agenda.plan(id, std::mem::replace(&mut core.clock.wake_at, others_wake), is_restless, core.clock.now);
     }
 
-    /// Frees the second copies of the queued changes that the cluster has. Each takes more than its change needs to leave.
-    fn keep_saved_changes_once(&mut self) {
+    /// Frees what the queued changes that the cluster has can do without: their second copies, and payloads that are not
+    /// selected. Either takes more than its change needs to leave.
+    fn free_saved_changes(&mut self) {
+        for (id, space) in &mut self.spaces {
+            space.local_mut().reclaim_saved_payloads();
+            self.agenda.stir(*id);
+        }
         let is_saved = |key: &[u8]| {
             let space = Table::space_of(key).and_then(|space| self.spaces.get(&space));
             space.is_some_and(|space| space.local().outbox().is_key_of_saved(key))
@@ -281,7 +286,7 @@ impl Replica {
         self.go_on_leaving();
         self.take_abandoned_payloads();
         if self.core.room.take_stuck() {
-            self.keep_saved_changes_once();
+            self.free_saved_changes();
         }
         let core = &mut self.core;
         core.room.keep_time(core.clock.now, core.store.committed());

@@ -192,7 +192,7 @@ fn no_lost_block_has_a_discarded_write_saved() {
         depot.catch_up();
         assert!(!depot.office_has(mistake.object, mistake.change), "the discarded write is saved");
         let refused = depot.world.replica(crew).refused(space, None, 9).unwrap().items;
-        assert!(refused.len() == 2 && refused.iter().all(|it| it.reason.contains("unknown")), "{refused:?}");
+        assert!(refused.iter().any(|it| it.id == mistake.change && it.reason.contains("unknown")), "{refused:?}");
         depot.world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
         depot.catch_up();
         assert!(depot.office_has(mistake.object, mistake.change));

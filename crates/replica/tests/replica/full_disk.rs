@@ -545,6 +545,9 @@ fn photos_give_their_room_back_although_the_missed_heads_take_more_than_the_rese
     world.run_for(secs(60));
     let has_photos = world.disk(tablet).files().iter().any(|(path, _)| path.starts_with("payloads/"));
     assert!(!has_photos, "the photos keep their room");
+    world.set_free_bytes(tablet, None);
+    world.select(tablet, &["order", "photo"]);
+    world.settle();
 }
 
 #[test]

@@ -155,7 +155,7 @@ fn a_revoked_device_with_a_full_disk_waits_quietly() {
     world.isolate(writer);
     let revocation = world.grant(&[writer], None);
     world.wait_saved(revocation);
-    world.set_free_bytes(writer, Some(500_000));
+    world.set_free_bytes(writer, Some(1_500_000));
     (0..100).for_each(|_| drop(world.try_create(writer, "order", Some(8000))));
     world.run_for(secs(5));
     world.heal();

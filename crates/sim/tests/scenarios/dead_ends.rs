@@ -467,7 +467,14 @@ fn a_tablet_whose_disk_others_have_filled_takes_small_writes_and_can_narrow() {
         assert!(world.status(tablet).storage_full && traffic_of_a_minute(&mut world, tablet) < MB / 2);
         write_and_save(&mut world, tablet, "order");
 
+        // No other program can take the half of the reserve that is for writes, and writes get no more.
         fill_disk(&mut world);
+        let written = (0..1000).take_while(|_| world.try_create(tablet, "order", Some(1000)).is_ok()).count();
+        assert!((100..170).contains(&written), "{written}");
+        fill_disk(&mut world);
+        while world.try_create(tablet, "order", Some(0)).is_ok() {
+            fill_disk(&mut world);
+        }
         assert!(matches!(world.try_create(tablet, "order", None), Err(Error::StorageFull)));
         world.select(tablet, &["order"]);
         // With nothing left at all, a step that fails does not show.

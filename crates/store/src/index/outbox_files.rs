@@ -12,7 +12,7 @@ use std::{
 };
 
 use instep_disk::is_bad_sector;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Index, Section, TableId, operation::Operation};
 use crate::{
@@ -34,6 +34,8 @@ const STRIDE_BYTES: u64 = 2 << 20;
 const FILE_BYTES: u64 = 512 << 10;
 /// Far more than any change takes. A longer value stays in the metadata.
 const VALUE_BYTES: usize = 1 << 20;
+/// The most by which the starts of two values may differ that share a record.
+const PREFIX_BYTES: usize = 32;
 /// The scrub moves a file's records once they take less than one part in this many of it.
 const SPARSE_RATIO: u64 = 4;
 
@@ -42,29 +44,33 @@ pub fn is_outbox_key(key: &[u8]) -> bool {
     matches!(key, [section, start, ..] if *section == Section::Caller as u8 && KEY_STARTS.contains(start))
 }
 
-/// Where a record is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// Where a record is. A key's value is the few bytes that the metadata has before this, and then the record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Reference {
     offset: Offset,
     len: u32,
+    /// How much of the record's start is not part of the value.
+    skipped: u8,
+    /// A hash of the key, since two can share a record.
+    holder: u64,
 }
 
 impl Reference {
-    const BYTES: usize = 20;
-
     /// The salt keeps a value that an earlier format has left in the metadata from posing as one.
-    fn encode(self, salt: u64) -> Vec<u8> {
-        let mut bytes = [&self.offset.to_le_bytes()[..], &self.len.to_le_bytes()].concat();
+    fn encode(self, prefix: &[u8], salt: u64) -> Vec<u8> {
+        let mut bytes = [prefix, &self.offset.to_le_bytes(), &self.len.to_le_bytes(), &[self.skipped]].concat();
         seal(&mut bytes, 0, salt);
         bytes
     }
 
-    fn decode(value: &[u8], salt: u64) -> Option<Self> {
-        let value = Some(value).filter(|value| value.len() == Self::BYTES)?;
-        let (offset, len) = unseal(value, salt)?.split_first_chunk()?;
-        let offset = crate::plausible(u64::from_le_bytes(*offset)).ok()?;
-        let len = u32::from_le_bytes(len.try_into().ok()?);
-        (offset % STRIDE_BYTES + u64::from(len) < STRIDE_BYTES).then_some(Self { offset, len })
+    /// Also gives the prefix.
+    fn decode<'a>(key: &[u8], stored: &'a [u8], salt: u64) -> Option<(&'a [u8], Self)> {
+        let (&skipped, rest) = unseal(stored, salt)?.split_last()?;
+        let (rest, len) = rest.split_last_chunk()?;
+        let (prefix, offset) = rest.split_last_chunk()?;
+        let (offset, len) = (crate::plausible(u64::from_le_bytes(*offset)).ok()?, u32::from_le_bytes(*len));
+        let fits = prefix.len() <= PREFIX_BYTES && len > 0 && offset % STRIDE_BYTES + u64::from(len) < STRIDE_BYTES;
+        fits.then(|| (prefix, Self { offset, len, skipped, holder: xxh3_64(key) }))
     }
 
     fn file(self) -> u64 {
@@ -73,11 +79,6 @@ impl Reference {
 
     fn end(self) -> Offset {
         self.offset + u64::from(self.len)
-    }
-
-    /// A record passes its check only at its own place, and for its own key.
-    fn seed(self, key: &[u8], salt: u64) -> u64 {
-        xxh3_64_with_seed(key, salt ^ self.offset)
     }
 }
 
@@ -96,8 +97,8 @@ pub struct OutboxFiles {
     end: Offset,
     /// The uncommitted ones, by where they begin in each file.
     uncommitted: BTreeMap<Offset, Vec<u8>>,
-    /// The length of each record that is referred to. It is never stored, so no damage can set it apart from the metadata.
-    live: BTreeMap<Offset, u32>,
+    /// The references that the metadata has. No count of them is stored, so no damage can make one too low.
+    live: BTreeSet<Reference>,
     /// How many bytes of each file those take.
     files: BTreeMap<u64, u64>,
     /// How many of the files have none.
@@ -121,7 +122,7 @@ impl OutboxFiles {
             file_bytes: FILE_BYTES.min(folder.overlay_bytes as u64 / 2).max(1),
             end: 0,
             uncommitted: BTreeMap::new(),
-            live: BTreeMap::new(),
+            live: BTreeSet::new(),
             files: BTreeMap::new(),
             dead_files: 0,
             single: BTreeSet::new(),
@@ -156,22 +157,21 @@ impl OutboxFiles {
     }
 
     fn hold(&mut self, reference: Reference) {
-        if self.live.insert(reference.offset, reference.len).is_none() {
+        if self.live.insert(reference) {
             let live_bytes = self.note_file(reference.file());
             let was_dead = *live_bytes == 0;
-            *live_bytes += u64::from(reference.len.max(1));
+            *live_bytes += u64::from(reference.len);
             self.dead_files -= u64::from(was_dead);
         }
     }
 
     /// Says whether it was held. One that damage has brought back is not.
     fn release(&mut self, reference: Reference) -> bool {
-        if self.live.get(&reference.offset) != Some(&reference.len) {
+        if !self.live.remove(&reference) {
             return false;
         }
-        self.live.remove(&reference.offset);
         let live_bytes = self.note_file(reference.file());
-        *live_bytes -= u64::from(reference.len.max(1));
+        *live_bytes -= u64::from(reference.len);
         self.dead_files += u64::from(*live_bytes == 0);
         true
     }
@@ -185,10 +185,14 @@ impl OutboxFiles {
             start = offset;
         }
         let bytes = self.uncommitted.entry(start).or_default();
-        let (before, mut reference) = (bytes.len(), Reference { offset, len: 0 });
+        let (before, mut reference) = (bytes.len(), Reference { offset, len: 0, skipped: 0, holder: xxh3_64(key) });
         bytes.extend_from_slice(value);
-        seal(bytes, before, reference.seed(key, salt));
+        seal(bytes, before, salt ^ offset);
         reference.len = (bytes.len() - before) as u32;
+        self.add(reference)
+    }
+
+    fn add(&mut self, reference: Reference) -> Reference {
         self.hold(reference);
         self.undo.push(Undo::Added(reference));
         reference
@@ -260,7 +264,7 @@ impl Index {
         let salt = self.folder.salt;
         KEY_STARTS.into_iter().flat_map(move |start| {
             let entries = self.table(TableId::Meta).scan(&[Section::Caller as u8, start], from);
-            entries.map(move |key, value| Some((key.to_vec(), Reference::decode(value, salt)?)))
+            entries.map(move |key, value| Some((key.to_vec(), Reference::decode(key, value, salt)?.1)))
         })
     }
 
@@ -302,13 +306,35 @@ impl Index {
             self.outbox.undo.push(Undo::Released(old));
         }
         let apart = value.filter(|value| value.len() <= VALUE_BYTES);
-        let reference = apart.map(|value| self.outbox.append(key, value, salt).encode(salt));
+        let reference = apart.map(|value| self.outbox.append(key, value, salt).encode(&[], salt));
         self.put(TableId::Meta, key, reference.as_deref().or(value));
         Ok(())
     }
 
+    /// Sets such a key to a `value` that may differ only at its start from that of `source`, whose record it then shares.
+    pub fn share_outbox_record(&mut self, key: &[u8], value: &[u8], source: &[u8]) -> Result<()> {
+        if self.reference(key)?.is_none()
+            && let Some(shared) = self.reference(source)?.filter(|shared| self.outbox.live.contains(shared))
+            && shared.skipped == 0
+            && !self.outbox.single.contains(&shared.file())
+            && let Some(record) = self.read_outbox_record(source, shared, 2)?
+        {
+            let alike = record.iter().rev().zip(value.iter().rev()).take_while(|(a, b)| a == b).count();
+            let (prefix, skipped) = (&value[..value.len() - alike], record.len() - alike);
+            if prefix.len().max(skipped) <= PREFIX_BYTES {
+                let reference = self.outbox.add(Reference { skipped: skipped as u8, holder: xxh3_64(key), ..shared });
+                self.put(TableId::Meta, key, Some(&reference.encode(prefix, self.folder.salt)));
+                return Ok(());
+            }
+        }
+        self.put_outbox_record(key, Some(value))
+    }
+
     fn reference(&self, key: &[u8]) -> Result<Option<Reference>> {
-        Ok(self.table(TableId::Meta).get(key, |value| Reference::decode(value, self.folder.salt))?.flatten())
+        Ok(self
+            .table(TableId::Meta)
+            .get(key, |value| Some(Reference::decode(key, value, self.folder.salt)?.1))?
+            .flatten())
     }
 
     /// Writes the new records to both copies, unsynced, and adds them to the commit.
@@ -326,8 +352,10 @@ impl Index {
 
     /// The value of such a key, given what the metadata has for it. `None` if it is lost, which raises the alarm.
     pub fn outbox_record(&self, key: &[u8], stored: Vec<u8>) -> Result<Option<Vec<u8>>> {
-        match Reference::decode(&stored, self.folder.salt) {
-            Some(reference) => self.read_outbox_record(key, reference, 1),
+        match Reference::decode(key, &stored, self.folder.salt) {
+            Some((prefix, reference)) => {
+                Ok(self.read_outbox_record(key, reference, 1)?.map(|rest| [prefix, &rest].concat()))
+            }
             None => Ok(Some(stored)),
         }
     }
@@ -335,7 +363,9 @@ impl Index {
     /// Reads copies until as many are sound as are `wanted`, and mends those that were not.
     fn read_outbox_record(&self, key: &[u8], reference: Reference, wanted: usize) -> Result<Option<Vec<u8>>> {
         let (outbox, offset, len) = (&self.outbox, reference.offset, reference.len as usize);
-        let value_of = |bytes: &[u8]| unseal(bytes, reference.seed(key, self.folder.salt)).map(<[u8]>::to_vec);
+        let value_of = |bytes: &[u8]| {
+            unseal(bytes, self.folder.salt ^ offset)?.get(reference.skipped.into()..).map(<[u8]>::to_vec)
+        };
         if let Some((start, bytes)) = outbox.uncommitted.range(..=offset).next_back() {
             return Ok(bytes.get((offset - start) as usize..).and_then(|bytes| value_of(bytes.get(..len)?)));
         }
@@ -384,7 +414,7 @@ impl Index {
             let is_sound = || {
                 let mut bytes = vec![0; reference.len as usize];
                 first.read(reference.offset, &mut bytes).is_ok()
-                    && unseal(&bytes, reference.seed(&key, self.folder.salt)).is_some()
+                    && unseal(&bytes, self.folder.salt ^ reference.offset).is_some()
             };
             if files.contains(&reference.file()) && !(is_saved(&key) && is_sound()) {
                 files.remove(&reference.file());
@@ -423,11 +453,17 @@ impl Index {
         let mut references = self.references(&from).take(most + 1).collect::<Result<Vec<_>>>()?;
         let next = references.split_off(most.min(references.len())).pop();
         for (key, reference) in references {
-            let Some(value) = self.read_outbox_record(&key, reference, 2)? else { continue };
+            self.read_outbox_record(&key, reference, 2)?;
             let OutboxFiles { files, file_bytes, end, .. } = &self.outbox;
             let is_sparse = files.get(&reference.file()).is_some_and(|bytes| SPARSE_RATIO * bytes < *file_bytes);
             let is_closed = reference.file() < end / STRIDE_BYTES;
-            if may_move && is_sparse && is_closed && self.folder.disk.room().free_bytes > 4 * file_bytes {
+            if may_move
+                && is_sparse
+                && is_closed
+                && self.folder.disk.room().free_bytes > 4 * file_bytes
+                && let Some(stored) = self.table(TableId::Meta).get(&key, <[u8]>::to_vec)?
+                && let Some(value) = self.outbox_record(&key, stored)?
+            {
                 self.put_outbox_record(&key, Some(&value))?;
             }
         }

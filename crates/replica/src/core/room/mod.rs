@@ -50,7 +50,7 @@ pub(crate) enum Purpose {
     Syncing,
     /// A call of the application. Together those draw up to half of the ordinary reserve.
     Call,
-    /// It removes records, and draws as much as a flush may.
+    /// It lets files be removed, and draws as much as a flush may.
     Clearing,
     /// A call that frees room, which may draw all.
     Freeing,
