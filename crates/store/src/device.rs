@@ -1,5 +1,6 @@
 //! A device's store, which keeps each type's changes in files of its own and can give those up.
 
+use instep_disk::Job;
 use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
 use crate::{
@@ -47,6 +48,16 @@ impl Store {
     /// That takes a second fsync, so it is for what no node can give back.
     pub fn make_durable_twice(&mut self) {
         self.index.commits.insist_on_spare();
+    }
+
+    /// Whether the second copy of the commit log lacks what a busy stream has brought.
+    pub fn is_spare_behind(&self) -> bool {
+        self.index.commits.spare().is_some_and(|spare| spare.is_behind())
+    }
+
+    /// A job that copies that, for when the stream has paused. [`Self::sync`] and the next opening do so too.
+    pub fn spare_commits_job(&mut self) -> Option<Job> {
+        self.index.spare_commits_job()
     }
 
     /// The length of the commits that a flush would free.

@@ -14,6 +14,8 @@ const UNSYNCED_BYTES: u64 = 1 << 20;
 /// A local write waits for the fsync of all that was received before it. So for a while after one, this many bytes do.
 const UNSYNCED_BYTES_BESIDE_WRITES: u64 = 128 << 10;
 const WRITING_LULL: Duration = Duration::from_secs(10);
+/// A device that has received nothing for this long may be offline, where no node could make up for a damaged commit.
+const STREAM_LULL: Duration = Duration::from_secs(2);
 /// An fsync that takes this long has hung.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
 /// Time can jump: the process is frozen, or the clock is set. So an fsync is watched, and a gap between two looks counts
@@ -30,6 +32,7 @@ pub(super) struct Durability {
     /// The last commit told of in an event.
     told: u64,
     unsynced_since: Option<Now>,
+    last_unsynced_at: Now,
     /// While an fsync is due, with none ending: the last look at it, and for how long it has been watched.
     watch: Option<(Now, Duration)>,
     /// Until when another local write is likely.
@@ -136,8 +139,12 @@ impl Core {
         let durability = &mut self.durability;
         if unsynced == 0 {
             durability.unsynced_since = None;
+            if self.store.is_spare_behind() && self.clock.due(durability.last_unsynced_at + STREAM_LULL) {
+                self.outputs.extend(self.store.spare_commits_job().map(Output::Job));
+            }
             return;
         }
+        durability.last_unsynced_at = self.clock.now;
         let since = *durability.unsynced_since.get_or_insert(self.clock.now);
         let most =
             if self.clock.now < durability.writing_until { UNSYNCED_BYTES_BESIDE_WRITES } else { UNSYNCED_BYTES };

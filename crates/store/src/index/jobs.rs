@@ -387,6 +387,9 @@ impl Index {
                 if jobs.flush.as_ref().is_some_and(|flush| flush.frees_room) {
                     jobs.merge_backoff = Backoff::default();
                 }
+                if let Some((spare, flush)) = self.commits.spare().zip(jobs.flush.as_ref()) {
+                    spare.note_flushed(flush.commits.end);
+                }
                 jobs.live = jobs.flush.take().and_then(|flush| flush.live);
                 (jobs.overflowing, jobs.runs_changed) = (false, true);
             } else if let Some(flush) = &mut jobs.flush {
@@ -453,6 +456,16 @@ impl Index {
     pub fn sync_job(&mut self) -> Option<Job> {
         self.collect();
         sync_job(FSYNC_JOB, &self.folder, &self.commits, &mut self.jobs.syncing)
+    }
+
+    /// See [`crate::device::Store::spare_commits_job`]. It takes the place of an fsync, which would only wait for it.
+    pub fn spare_commits_job(&mut self) -> Option<Job> {
+        self.collect();
+        let copy = self.commits.spare_copier().filter(|_| self.jobs.syncing.is_none())?;
+        Some(start("copy commits", &self.folder, &mut self.jobs.syncing, move || {
+            copy();
+            Ok(())
+        }))
     }
 
     /// `mended` says whether the loss of every damaged block met so far has been counted.

@@ -31,6 +31,7 @@ pub use node_files::{FIRST_FILE_BYTES, NodeFiles, Raw};
 pub use pack::{Contents, Pack, PackWriter, Unpacked};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
+use spare::Copying;
 pub use spare::Spare;
 
 use crate::{Offset, locked};
@@ -56,9 +57,9 @@ impl<F: Files> Shared<F> {
     }
 
     /// Has the spare take in that the log is durable up to `end`.
-    fn lead_spare(&self, end: Offset) {
+    fn lead_spare(&self, end: Offset, copying: Copying) {
         if let Some((spare, segments)) = self.spare.as_ref().zip(self.segments.as_plain()) {
-            spare.follow(segments, end);
+            spare.follow(segments, end, copying);
         }
     }
 
@@ -79,7 +80,7 @@ impl<F: Files> Shared<F> {
             let written =
                 if from == synced { self.write_unsynced(from, bytes) } else { self.segments.write(from, bytes) };
             self.note(written.and_then(|()| self.segments.sync(synced..end)))?;
-            self.lead_spare(end);
+            self.lead_spare(end, Copying::UnlessBulk);
             self.synced.store(end, Ordering::Release);
         }
         Ok(())
@@ -204,7 +205,7 @@ impl<F: Files> Log<F> {
         let (writing, has_failed) = Default::default();
         let shared = Arc::new(Shared { segments, spare, synced: synced.into(), writing, has_failed });
         if synced > from {
-            shared.lead_spare(synced);
+            shared.lead_spare(synced, Copying::All);
         }
         let mut log = Self { shared, salt, tail, tail_start: synced, written: synced, keep_bytes };
         if let Err(error) = log.sync() {
@@ -228,6 +229,19 @@ impl<F: Files> Log<F> {
     /// Has the spare fsynced too, up to the end of the next record.
     pub fn insist_on_spare(&self) {
         self.shared.spare.iter().for_each(|spare| spare.insist_on(self.end()));
+    }
+
+    pub fn spare(&self) -> Option<&Spare> {
+        self.shared.spare.as_ref()
+    }
+
+    /// The step, for any thread, that copies to the spare what that has put off.
+    pub fn spare_copier(&self) -> Option<impl FnOnce() + Send + use<F>> {
+        let shared = self.spare().filter(|spare| spare.is_behind()).map(|_| self.shared.clone())?;
+        Some(move || {
+            let _writing = locked(&shared.writing);
+            shared.lead_spare(shared.synced.load(Ordering::Acquire), Copying::All);
+        })
     }
 
     pub fn spare_segments(&self) -> Option<&Arc<Segments>> {
@@ -293,6 +307,9 @@ impl<F: Files> Log<F> {
     pub fn sync(&mut self) -> io::Result<()> {
         let (start, bytes) = self.unwritten();
         self.shared.save(start, bytes)?;
+        if let Some(copy) = self.spare_copier() {
+            copy();
+        }
         self.trim();
         Ok(())
     }

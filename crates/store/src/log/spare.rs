@@ -3,13 +3,15 @@
 //! Both are written just after each fsync of the log, and before that is reported. So they never show more than was
 //! durable, and whatever they have that the log lacks is damage, never a torn write. The copy is fsynced only
 //! for commits that insist on it. What a power cut takes from it is copied again at the next opening.
+//!
+//! A busy stream is not copied until it pauses or a commit insists, since a flush mostly makes its commits unnecessary first.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -26,6 +28,8 @@ use crate::{
 
 /// How much is compared or copied at a time.
 const PIECE_BYTES: u64 = 256 << 10;
+/// Unless one of them insists, commits are copied only as long as the copy is less than this behind.
+const BULK_BYTES: u64 = 64 << 10;
 /// Opening searches a lost end for records, so it believes in no longer one than this.
 const MOST_LOST_BYTES: u64 = 64 << 20;
 
@@ -40,6 +44,17 @@ pub struct Spare {
     written: Mutex<Written>,
     /// The copy is fsynced until it is durable up to here.
     wanted: AtomicU64,
+    /// The end of the commits that the checkpoint covers.
+    flushed: AtomicU64,
+    /// Whether it has left bulk uncopied.
+    is_behind: AtomicBool,
+}
+
+/// Whether a spare may stay behind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Copying {
+    UnlessBulk,
+    All,
 }
 
 #[derive(Debug)]
@@ -63,7 +78,17 @@ impl Spare {
         let is_readable = last_byte.is_some_and(|last| stand_in.read_files(last, &mut [0]).is_ok());
         let written = Written { end: from, synced: from, length_file: None }.into();
         let (end, mut durable, length_path) = (files.stored_end()?.max(from), from, format!("{dir}-length"));
-        let spare = Self { files, disk, length_path, salt: folder.salt, kept_end: end, written, wanted: 0.into() };
+        let spare = Self {
+            files,
+            disk,
+            length_path,
+            salt: folder.salt,
+            kept_end: end,
+            written,
+            wanted: 0.into(),
+            flushed: 0.into(),
+            is_behind: false.into(),
+        };
         let agreed = spare.agreed_end(log, from, end)?;
         if agreed < end {
             let (pages, sound_end) = spare.mended_pages(log, from, end)?;
@@ -86,6 +111,15 @@ impl Spare {
 
     pub fn files(&self) -> &Arc<Segments> {
         &self.files
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(Ordering::Acquire)
+    }
+
+    /// Takes in that no commit before `end` is needed any more. A page is copied whole, to stand in for a bad sector.
+    pub fn note_flushed(&self, end: Offset) {
+        self.flushed.store(end - end % PAGE_BYTES, Ordering::Release);
     }
 
     /// Has the record at `offset` fsynced here too, before it counts as durable.
@@ -140,9 +174,15 @@ impl Spare {
     }
 
     /// Takes in that the `log` is durable up to `end`. The commits count without this, so the next call makes up for a failure.
-    pub fn follow(&self, log: &Segments, end: Offset) {
+    pub fn follow(&self, log: &Segments, end: Offset, copying: Copying) {
         let written = &mut *locked(&self.written);
-        let (copied, wanted) = (self.copy(log, written, end), self.wanted.load(Ordering::Acquire).min(end));
+        // A flush has put all before that in both copies of the other files.
+        written.end = written.end.max(self.flushed.load(Ordering::Acquire).min(end));
+        written.synced = written.synced.max(self.flushed.load(Ordering::Acquire).min(end));
+        let wanted = self.wanted.load(Ordering::Acquire).min(end);
+        let may_wait = copying == Copying::UnlessBulk && written.synced >= wanted && written.end + BULK_BYTES <= end;
+        self.is_behind.store(may_wait, Ordering::Release);
+        let copied = if may_wait { Ok(()) } else { self.copy(log, written, end) };
         let has_only_copy = written.synced < wanted;
         let needed = if has_only_copy { end } else { written.synced };
         let noted = self.note(&mut written.length_file, [end, needed], has_only_copy);

@@ -27,6 +27,8 @@ const FREE_BESIDE_SPARE_BYTES: u64 = 8 << 20;
 
 /// A table is rewritten whole once it has this many entries for every two that count.
 const ENTRIES_PER_TWO_LIVE: u64 = 3;
+/// A device's stubs wait for longer, since their merges are a third of what wears its flash.
+const DEVICE_ENTRIES_PER_LIVE: u64 = 2;
 /// The fewest runs worth merging for their number alone.
 const FEWEST_MERGED: usize = 4;
 
@@ -216,7 +218,8 @@ impl Table {
         let total = |of: fn(&RunFile) -> u64| runs.iter().map(|run| of(&run.file)).sum::<u64>();
         let known_holes = runs.iter().map(|run| run.file.holes()).sum();
         let wasteful = match live_entries {
-            Some(live) => 2 * total(|run| run.entries) > ENTRIES_PER_TWO_LIVE * live,
+            Some(live) if self.shape.strict => 2 * total(|run| run.entries) > ENTRIES_PER_TWO_LIVE * live,
+            Some(live) => total(|run| run.entries) > DEVICE_ENTRIES_PER_LIVE * live,
             None => {
                 let outgrown = 2 * total(|run| run.bytes) > ENTRIES_PER_TWO_LIVE * runs.last()?.file.bytes;
                 (outgrown && runs.len() >= FEWEST_MERGED) || 4 * total(|run| run.removals) > total(|run| run.entries)
