@@ -6,6 +6,9 @@
 //!
 //! The space is filled once, and one tablet follows it. Each stage that measures runs in a process of its own, on a copy
 //! of that tablet, so it can be repeated on the same input. With `--keep`, so can a later build.
+//!
+//! To give an x86 processor only the code that Arm runs, build it with
+//! `RUSTFLAGS='--cfg instep_128_bits --cfg curve25519_dalek_backend="serial" -C target-feature=+avx'`.
 
 mod meters;
 mod site;
@@ -32,6 +35,8 @@ use tempfile::TempDir;
 use self::site::Site;
 
 const AWAY: Duration = Duration::from_secs(60);
+/// A long absence is so many of those.
+const LONG_AWAYS: usize = 25;
 /// As many as write in `headline-json.toml`.
 const FEW_AUTHORS: usize = 32;
 const MANY_AUTHORS: usize = 2000;
@@ -46,6 +51,9 @@ struct Arguments {
     /// Where the measured copies go. Flash is counted only on a real disk [default: beside this program]
     #[arg(long, value_name = "DIR")]
     disk: Option<PathBuf>,
+    /// How many objects a new space has [default: those of the main job]
+    #[arg(long)]
+    objects: Option<u64>,
     /// How often to repeat each catch-up.
     #[arg(long, default_value_t = 3)]
     runs: usize,
@@ -70,6 +78,8 @@ enum Stage {
     Away,
     /// The same with 2,000 authors.
     AwayMany,
+    /// It misses 25 minutes, by 32 authors.
+    AwayLong,
     /// It catches up on an unshaped link, while its app reads.
     CatchUp,
     /// The same with no cursor.
@@ -84,6 +94,8 @@ enum Stage {
     InStep,
     /// It stays in step for 15 minutes, which has at least one of the index's large merges.
     Cycle,
+    /// What its disk holds once it is in step.
+    Disk,
     /// It selects one more type.
     Widen,
     /// Traffic in a space where nothing happens.
@@ -98,7 +110,7 @@ const ALL: &[Stage] = {
     use Stage::*;
     &[
         Join, Away, CatchUp, Compare, Link20, Slow20, Slow200, AwayMany, Link20, Slow20, Slow200, InStep, Widen, Idle,
-        Writers, Batch, Cycle,
+        Writers, Batch, Cycle, AwayLong, Link20,
     ]
 };
 
@@ -109,7 +121,7 @@ fn main() -> Result<()> {
     }
     let (scratch, own) = (TempDir::new()?, env::current_exe()?);
     let copies = TempDir::new_in(arguments.disk.as_deref().or(own.parent()).context("no folder for the copies")?)?;
-    let site = Site::start(arguments.keep.as_deref().unwrap_or(scratch.path()))?;
+    let site = Site::start(arguments.keep.as_deref().unwrap_or(scratch.path()), arguments.objects)?;
     let bench = Bench { site, copy: copies.path().join("tablet"), arguments: &arguments };
     let stages = if arguments.stages.is_empty() { ALL } else { &arguments.stages };
     stages.iter().try_for_each(|stage| bench.play(*stage))
@@ -131,6 +143,11 @@ impl Bench<'_> {
                 println!("away for {} s, while {authors} authors write", AWAY.as_secs());
                 site.writer(authors)?.write(AWAY)
             }
+            Stage::AwayLong => {
+                println!("away for {LONG_AWAYS} times {} s", AWAY.as_secs());
+                let mut writer = site.writer(FEW_AUTHORS)?;
+                (0..LONG_AWAYS).try_for_each(|_| writer.write(AWAY))
+            }
             Stage::CatchUp | Stage::Compare => repeat(None),
             Stage::Link20 | Stage::Slow20 => repeat(Some(20.0)),
             Stage::Slow200 => repeat(Some(200.0)),
@@ -142,7 +159,7 @@ impl Bench<'_> {
                     measuring.join().ok().context("a thread panicked")?
                 })
             }
-            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch => self.measure(stage, None),
+            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch | Stage::Disk => self.measure(stage, None),
         }
     }
 

@@ -40,9 +40,13 @@ pub struct Site {
 
 impl Site {
     /// Runs the nodes with the `instep` program that was built with the example, and fills them unless they are.
-    pub fn start(folder: &Path) -> Result<Self> {
+    pub fn start(folder: &Path, objects: Option<u64>) -> Result<Self> {
         let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("examples/tablet/space.toml");
-        let plan = Plan::new(Workload::read(&workload)?)?;
+        let mut workload = Workload::read(&workload)?;
+        if let Some(objects) = objects {
+            workload.spaces[0].objects = objects;
+        }
+        let plan = Plan::new(workload)?;
         let program = env::current_exe()?.ancestors().nth(2).context("no target folder")?.join("instep");
         let mut placement = Placement::local(&plan, program)?;
         let kept = fs::read_to_string(folder.join(ADDRESSES)).ok();

@@ -55,10 +55,14 @@ pub fn run(stage: Stage, folder: &Path, routes: &[String]) -> Result<()> {
         Stage::CatchUp | Stage::Compare => catch_up_and_read(stage, &busy()?, opened)?,
         Stage::Link20 | Stage::Slow20 | Stage::Slow200 => catch_up(stage, &busy()?)?,
         Stage::Widen => widen(&device, &busy()?, folder)?,
+        Stage::Disk => {
+            busy()?.sync(PATIENCE)?;
+            disk(&busy()?, folder)?;
+        }
         Stage::Batch => batch(&device)?,
         Stage::Writers => writers(&device)?,
         Stage::Idle => idle(&device)?,
-        Stage::Away | Stage::AwayMany => bail!("the tablet has no part in being away"),
+        Stage::Away | Stage::AwayMany | Stage::AwayLong => bail!("the tablet has no part in being away"),
     }
     std::process::exit(0)
 }
@@ -148,11 +152,13 @@ fn widen(device: &Device, space: &Space, folder: &Path) -> Result<()> {
 fn disk(space: &Space, folder: &Path) -> Result<()> {
     let (used, status) = (disk_bytes(folder)?, space.status()?);
     let mut held = 100 * (status.present + status.pending + status.skipped);
+    let mut changes = 0;
     let mut query = Query { state: Some(State::Present), ..Query::default() };
     loop {
         let page = space.list(&query)?;
         for entry in page.items {
             let history = space.history(entry.id, None, usize::MAX)?.items;
+            changes += history.len() as u64 - 1;
             held += history.iter().skip(1).map(|change| change.size + 150).sum::<u64>();
         }
         query.after = page.next;
@@ -161,6 +167,7 @@ fn disk(space: &Space, folder: &Path) -> Result<()> {
         }
     }
     println!("disk: {:.0} MB, {:.2}x the content and entries held", used as f64 / 1e6, used as f64 / held as f64);
+    println!("  content: {} bytes for each of {changes} changes", disk_bytes(&folder.join("store/content"))? / changes);
     Ok(())
 }
 
