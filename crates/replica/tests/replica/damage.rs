@@ -346,7 +346,7 @@ fn a_part_of_a_batch_that_is_back_after_a_restore_proves_nothing_of_the_rest() {
     }
 }
 
-/// Each release's own program has left these: three refused writes, and two batches and a photo that are unsaved.
+/// Each release's own program has left these: three refused writes, and six unsaved ones, of which one is a photo.
 #[test]
 fn real_folders_of_earlier_releases_open_whole_wherever_the_upgrade_is_cut_short_and_gain_their_spares() {
     let assert_whole = |disk: &SimDisk| {
@@ -360,7 +360,7 @@ fn real_folders_of_earlier_releases_open_whole_wherever_the_upgrade_is_cut_short
             assert!(replica.payload(space, object, change).unwrap().read_to_end(&mut Vec::new()).unwrap() > 0);
         }
     };
-    for release in ["0.5.0", "0.6.0", "0.7.0"] {
+    for release in ["0.5.0", "0.6.0", "0.7.0", "0.8.0"] {
         for writes in 0.. {
             let disk = fixture(release, writes);
             disk.crash_after(writes);

@@ -56,6 +56,19 @@ fn stores_of_every_format_open() {
 }
 
 #[test]
+fn a_devices_history_goes_on_from_the_records_of_an_earlier_format() {
+    let (disk, root) = (SimDisk::new(0), root(&ty("order"), 0));
+    load(&fixture_dir(5, "device"), "store", &disk);
+    let mut store = device(&disk, 4 << 10);
+    let mut held = Model::read(&store).trees[&(root.ty.clone(), root.id())].held.clone();
+    held.push(hold(&mut store, &root, "a new step").unwrap());
+    store.commit_durably().unwrap();
+    drop(store);
+    assert_eq!(disk.shared().list("store/index-1/commits").unwrap(), ["0000000000"]);
+    assert_eq!(Model::read(&device(&disk, 4 << 10)).trees[&(root.ty.clone(), root.id())].held, held);
+}
+
+#[test]
 fn one_commit_lets_a_device_of_any_format_get_over_the_loss_of_its_small_files() {
     for (format, flushes) in (1..=5).flat_map(|format| [(format, false), (format, true)]) {
         let disk = SimDisk::new(0);

@@ -2,6 +2,7 @@
 
 mod age;
 mod bulk;
+mod content;
 mod copying;
 mod crash;
 mod damage;
@@ -11,6 +12,7 @@ mod format;
 mod heads_runs;
 mod history;
 mod node;
+mod outbox_files;
 mod packs;
 mod parity;
 mod shards;
