@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Mutex};
 
-use instep_model::{Change, ChangeId, Heads, SpaceId, TreeId, TypeName, codec::Reader, limits::INLINE_PAYLOAD_BYTES};
+use instep_model::{Change, ChangeId, Heads, Payload, SpaceId, TreeId, TypeName, codec::Reader};
 
 use crate::{
     Error, Offset, Result, Side, StoreOf, Tip,
@@ -50,9 +50,10 @@ impl Visited {
     pub fn bytes(&self) -> usize {
         match &self.rest {
             Rest::Unread(bytes, _) => bytes.len(),
-            Rest::Checked(change) => {
-                size_of::<Change>() + change.payload.len().min(INLINE_PAYLOAD_BYTES as u64) as usize
-            }
+            Rest::Checked(change) => match &change.payload {
+                Payload::Inline(bytes) => size_of::<Change>() + bytes.len(),
+                Payload::Large { .. } => size_of::<Change>(),
+            },
         }
     }
 }

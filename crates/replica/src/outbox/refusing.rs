@@ -79,7 +79,6 @@ impl Local {
         }
         for (&seq, &reason) in &slice {
             core.store.make_durable_twice();
-            core.txn.write_at_once();
             let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
             let changes = self.outbox.size(last).changes as u32;
             self.list_refused(core, &record, reason, Place { seq, last, changes })?;

@@ -74,11 +74,13 @@ pub(super) enum Step {
 
 impl Item {
     /// Keeps the change at hand if there is room.
-    fn stored(ordinal: Option<u64>, StoredChange { offset, end, change }: StoredChange, room_bytes: &mut u64) -> Self {
+    fn stored(ordinal: Option<u64>, StoredChange { offset, change, .. }: StoredChange, room_bytes: &mut u64) -> Self {
         let (id, parents) = (change.id(), change.parents.clone());
         let (operation, has_name) = (change.operation(), change.has_name());
         let bytes = if change.kind == Kind::Patch { change.payload.len() } else { 0 };
-        *room_bytes = room_bytes.saturating_sub(end.saturating_sub(offset) + size_of::<Change>() as u64);
+        let inline_bytes = if let Payload::Inline(bytes) = &change.payload { bytes.len() } else { 0 };
+        let held_bytes = inline_bytes + size_of::<ChangeId>() * parents.len();
+        *room_bytes = room_bytes.saturating_sub(held_bytes as u64 + size_of::<Change>() as u64);
         let source = if *room_bytes > 0 { Source::AtHand(change.into()) } else { Source::Stored(offset) };
         Self { id, parents, operation, has_name, ordinal, bytes, source }
     }

@@ -180,7 +180,13 @@ fn no_lost_block_has_a_discarded_write_saved() {
         let files = depot.world.disk(crew).files().into_iter();
         let runs = Vec::from_iter(files.map(|(path, _)| path).filter(|path| path.contains("/meta-")));
         assert!(runs.len() > 2, "{runs:?}");
-        runs.iter().rev().take(2).for_each(|run| depot.world.flip_both_copies(crew.host, run, 20));
+        for run in runs.iter().rev().take(2) {
+            let bytes = depot.world.disk(crew).shared().read(run).unwrap().unwrap();
+            let named_at = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(&mistake.change.0[8..]));
+            for at in named_at.chain([20]) {
+                depot.world.flip_both_copies(crew.host, run, at as u64);
+            }
+        }
         if is_met_while_open {
             let stored = depot.world.call(crew, |replica, _| replica.store_mut().scan_meta(b"o", b"o").count());
             assert_eq!(stored, 2, "the damage brings the records back");
