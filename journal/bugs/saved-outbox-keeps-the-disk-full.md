@@ -29,10 +29,10 @@ A model testing that fix found three more ways to be stuck:
 
 **Third fix.** Three forms were left: a backlog of 0.7.0, which gets only what is free as its reserve; a refused one of long writes; and a small quota. Watching the files showed where the room went.
 
-| what held it | now |
+| what held it | the third fix |
 |---|---|
 | Flushed commits, up to 4 MiB in each copy, since only whole files were deleted | a backlog that is short of room has a hole punched over them |
-| Dead records in a run beside live ones, since a merge needs room for all that is live | [one run is thinned](../room-for-a-backlog.md#thinning) |
+| Dead records in a run beside live ones, since a merge needs room for all that is live | one run was thinned |
 | Merges that could not fit. Until they failed they filled the disk, so commits failed, the outbox was read again, and another mebibyte became content | one that surely does not fit is not begun |
 | Stored verdicts, which took as much as the heads and came first | they wait in memory while the room may not do for the heads |
 | Content, taken between loans | none is taken while such a backlog is leaving |
@@ -43,14 +43,13 @@ It also found that [photos got no reserve](saved-photos-keep-the-disk-full.md).
 **Tried for refusals, and dropped.** Refusing in slices of 512 KiB made it worse: a merge came half way, and made one long run that was never half dead in time.
 Leaving a refused record in its place would need no room. But then a lost block of the refused list offers a write again, and doubting all that such a block may have named sends sound writes to that list.
 
+**Fourth fix.** Three forms were still left: a backlog without its reserve, a refused one that was several times its reserve, and a small quota where holes cannot be punched.
+The records now have [files of their own](../room-for-a-backlog.md), a refusal shares its record, and the commit log has segments of 1 MiB. Loans, thinning and holes are gone.
+
 **Cost.** On a tight disk some of the device's own objects are pending for a while, and are downloaded. A disk holds a smaller backlog: about a third of its size, and a quarter for edits or tiny writes.
 After a kill, a change whose verdict waited in memory is unsaved until it has been offered again.
 
-**Left,** each with a test that is expected to fail:
+**Left.** The records of 0.7.0 lie in `meta`, with neither a reserve nor a second copy to give up. They are saved, but their room comes back only in a merge, once the heads of nearly all have fitted.
+Thinning needed room for half of them. No test has such a folder: those of a backlog "that has no reserve" write today's format.
 
-- A backlog without its reserve needs about 100 bytes for each change that leaves before its longest run is half dead, and an edit needs its own length. With less than that free, nothing can be freed without dropping a second copy or setting objects back.
-- Refusing copies each record, and the longest run is freed only once half of it is copied. A refused backlog of long writes that is several times its reserve keeps the disk full.
-
-A file system that cannot punch holes, such as exFAT, or a system other than Linux and Android, keeps the flushed commits. A quota there has to be 24 MiB, and the test of one of 8 MiB is expected to fail.
-
-**Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `thinning` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.
+**Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `outbox_files` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

@@ -8,12 +8,11 @@
 
 **Fix.** Large payloads count too, as up to 1 MiB of records. So the reserve has 3 MiB more for the heads that were missed.
 
-**Second fix.** A model testing that fix kept storing photos once online. They took the whole loan before the first heads came, since the guard allowed an overdraft of 4 MiB, which is more than photos hold back.
-A space with queued payloads now takes no writes while a loan is out and the room is short. The test is `new_photos_do_not_take_…`.
-Another program can still take the loan, which is made a round trip before the heads come: `photos_give_their_room_back_although_another_program…` is expected to fail. Lending only as heads are stored was not tried.
+**Second fix.** That room was lent a round trip before the heads came, and new photos or another program took it. It is now drawn by the very write that stores the heads.
 
-**Turned down.** Narrowing could delete the payloads of saved changes that are still queued. That needs no room, but does nothing for a revoked device, and an object that is selected again would be present without its bytes.
+**Third fix.** 50,000 missed heads took more than the reserve. A device whose reserve has run out now deletes the payloads of saved changes that are not selected, once their verdicts are durable.
+That had been turned down, since an object that is selected again would be present without its bytes. Such a change now no longer extends the held content, so the object is pending.
 
-**Cost.** A write that brings the unsaved payloads to 1 MiB is followed by 4 MiB of noise, which is not fsynced. A folder that 0.7.0 has filled gets no reserve, and missed heads that take more than it still do not fit.
+**Cost.** A write that brings the unsaved payloads to 1 MiB is followed by 3 MiB of noise, which is not fsynced.
 
-**Test.** `full_disk::photos_that_have_filled_the_disk_…` in `crates/replica`. `photos_give_their_room_back_although…` is expected to fail: the reserve takes about 29,000 of its 50,000 heads.
+**Test.** `full_disk::photos_…` and `new_photos_do_not_take_…` in `crates/replica`.

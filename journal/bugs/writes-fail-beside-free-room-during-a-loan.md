@@ -4,8 +4,10 @@
 
 **Symptom.** Room was freed while a backlog left a full disk. Writes went on failing with `storage_full` for 10 to 12 s, beside 2 GB free.
 
-**Cause.** A loan from the [backlog's reserve](../room-for-a-backlog.md) is guarded for 16 s, whatever is free.
+**Cause.** Room that was lent to a backlog was guarded for 16 s, whatever was free.
 
-**Tried, and undone.** Ending the guard once the free room covers what the backlog wants, unless a quota was met. The test still failed. The likely reason, not checked, is that a refusal with a stale figure for the free room is taken for a quota.
+**Tried, and undone.** Ending the guard once the free room covered what the backlog wanted, unless a quota was met. The test still failed.
 
-**Test.** `full_disk::writes_resume_during_a_loan_once_there_is_room` in `crates/replica` is expected to fail.
+**Fix.** [There are no loans](../room-for-a-backlog.md). Writes fail only while the reserve is short and the disk takes no more of it.
+
+**Test.** `full_disk::writes_resume_while_a_backlog_leaves_once_there_is_room` in `crates/replica`.

@@ -391,9 +391,9 @@ def _room_after_saving(rig: Rig, name: str) -> Seen:
 
     def records_mib() -> int:
         size = 0
-        for run in tablet.data.glob("store/index-*/*meta-*"):
+        for file in tablet.data.glob("store/*outbox/*"):
             with contextlib.suppress(FileNotFoundError):
-                size += run.stat().st_size
+                size += file.stat().st_size
         return size >> 20
 
     before = records_mib()
