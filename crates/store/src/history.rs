@@ -42,7 +42,7 @@ pub(crate) struct Visited {
 pub(crate) enum Rest {
     /// All its bytes, and where the link ends in them.
     Unread(Vec<u8>, usize),
-    Checked(Change),
+    Checked(Box<Change>),
 }
 
 impl Visited {
@@ -178,7 +178,7 @@ impl<'a> Walk<'a> {
                 offset: unchecked.offset,
                 end: unchecked.end(),
                 link,
-                rest: Rest::Checked(change),
+                rest: Rest::Checked(change.into()),
             });
         }
         self.ahead.pop().ok_or(LOST)
@@ -210,7 +210,7 @@ impl<'a> Walk<'a> {
     pub fn load(&self, visited: &Visited) -> Result<StoredChange> {
         let change = match &visited.rest {
             Rest::Unread(bytes, link_end) => self.note(visited.link.change(self.tree, &bytes[*link_end..]))?,
-            Rest::Checked(change) => change.clone(),
+            Rest::Checked(change) => Change::clone(change),
         };
         Ok(StoredChange { offset: visited.offset, end: visited.end, change })
     }

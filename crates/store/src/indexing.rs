@@ -68,7 +68,8 @@ impl Indexing {
         }
         while self.done.last != tip.last {
             let Some(left) = budget.checked_sub(1) else { return Ok(true) };
-            *budget = left;
+            // A device reads the records that one's id depends on too.
+            *budget = left.saturating_sub(usize::from(!S::IS_NODE));
             if self.next.is_none()
                 && let Some(offset) = self.offsets.pop()
             {
@@ -100,7 +101,7 @@ impl<S: Side> StoreOf<S> {
     /// Indexes a history that has just become long. One that turns out to have been so for a while is left for later.
     pub(crate) fn index_history(&mut self, number: u64, tree: TreeId, tip: &mut Tip) -> Result<()> {
         let (long, mut indexing) = (self.index.folder.long_history(), Indexing::new(self, number, tree));
-        if tip.length != long || indexing.go_on(self, tip, &mut (4 * long as usize))? {
+        if tip.length != long || indexing.go_on(self, tip, &mut (8 * long as usize))? {
             self.backlog.trees.insert((number, tree));
         }
         Ok(())

@@ -149,7 +149,7 @@ fn no_lost_commit_has_a_discarded_write_saved() {
     });
 }
 
-/// The write is in one run of `meta`. Its refusal and its discard are in the next two, which are lost in both copies.
+/// The write is in one run of `meta`. Its refusal and its discard are in later ones, in blocks that are lost in both copies.
 /// Its record is still there, since another write keeps their file.
 #[test]
 fn no_lost_block_has_a_discarded_write_saved() {
@@ -180,16 +180,16 @@ fn no_lost_block_has_a_discarded_write_saved() {
         let files = depot.world.disk(crew).files().into_iter();
         let runs = Vec::from_iter(files.map(|(path, _)| path).filter(|path| path.contains("/meta-")));
         assert!(runs.len() > 2, "{runs:?}");
-        for run in runs.iter().rev().take(2) {
+        for run in &runs {
             let bytes = depot.world.disk(crew).shared().read(run).unwrap().unwrap();
             let named_at = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(&mistake.change.0[8..]));
-            for at in named_at.chain([20]) {
+            for at in named_at {
                 depot.world.flip_both_copies(crew.host, run, at as u64);
             }
         }
         if is_met_while_open {
             let stored = depot.world.call(crew, |replica, _| replica.store_mut().scan_meta(b"o", b"o").count());
-            assert_eq!(stored, 2, "the damage brings the records back");
+            assert_eq!(stored, 1, "the damage brings the record back");
             depot.world.run_for(secs(5));
         }
         restart(&mut depot);

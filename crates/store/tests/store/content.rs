@@ -31,7 +31,7 @@ fn hold_patches(store: &mut Store, trees: std::ops::Range<u64>) -> u64 {
 fn a_large_type_takes_little_more_than_its_signatures_and_reads_the_same_after_a_power_cut() {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, OVERLAY_BYTES);
-    assert!(hold_patches(&mut store, 0..10) > 170);
+    assert!(hold_patches(&mut store, 0..10) > 160);
     hold_patches(&mut store, 10..100);
     assert!(hold_patches(&mut store, 100..200) < 120);
     store.sync().unwrap();

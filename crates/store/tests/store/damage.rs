@@ -189,7 +189,7 @@ fn a_block_that_a_merge_finds_damaged_is_lost_to_readers_that_have_it_cached_too
         Model::read(&store);
         let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("stubs-1-1")).unwrap();
         disk.flip_byte(&path, len - 1 - from_end);
-        for version in 2..12 {
+        for version in 2..22 {
             // Keeps the first run's index in the cache.
             store.scan(SPACE, &photo, Prefix::MIN).count();
             (0..10).for_each(|number| _ = store.insert(&root(&photo, number), head(version)).unwrap());
@@ -209,6 +209,7 @@ fn a_block_that_goes_bad_after_a_merge_has_read_it_leaves_the_counts_true() {
     let (disk, photo) = (SimDisk::new(0), ty("photo"));
     let mut store = device(&disk, 1);
     fill(&mut store, 100, 1);
+    fill(&mut store, 60, 3);
     (0..60).for_each(|number| _ = store.insert(&root(&photo, number), head(2)).unwrap());
     store.commit().unwrap();
     let merge = std::iter::from_fn(|| store.next_job()).find_map(|job| match job.label() {

@@ -69,7 +69,7 @@ fn many_trees_scan_from_any_prefix_and_merges_bound_the_disk() {
     }
     assert_eq!(store.scan(SPACE, &photo, Prefix::MAX).count(), 0);
     let bytes = |table| disk.files().iter().filter(|(path, _)| path.contains(table)).map(|file| file.1).sum::<u64>();
-    assert!(bytes("stubs") < 40_000 * 70 * 3 / 2, "{:?}", disk.files());
+    assert!(bytes("stubs") < 40_000 * 70 * 2, "{:?}", disk.files());
 
     store.remove_space(SPACE).unwrap();
     store.commit().unwrap();

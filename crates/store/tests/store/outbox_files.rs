@@ -123,6 +123,7 @@ fn the_scrub_gathers_the_few_records_that_keep_many_files() {
     assert!(outbox_bytes(&disk) > 400_000);
     for _ in 0..10 {
         store.scrub(10).unwrap();
+        store.run_jobs();
     }
     flush(&mut store).unwrap();
     assert!(outbox_bytes(&disk) < 80_000);
