@@ -1,11 +1,15 @@
 //! Digests of heads: LtHash over a type's trees, and a plain hash over a space's types.
 
+mod four_lanes;
+
 use std::fmt;
 
 use rscrypto::{Digest as _, Xof as _};
 
 use crate::{Digest, Heads, TreeId, TypeName, ids::Domain};
 
+/// Whether `rscrypto` makes long outputs with vectors. Building with `--cfg instep_128_bits` measures Arm's path on x86.
+const HAS_LIBRARY_KERNEL: bool = cfg!(all(target_arch = "x86_64", not(instep_128_bits)));
 const LANES: usize = 1024;
 /// Many heads are hashed this many at a time, which is several times faster than one by one.
 const PIECE_IDS: usize = 512;
@@ -74,6 +78,9 @@ impl SetHash {
 
     #[inline]
     fn term(tree: &TreeId, heads: &Heads, out: &mut [u8; Self::BYTES]) {
+        if let Some(head) = heads.sole().filter(|_| !HAS_LIBRARY_KERNEL) {
+            return four_lanes::keyed_output(&Domain::Entry.key(), &[tree.0, head.0], out);
+        }
         // This is most of what a device works out for a stub. `rscrypto` makes BLAKE3's long outputs several blocks at a
         // time on every x86 processor, where the `blake3` crate does so only with AVX-512.
         let mut output = match heads.sole().filter(|_| is_one_shot_quicker()) {
@@ -141,6 +148,16 @@ pub fn space_digest(types: impl IntoIterator<Item = (TypeName, Digest)>) -> Dige
 mod tests {
     use super::*;
     use crate::ChangeId;
+
+    proptest::proptest! {
+        #[test]
+        fn four_lanes_give_what_the_reference_gives(key: [u8; 32], input: [[u8; 32]; 2]) {
+            let [mut output, mut expected] = [[0; SetHash::BYTES]; 2];
+            four_lanes::keyed_output(&key, &input, &mut output);
+            blake3::Hasher::new_keyed(&key).update(input.as_flattened()).finalize_xof().fill(&mut expected);
+            assert_eq!(output, expected);
+        }
+    }
 
     #[test]
     fn many_heads_hash_as_their_ids_in_a_row_do() {
