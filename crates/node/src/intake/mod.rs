@@ -210,7 +210,7 @@ impl Intake {
         if !self.waiting.is_empty() || !self.decided.is_empty() || log.has_unsaved(space) {
             replication.offers_overlap(now, offered.records.len(), self.waiting.is_empty());
         }
-        let round = replication.begin_saving_round(space);
+        let round = replication.begin_saving_round(space, now);
         let foresight = Foresight::default();
         let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: now };
         self.waiting.entry(space).or_default().push_back(waiting);

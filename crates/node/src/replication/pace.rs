@@ -4,13 +4,14 @@
 //! offers overlap, rounds are kept apart and each serves more of them. A lone writer never waits for this.
 //!
 //! Most of that cost is in waking up. So in a stream rounds begin on [ticks](TICK) that all nodes share, as does whatever
-//! else can wait, and a node then finds many peers' frames at one wake-up.
+//! else can wait, and a node then finds many peers' frames at one wake-up. Offers are
+//! kept for a [longer tick](LONG_TICK).
 
 use std::{ops::Range, time::Duration};
 
 use instep_wire::Now;
 
-use crate::links::{TICK, floor};
+use crate::links::{LONG_TICK, TICK, floor};
 
 /// The time from one round to the next while offers overlap.
 const GAP: Duration = Duration::from_millis(4);
@@ -37,6 +38,8 @@ pub(crate) struct Pace {
     thin_until: Now,
     /// How many have been offered since the last round began.
     changes: usize,
+    /// When the offers that wait want their round.
+    wanted_at: Option<Now>,
 }
 
 impl Pace {
@@ -55,6 +58,13 @@ impl Pace {
         }
     }
 
+    /// An offer wants a round.
+    pub fn offered(&mut self, now: Now) {
+        let may_wait = self.is_streaming(now);
+        let at = if may_wait { floor(now + LONG_TICK, LONG_TICK) } else { now };
+        self.wanted_at = Some(self.wanted_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
     pub fn is_streaming(&self, now: Now) -> bool {
         self.stream.contains(&now) || self.stream_after.is_zero()
     }
@@ -64,10 +74,16 @@ impl Pace {
             std::mem::take(&mut self.changes) < FULL_ROUND_CHANGES && self.is_streaming(now) && now < self.thin_until;
         let gap = if is_thin { THIN_GAP } else { GAP };
         self.began = now;
+        self.wanted_at = None;
         self.next = gap + if self.is_streaming(now) { floor(now, gap) } else { now };
     }
 
     pub fn next_round(&self) -> Now {
         self.next.min(self.crowded_until)
+    }
+
+    /// When the next round begins for the sake of offers, if any wait.
+    pub fn next_saving_round(&self) -> Option<Now> {
+        self.wanted_at.map(|at| at.max(self.next_round()))
     }
 }

@@ -68,9 +68,8 @@ impl Replication {
 
     /// When the `Ping` that somebody is waiting for may go.
     pub fn ping_at(&self) -> Option<Now> {
-        let is_wanted =
-            !self.rounds.standby.wanted.is_empty() || self.links.followers.values().any(|follower| follower.wants_ping);
-        is_wanted.then(|| self.rounds.pace.next_round())
+        let is_wanted = self.links.followers.values().any(|follower| follower.wants_ping);
+        if is_wanted { Some(self.rounds.pace.next_round()) } else { self.rounds.pace.next_saving_round() }
     }
 
     /// Has the space's co-owners pinged, mostly at the end of this turn. All who ask until then share the `Ping`.
@@ -82,7 +81,8 @@ impl Replication {
     }
 
     /// [`Self::begin_round`] for an offer, which may leave one co-owner standing by.
-    pub fn begin_saving_round(&mut self, space: SpaceId) -> Round {
+    pub fn begin_saving_round(&mut self, space: SpaceId, now: Now) -> Round {
+        self.rounds.pace.offered(now);
         self.rounds.standby.wanted.insert(space);
         self.rounds.pinged + 1
     }
