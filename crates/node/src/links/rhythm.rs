@@ -23,7 +23,7 @@ const SLOWEST_NODES: u32 = 4 * BRISK_NODES;
 /// What can wait is done at multiples of this time. A driver saves its nodes work if those are the same instants on all of them.
 pub const TICK: Duration = Duration::from_millis(8);
 /// Under steady load, offers are saved at multiples of this time.
-pub const LONG_TICK: Duration = TICK.saturating_mul(2);
+pub const LONG_TICK: Duration = TICK.saturating_mul(4);
 
 /// The last multiple of `period` that is no later than `time`.
 pub(crate) fn floor(time: Now, period: Duration) -> Now {
