@@ -55,7 +55,7 @@ pub use backup::NodeFolder;
 pub use driver::{Config, DialId, Error, Output};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
 pub use ledger::{Closure, LossId};
-pub use links::{LONG_TICK, TICK};
+pub use links::{LAZY_TICK, TICK};
 pub use node::Node;
 pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use saver::{Report, Saver};

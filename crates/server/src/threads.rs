@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use instep_disk::Job;
-use instep_node::{LONG_TICK, Saver};
+use instep_node::{LAZY_TICK, Saver};
 use instep_wire::Now;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -18,11 +18,11 @@ use crate::{saving, serving};
 /// this bounds what visits can add to it.
 pub(crate) const SLICE: Duration = Duration::from_micros(500);
 
-/// The zero of a node's clock: the last [`LONG_TICK`] by the time of day. Nodes whose clocks agree then tick together, which only
+/// The zero of a node's clock: the last [`LAZY_TICK`] by the time of day. Nodes whose clocks agree then tick together, which only
 /// saves them work.
 pub(crate) fn last_tick() -> Instant {
     let (now, since_epoch) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
-    now.checked_sub(Duration::from_nanos((since_epoch.as_nanos() % LONG_TICK.as_nanos()) as u64)).unwrap_or(now)
+    now.checked_sub(Duration::from_nanos((since_epoch.as_nanos() % LAZY_TICK.as_nanos()) as u64)).unwrap_or(now)
 }
 
 #[derive(Clone)]

@@ -21,6 +21,7 @@ mod restorers;
 mod room;
 mod run;
 mod second_copies;
+mod turnaround;
 mod uploads;
 mod verdicts;
 mod vouching;
@@ -40,6 +41,7 @@ use isolation::Isolation;
 use restorers::Restorers;
 use room::Doubts;
 pub(crate) use room::RoomAnswer;
+use turnaround::Turnaround;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling};
 use vouching::Vouched;
@@ -98,6 +100,7 @@ struct Load {
     /// The key at the other end of the connection.
     sender: DeviceId,
     waiting_bytes: usize,
+    turnaround: Turnaround,
 }
 
 #[derive(Default)]
@@ -196,7 +199,7 @@ impl Intake {
     /// Has an offer wait for its round, if there is room for it.
     fn enqueue(&mut self, log: &Log, ledger: &Ledger, replication: &mut Replication, arrival: Arrival, now: Now) {
         let Arrival { from: Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
-        let load = self.loads.entry(conn).or_insert(Load { sender, waiting_bytes: 0 });
+        let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
         if !is_owner_or_tells(ledger, &mut self.answers, conn, space) {
@@ -210,7 +213,8 @@ impl Intake {
         if !self.waiting.is_empty() || !self.decided.is_empty() || log.has_unsaved(space) {
             replication.offers_overlap(now, offered.records.len(), self.waiting.is_empty());
         }
-        let round = replication.begin_saving_round(space, now);
+        load.turnaround.note_offer(now);
+        let round = replication.begin_saving_round(space, load.turnaround.is_waiting(), now);
         let foresight = Foresight::default();
         let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: now };
         self.waiting.entry(space).or_default().push_back(waiting);
@@ -254,7 +258,10 @@ impl Intake {
                 self.admitted += offered.records.len();
                 self.last_served = space;
                 self.total.waiting_bytes -= cost;
-                self.loads.entry(conn).and_modify(|load| load.waiting_bytes -= cost);
+                if let Some(load) = self.loads.get_mut(&conn) {
+                    load.waiting_bytes -= cost;
+                    load.turnaround.note_round(now);
+                }
                 match Clearance::of(replication, ledger, space).filter(|_| round <= passed) {
                     Some(cleared) => {
                         let admitted = Admitted {

@@ -65,7 +65,9 @@ pub(crate) struct Follower {
     pub pongs: Stopwatch,
     /// The nodes that have shipped changes of spaces shared with this peer, since the last `Ping` to it.
     pub news: Vec<NodeIndex>,
-    pub(super) lull: Duration,
+    pub(super) rhythm: Rhythm,
+    /// When the peer was last pinged with the heartbeat.
+    pub(super) beat_at: Now,
 }
 
 pub(crate) struct Link {
@@ -172,7 +174,8 @@ impl Follower {
             wants_ping: false,
             pongs: Stopwatch::default(),
             news: Vec::new(),
-            lull: Rhythm::of(&ledger.layout).lull(),
+            rhythm: Rhythm::between(&ledger.layout, ledger.me(), peer),
+            beat_at: now,
         }
     }
 
@@ -209,12 +212,24 @@ impl Follower {
 
     /// Whether the peer has a link and has lately spoken on it, whether or not the stream has begun.
     pub fn is_heard(&self, now: Now) -> bool {
-        self.link.as_ref().is_some_and(|link| now < link.heard + self.lull)
+        self.link.as_ref().is_some_and(|link| now < link.heard + self.rhythm.lull())
     }
 
     /// The connection, if the stream has begun.
     pub fn conn(&self) -> Option<ConnId> {
         self.link.as_ref().filter(|link| link.boot.is_some()).map(|link| link.conn)
+    }
+
+    /// Whether to ping the peer with this heartbeat of the node, since the `next` would be too late. A link rests only
+    /// while this node `is_whole`, and the peer is too.
+    pub(super) fn take_beat(&mut self, is_whole: bool, next: Now, now: Now) -> bool {
+        let may_rest = is_whole && self.link.as_ref().is_some_and(|link| link.is_whole);
+        let rest = if may_rest { self.rhythm.rest() } else { Duration::ZERO };
+        let is_due = self.beat_at + self.rhythm.heartbeat() + rest <= next;
+        if is_due {
+            self.beat_at = now;
+        }
+        is_due
     }
 
     pub fn has_answered(&self, round: Round) -> bool {
@@ -223,7 +238,7 @@ impl Follower {
 
     /// Whether the peer has spoken within a few heartbeats.
     pub fn is_lively(&self, now: Now) -> bool {
-        self.link.as_ref().is_some_and(|link| link.boot.is_some() && now < link.heard + self.lull)
+        self.link.as_ref().is_some_and(|link| link.boot.is_some() && now < link.heard + self.rhythm.lull())
     }
 
     /// Whether a `Ping` can be expected to get a `Pong` that counts for the space.

@@ -6,7 +6,7 @@ use instep_model::{DeviceId, NodeIndex, NodeInfo};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Now, Position};
 
-use super::{Follower, LINKS_UP, Links, need::Need, shipper::Shipper};
+use super::{Follower, LINKS_UP, Links, Rhythm, need::Need, shipper::Shipper};
 use crate::{
     driver::{Dial, PeerConn},
     ledger::Ledger,
@@ -126,7 +126,8 @@ impl Links {
         let lane = (peer, follow.lane);
         let trust = self.trust(lane.0, follow.boot, now);
         let need = Need::new(log, ledger, lane.0, follow);
-        let mut shipper = Shipper::new(conn, need, trust, self.copy_bytes_per_s, now);
+        let rhythm = Rhythm::between(&ledger.layout, ledger.me(), peer);
+        let mut shipper = Shipper::new(conn, need, trust, rhythm, self.copy_bytes_per_s, now);
         shipper.welcome(log, ledger, ready, follow);
         let earlier = self.shippers.insert(lane, shipper);
         assert!(earlier.is_none(), "a lane has one shipper");

@@ -28,8 +28,8 @@ use instep_model::{ClusterMap, NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
 pub(crate) use parts::Parts;
-pub(crate) use rhythm::{HEARTBEAT, LINKS_UP, LULL, Rhythm, SILENCE, floor};
-pub use rhythm::{LONG_TICK, TICK};
+pub(crate) use rhythm::{HEARTBEAT, LINKS_UP, LONG_TICK, LULL, Rhythm, SILENCE, floor};
+pub use rhythm::{LAZY_TICK, TICK};
 pub(crate) use shipper::{Haste, Shipper, Spared};
 pub(crate) use streaming::Budget;
 use twins::{Identity, Trust};
@@ -58,6 +58,8 @@ pub(crate) struct Links {
     /// Connections that have ended, for the other parts to forget.
     pub ended: Vec<(ConnId, LaneOf)>,
     pub rhythm: Rhythm,
+    /// The quickest of any link.
+    pub heartbeat: Duration,
     dials: u64,
     /// The map that the node was started with.
     pub cluster_file: ClusterMap,
@@ -86,6 +88,7 @@ impl Links {
             changes: LinkChanges::default(),
             ended: Vec::new(),
             rhythm: Rhythm::of(&ledger.layout),
+            heartbeat: HEARTBEAT,
             dials: 0,
             cluster_file: config.map.clone(),
             copy_bytes_per_s: config.copy_bytes_per_s,
@@ -105,6 +108,7 @@ impl Links {
         };
         self.followers = all.map(follower).collect();
         self.rhythm = Rhythm::of(&ledger.layout);
+        self.heartbeat = self.followers.values().map(|it| it.rhythm.heartbeat()).min().unwrap_or(HEARTBEAT);
         self.withheld.clear();
     }
 
@@ -135,7 +139,7 @@ impl Links {
     /// Whether no co-owner has been heard for a while. A link that is only being made again does not count as that.
     pub fn is_cut_off(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
         let heard = |follower: &Follower| follower.link.as_ref().map_or(follower.away_since, |link| link.heard);
-        self.sources(ledger.me(), place).all(|follower| now >= heard(follower) + self.rhythm.lull())
+        self.sources(ledger.me(), place).all(|follower| now >= heard(follower) + follower.rhythm.lull())
     }
 
     /// Where each owner would go on from, for a device that has the space as far as `offset` in this log.
@@ -207,10 +211,11 @@ impl Links {
 
     /// Closes silent links, and dials.
     pub fn keep_time(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {
-        let following = self.followers.values().filter_map(|follower| follower.link.as_ref());
-        let links = following.map(|link| (link.conn, link.heard));
-        let links = links.chain(self.shippers.values().map(|shipper| (shipper.conn, shipper.heard)));
-        let silent: Vec<_> = links.filter(|(_, heard)| now >= *heard + self.rhythm.silence()).collect();
+        let following = self.followers.values().filter_map(|follower| {
+            follower.link.as_ref().map(|link| (link.conn, link.heard + follower.rhythm.silence()))
+        });
+        let shipping = self.shippers.values().map(|shipper| (shipper.conn, shipper.heard + shipper.rhythm.silence()));
+        let silent: Vec<_> = following.chain(shipping).filter(|(_, until)| now >= *until).collect();
         for (conn, _) in silent {
             self.close(ready, conn, now);
         }

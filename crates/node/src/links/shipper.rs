@@ -16,7 +16,7 @@ use super::{
     need::Need,
     parts::Parts,
     read_back::{JOB_BYTES, Part, ReadBack},
-    rhythm::{TICK, floor},
+    rhythm::{LAZY_TICK, TICK, floor},
     stopwatch::Stopwatch,
 };
 use crate::{
@@ -44,6 +44,9 @@ const PONGS: usize = 64;
 const LINGER: Duration = Duration::from_millis(10);
 /// On a busy link they wait longer, until this long after the last `Ship`.
 const LAZY_GAP: Duration = Duration::from_millis(20);
+/// Under steady load they wait for a [`LAZY_TICK`] or a heartbeat, until there are this many bytes of them. A busy space has
+/// that in 10 ms.
+const LIGHT_LOAD_BYTES: u64 = 16 << 10;
 
 /// For the spaces whose offers have been logged in this turn: the co-owner that need not get them at once.
 pub(crate) type Spared = BTreeMap<SpaceId, NodeIndex>;
@@ -53,6 +56,8 @@ pub(crate) struct Haste {
     pub spared: Spared,
     /// A reader waits for all of the log, so nothing does.
     pub hurry: bool,
+    /// The node is under steady load, so more is sure to come.
+    pub is_steady: bool,
 }
 
 pub(crate) struct Shipper {
@@ -61,6 +66,7 @@ pub(crate) struct Shipper {
     pub(super) trust: Trust,
     pub parts: Parts,
     pub heard: Now,
+    pub rhythm: Rhythm,
     /// The follower durably has all that it needs of the log before this.
     pub acked: Offset,
     /// The third owners of the spaces in which that does not count.
@@ -96,6 +102,8 @@ pub(crate) struct Shipper {
 struct Load {
     batches: Vec<Batch>,
     bytes: usize,
+    /// How much of the log it acknowledges in the spaces that the two share, sent or not.
+    shared_bytes: u64,
     /// When it has to leave, if any record passed needs the follower's acknowledgement, sent or not.
     due: Option<Now>,
 }
@@ -107,7 +115,7 @@ impl Load {
 }
 
 impl Shipper {
-    pub(super) fn new(conn: ConnId, need: Need, trust: Trust, copy_bytes_per_s: u64, now: Now) -> Self {
+    pub(super) fn new(conn: ConnId, need: Need, trust: Trust, rhythm: Rhythm, copy_bytes_per_s: u64, now: Now) -> Self {
         Self {
             conn,
             need,
@@ -115,6 +123,7 @@ impl Shipper {
             trust,
             parts: Parts::default(),
             heard: now,
+            rhythm,
             acked: 0,
             barred: Vec::new(),
             is_held_back: true,
@@ -225,7 +234,7 @@ impl Shipper {
         haste: &Haste,
         now: Now,
     ) -> Result<()> {
-        let (spared, mut hurry) = (&haste.spared, haste.hurry);
+        let mut hurry = haste.hurry;
         let limit = self.limit(log);
         let mut may_read = !(self.need.lane == Lane::Copy && ready.busy && now < self.shipped_at + YIELD);
         while self.has_room() && self.paced_until <= now {
@@ -235,7 +244,7 @@ impl Shipper {
                 hurry = true;
             } else if self.read_back.is_under_way() || self.next >= limit {
                 break;
-            } else if self.load_kept(log, ledger, limit, spared, now) {
+            } else if self.load_kept(log, ledger, limit, haste, now) {
                 if self.load.bytes >= BATCH_BYTES {
                     self.ship(log, ledger, ready, now);
                 }
@@ -266,7 +275,7 @@ impl Shipper {
             }
             ready.send(self.conn, &Message::Pong(Box::new(pong)));
             self.spoke = now;
-        } else if now >= self.spoke + 2 * Rhythm::of(&ledger.layout).heartbeat() {
+        } else if now >= self.spoke + 2 * self.rhythm.heartbeat() + self.rhythm.rest() {
             ready.send_frame(self.conn, Bytes::new());
             self.spoke = now;
         }
@@ -274,14 +283,19 @@ impl Shipper {
     }
 
     /// Takes the next run of records from memory, if it is there.
-    fn load_kept(&mut self, log: &Log, ledger: &Ledger, limit: Offset, spared: &Spared, now: Now) -> bool {
+    fn load_kept(&mut self, log: &Log, ledger: &Ledger, limit: Offset, haste: &Haste, now: Now) -> bool {
         let Some(kept) = log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
         let Some(first_needed) = self.need.floor(ledger, space) else { return true };
         let is_urgent =
-            self.need.lane != Lane::Kept || via.is_none() && spared.get(&space) != Some(&self.need.follower);
+            self.need.lane != Lane::Kept || via.is_none() && haste.spared.get(&space) != Some(&self.need.follower);
+        self.load.shared_bytes += self.next - start;
+        let is_light = haste.is_steady && self.load.shared_bytes < LIGHT_LOAD_BYTES;
         self.load.leave_by(match via {
             _ if is_urgent => now,
+            // The follower's next `Ping` mostly shows that it has these from the third owner.
+            Some(via) if is_light && via != self.need.boot => floor(now + HEARTBEAT + LAZY_TICK, LAZY_TICK),
+            _ if is_light => floor(now + LAZY_TICK, LAZY_TICK),
             // This node shows the changes only once a co-owner has answered, and their sender has the least to do for it.
             Some(via) if via == self.need.boot => floor(now + LINGER, TICK),
             _ => floor((now + LINGER).max(self.shipped_at + LAZY_GAP), TICK),

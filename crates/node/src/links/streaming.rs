@@ -104,12 +104,19 @@ impl Links {
         }
     }
 
-    /// Sends the `Ping` of a `round` to the peers that somebody waits for, or with the `heartbeat` to all.
+    /// Has the next round go to the peers whose heartbeats are due. See [`Follower::take_beat`].
+    pub fn beat(&mut self, is_whole: bool, now: Now) {
+        for follower in self.followers.values_mut() {
+            follower.wants_ping |= follower.take_beat(is_whole, now + self.heartbeat, now);
+        }
+    }
+
+    /// Sends the `Ping` of a `round` to the peers that somebody waits for. It says more if the round is a `heartbeat`.
     pub fn ping(&mut self, log: &Log, ready: &mut Ready, round: Round, heartbeat: bool, now: Now) {
         let due = self
             .followers
             .iter_mut()
-            .filter_map(|(lane, follower)| (std::mem::take(&mut follower.wants_ping) || heartbeat).then_some(*lane));
+            .filter_map(|(lane, follower)| std::mem::take(&mut follower.wants_ping).then_some(*lane));
         let (due, all): (Vec<_>, _) = (due.collect(), heartbeat.then(|| self.whole_positions()));
         for lane in due {
             self.ping_one(log, ready, lane, round, all.clone(), now);

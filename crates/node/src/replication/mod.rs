@@ -128,7 +128,8 @@ impl Replication {
     pub fn send_out(&mut self, log: &mut Log, ledger: &Ledger, ready: &mut Ready, hurry: bool, now: Now) {
         self.hold_back_copies(log, ledger);
         let spared = self.watch_rounds(log, ledger, ready, now);
-        self.links.ship(log, ledger, ready, &Haste { spared, hurry }, now);
+        let is_steady = self.rounds.pace.is_streaming(now);
+        self.links.ship(log, ledger, ready, &Haste { spared, hurry, is_steady }, now);
         self.pass_on_link_changes();
         self.ping(log, ledger, ready, now);
     }

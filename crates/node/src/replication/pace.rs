@@ -4,8 +4,8 @@
 //! offers overlap, rounds are kept apart and each serves more of them. A lone writer never waits for this.
 //!
 //! Most of that cost is in waking up. So in a stream rounds begin on [ticks](TICK) that all nodes share, as does whatever
-//! else can wait, and a node then finds many peers' frames at one wake-up. Offers are
-//! kept for a [longer tick](LONG_TICK).
+//! else can wait, and a node then finds many peers' frames at one wake-up. Offers that nobody seems to wait for are
+//! kept for a [longer tick](LONG_TICK), unless enough of them gather first. See journal/ticks.md.
 
 use std::{ops::Range, time::Duration};
 
@@ -20,6 +20,8 @@ const GAP: Duration = Duration::from_millis(4);
 const THIN_GAP: Duration = TICK;
 /// A round that serves this many changes is worth its cost, and is followed by the usual gap.
 const FULL_ROUND_CHANGES: usize = 32;
+/// So many changes wait for no long tick. A busy space has them at nearly every short one.
+const GATHERED_CHANGES: usize = 12;
 /// How long one empty gap marks a stream as thin.
 const THIN_FOR: Duration = Duration::from_millis(250);
 /// How long one overlap keeps the rounds apart.
@@ -58,9 +60,9 @@ impl Pace {
         }
     }
 
-    /// An offer wants a round.
-    pub fn offered(&mut self, now: Now) {
-        let may_wait = self.is_streaming(now);
+    /// An offer wants a round, at once if its sender `is_waiting`.
+    pub fn offered(&mut self, now: Now, is_waiting: bool) {
+        let may_wait = self.is_streaming(now) && !is_waiting && self.changes < GATHERED_CHANGES;
         let at = if may_wait { floor(now + LONG_TICK, LONG_TICK) } else { now };
         self.wanted_at = Some(self.wanted_at.map_or(at, |earlier| earlier.min(at)));
     }

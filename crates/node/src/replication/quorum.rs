@@ -51,7 +51,7 @@ impl Replication {
 
     /// Whether a co-owner is there to acknowledge changes of the space.
     pub fn has_sink(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
-        self.sinks(ledger.me(), place).any(|shipper| now < shipper.heard + self.links.rhythm.lull())
+        self.sinks(ledger.me(), place).any(|shipper| now < shipper.heard + shipper.rhythm.lull())
     }
 
     /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget

@@ -9,7 +9,7 @@ use super::{Replication, pace::Pace, recency::Recency, round_starts::RoundStarts
 use crate::{
     groups::Salvaged,
     ledger::Ledger,
-    links::{Follower, TICK, floor},
+    links::{Follower, LAZY_TICK, TICK, floor},
     log::Log,
     map::{Lane, LaneOf, Placement},
     protocol::{Pong, Round},
@@ -43,6 +43,9 @@ impl Replication {
     /// Sends the turn's `Ping`, if one is due.
     pub(super) fn ping(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
         let heartbeat = now >= self.rounds.heartbeat_at;
+        if heartbeat {
+            self.links.beat(self.groups.is_all_whole(), now);
+        }
         if heartbeat || self.ping_at().is_some_and(|at| at <= now) {
             self.rounds.pinged += 1;
             self.rounds.round_starts.note(self.rounds.pinged, now);
@@ -52,7 +55,9 @@ impl Replication {
         }
         if heartbeat {
             self.rounds.recency.note_beat(log, self.rounds.pinged, now);
-            self.rounds.heartbeat_at = floor(now + self.links.rhythm.heartbeat(), TICK);
+            let next = now + self.links.heartbeat;
+            self.rounds.heartbeat_at =
+                if self.rounds.pace.is_streaming(now) { floor(next + TICK, LAZY_TICK) } else { floor(next, TICK) };
         }
     }
 
@@ -72,6 +77,11 @@ impl Replication {
         if is_wanted { Some(self.rounds.pace.next_round()) } else { self.rounds.pace.next_saving_round() }
     }
 
+    /// Whether a round is waiting for its time, and no further offer could make it begin sooner.
+    pub fn is_round_fixed(&self) -> bool {
+        self.ping_at().is_some_and(|at| at <= self.rounds.pace.next_round())
+    }
+
     /// Has the space's co-owners pinged, mostly at the end of this turn. All who ask until then share the `Ping`.
     pub fn begin_round(&mut self, me: NodeIndex, place: &Placement) -> Round {
         for lane in place.co_owners(me).filter_map(|peer| Some((peer, place.lane(me, peer)?))) {
@@ -80,9 +90,9 @@ impl Replication {
         self.rounds.pinged + 1
     }
 
-    /// [`Self::begin_round`] for an offer, which may leave one co-owner standing by.
-    pub fn begin_saving_round(&mut self, space: SpaceId, now: Now) -> Round {
-        self.rounds.pace.offered(now);
+    /// [`Self::begin_round`] for an offer, which may leave one co-owner standing by. See [`Pace::offered`].
+    pub fn begin_saving_round(&mut self, space: SpaceId, is_waiting: bool, now: Now) -> Round {
+        self.rounds.pace.offered(now, is_waiting);
         self.rounds.standby.wanted.insert(space);
         self.rounds.pinged + 1
     }

@@ -320,7 +320,7 @@ impl Saver {
     /// Whether a round is waiting for its time. An offer that comes before [`Saver::next_wake`] would only join it, so it
     /// is as good to hand that in then.
     pub fn is_gathering_offers(&self) -> bool {
-        !self.ready.is_held() && self.replication.ping_at().is_some()
+        !self.ready.is_held() && self.replication.is_round_fixed()
     }
 
     /// The next thing to do. Call it until `None` after any input, and then [`Saver::take_notices`]. It ends after the

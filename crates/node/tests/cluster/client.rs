@@ -119,12 +119,16 @@ impl Cluster {
 
     pub fn offer_as(&mut self, sender: &SecretKey, node: usize, space: SpaceId, records: &[Record]) -> ConnId {
         let conn = self.connect(node, sender.id());
+        self.offer_on(conn, space, records);
+        conn
+    }
+
+    pub fn offer_on(&mut self, conn: ConnId, space: SpaceId, records: &[Record]) {
         for part in records.chunks(500) {
             let mut bytes = Vec::new();
             part.iter().for_each(|record| record.encode(&mut bytes));
             self.send(conn, encode(&ToNode::Offer { space, standing: None, records: bytes.into() }));
         }
-        conn
     }
 
     pub fn verdict(&self, conn: ConnId, record: &Record) -> Option<Verdict> {

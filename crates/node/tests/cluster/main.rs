@@ -28,4 +28,5 @@ mod shuffled;
 mod single_files;
 mod streams;
 mod third_copies;
+mod ticks;
 mod twins;

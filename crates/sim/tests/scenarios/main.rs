@@ -33,6 +33,7 @@ mod seeds;
 mod stalls;
 mod syncing;
 mod thin_links;
+mod ticks;
 mod traps;
 mod turns_to_save;
 
