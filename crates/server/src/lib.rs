@@ -2,7 +2,8 @@
 //!
 //! One thread runs the [`Saver`], and another the feed that serves its devices. Tokio runtimes around them do TLS, parse
 //! frames and check their signatures: one for devices and HTTP, and others for peers and disk jobs, so that a crowd of devices
-//! cannot slow the round trips that a save takes. They meet in the two threads' inboxes.
+//! cannot slow the round trips that a save takes. They meet in the two threads' inboxes. Devices that have little to say
+//! share one further thread.
 
 mod accept;
 mod dials;
@@ -12,6 +13,7 @@ mod inbox;
 mod links;
 mod metrics;
 mod movable;
+mod quiet;
 mod saving;
 mod serving;
 mod slices;
@@ -128,7 +130,10 @@ impl Server {
         let endpoint = Endpoint::dialling_in(instep_wire::Protocol::Node, &key);
         let timings = Timings::new();
         let started = threads::last_tick();
-        let sockets = Arc::new(Sockets::new(feed.ports().clone(), serving.clone(), threads.get(), started));
+        let for_quiet = quiet::runtime(started)?;
+        let places = quiet::Places::new(&for_devices, &for_quiet);
+        let sockets =
+            Arc::new(Sockets::new(places.clone(), feed.ports().clone(), serving.clone(), threads.get(), started));
         (0..threads.get()).for_each(|_| drop(for_devices.spawn(sockets.clone().keep_sweeping())));
         let links = Arc::new(Links::new(
             endpoint.clone(),
@@ -163,7 +168,9 @@ impl Server {
             let _in_span = span.enter();
             tracing::info!(%address, http = http_address.map(tracing::field::display), "listening");
             // The runtimes go before the node does: that waits for running jobs, which still use the node's folder.
-            let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, measuring));
+            // The quiet one goes last, since it has the others' alarms.
+            let (_alive, threads, _runtimes) = (alive, threads, (for_devices, for_peers, for_quiet, measuring));
+            let _open = quiet::Open(places);
             let _crew = crew(crew_size)?;
             thread::scope(|scope| {
                 let serve =

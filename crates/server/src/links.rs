@@ -28,7 +28,7 @@ use crate::inbox::{Inbox, Lane, Room};
 use crate::movable::Movable;
 use crate::sockets::{Socket, Sockets};
 use crate::strangers::Strangers;
-use crate::{saving, serving};
+use crate::{quiet, saving, serving};
 
 /// A frame up to this long holds a few signatures at most, and is checked on the spot.
 const QUICK_FRAME_BYTES: usize = 2 << 10;
@@ -68,7 +68,11 @@ impl Inboxes {
             Some((Sides::Saver(incoming), room)) => {
                 let can_wait = incoming.is_offer();
                 self.saving.leave(lane, saving::Input::Received(conn, incoming, room));
-                if lane == Lane::Peers && !can_wait { self.saving.attend_soon() } else { self.saving.wake(can_wait) }
+                if lane == Lane::Peers && !can_wait || quiet::is_this_thread() {
+                    self.saving.attend_soon()
+                } else {
+                    self.saving.wake(can_wait)
+                }
             }
             None => self.saving.post(lane, saving::Input::Closed(conn)),
         }
@@ -187,10 +191,11 @@ impl Links {
         drop(handshake);
         let is_node = connection.protocol() == Protocol::Node;
         if let Some(runtime) = self.runtime_for(&connection.peer()).filter(|_| is_node).cloned() {
-            mover.release();
+            mover.move_to(runtime.clone());
             runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
-            self.run(connection, Lane::Devices, None).await;
+            let links = self.clone();
+            self.sockets.places.spawn(async move { links.run(connection, Lane::Devices, None).await }, mover);
         }
     }
 

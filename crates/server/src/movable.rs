@@ -1,40 +1,43 @@
 //! A socket that can move to another runtime in the middle of its life, beneath the TLS session that owns it.
 //!
-//! Whether a caller is a peer or a device is known only after the handshake, and peers have threads of their own.
+//! Whether a caller is a peer or a device is known only after the handshake, and peers have threads of their own. So have
+//! [quiet](crate::quiet) devices.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 pub(crate) struct Movable {
     /// `None` only after a move has failed.
     stream: Option<TcpStream>,
-    moving: Arc<AtomicBool>,
+    destination: Arc<Mutex<Option<Handle>>>,
 }
 
 /// The right to move one [`Movable`].
-pub(crate) struct Mover(Arc<AtomicBool>);
+pub(crate) struct Mover(Arc<Mutex<Option<Handle>>>);
 
 impl Mover {
-    /// The socket joins whichever runtime uses it next.
-    pub(crate) fn release(self) {
-        self.0.store(true, Relaxed);
+    /// The socket joins the `runtime` at its next use. Whoever waits for it has to try again, or is never woken.
+    pub(crate) fn move_to(&self, runtime: Handle) {
+        *self.0.lock() = Some(runtime);
     }
 }
 
 impl Movable {
     pub(crate) fn new(stream: TcpStream) -> (Self, Mover) {
-        let moving = Arc::<AtomicBool>::default();
-        (Self { stream: Some(stream), moving: moving.clone() }, Mover(moving))
+        let mover = Mover(Arc::default());
+        (Self { stream: Some(stream), destination: mover.0.clone() }, mover)
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self.moving.swap(false, Relaxed) {
+        if let Some(runtime) = self.destination.lock().take() {
+            let _in_runtime = runtime.enter();
             self.stream = self.stream.take().map(|stream| TcpStream::from_std(stream.into_std()?)).transpose()?;
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())

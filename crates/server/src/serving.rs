@@ -26,6 +26,11 @@ const VISIT_SHARE: u32 = 2;
 /// How often the feed is told how busy the node is. A crowd is over in a few seconds.
 const MEASURE_EVERY: Duration = Duration::from_millis(200);
 
+/// While the thread is less busy than this, it writes to rings of up to so many connections itself. Waking the
+/// sweepers would cost as much again.
+const LIGHT_SHARE: f64 = 0.3;
+const SMALL_RING: usize = 128;
+
 pub(crate) type Look = Box<dyn FnOnce(Report<'_>) + Send>;
 
 /// A device's frames, and its port's calls, come in the devices' lane, and all else in the other.
@@ -53,6 +58,8 @@ pub(crate) struct Serving {
     /// The time in turns since then, and how busy the node has been of late.
     in_turns: Duration,
     busy_share: f64,
+    /// Whether the last measurement was below [`LIGHT_SHARE`].
+    is_light: bool,
 }
 
 impl Serving {
@@ -70,6 +77,7 @@ impl Serving {
             measured_at,
             in_turns,
             busy_share,
+            is_light: true,
         }
     }
 
@@ -111,6 +119,7 @@ impl Serving {
         if now >= self.measured_at + MEASURE_EVERY {
             let elapsed = now - std::mem::replace(&mut self.measured_at, now);
             let threads = self.sockets.take_sweeping().max(std::mem::take(&mut self.in_turns));
+            self.is_light = threads.div_duration_f64(elapsed) < LIGHT_SHARE;
             // Processors that are half in use hold nobody up.
             let share = threads.div_duration_f64(elapsed).max(2.0 * self.cpu_use.take_share() - 1.0);
             self.busy_share = self.busy_share.midpoint(share.min(1.0));
@@ -202,6 +211,9 @@ impl Serving {
             match self.feed.poll(now) {
                 None => return true,
                 Some(Output::Ready(conn)) => self.sockets.wake(conn),
+                Some(Output::Published(conns)) if conns.len() <= SMALL_RING && self.is_light => {
+                    self.sockets.sweep_now(&conns);
+                }
                 Some(Output::Published(conns)) => self.sockets.sweep(conns),
                 Some(Output::Close(conn, reason)) => {
                     tracing::debug!(?conn, reason, "closing a device's connection");

@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
@@ -18,16 +19,20 @@ use instep_net::{SharedStream, Turnstile};
 use instep_wire::{ConnId, Now, ToNode};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
-use tokio::time::sleep_until;
+use tokio::time::{Sleep, sleep};
 
 use crate::inbox::{Inbox, Lane};
+use crate::quiet::{self, Places};
 use crate::serving;
 
 /// A sweeper lets other tasks run after this many connections, which take about half a millisecond.
 const SWEEP: usize = 32;
+/// The serving thread writes this much to a quiet connection itself.
+const SHORT_BYTES: usize = 4 << 10;
 
 /// All connections that others have opened.
 pub(crate) struct Sockets {
+    pub(crate) places: Arc<Places>,
     ports: Arc<Ports>,
     open: RwLock<HashMap<ConnId, Arc<Socket>>>,
     published: Mutex<Published>,
@@ -61,6 +66,10 @@ pub(crate) struct Socket {
     /// With the bytes that it has taken from the port and not passed on. The lock keeps them in order.
     stream: Mutex<(SharedStream, Option<usize>)>,
     task: Notify,
+    /// Wakes the task for [`Port::next_wake`]. Each write puts it off, so it seldom rings for a device in step.
+    alarm: Mutex<Pin<Box<Sleep>>>,
+    /// Whether its last frame was read on the [quiet](crate::quiet) thread.
+    is_quiet: AtomicBool,
     started: Instant,
 }
 
@@ -71,9 +80,15 @@ pub(crate) struct Opened<'a> {
 }
 
 impl Sockets {
-    pub(crate) fn new(ports: Arc<Ports>, serving: Inbox<serving::Input>, threads: usize, started: Instant) -> Self {
+    pub(crate) fn new(
+        places: Arc<Places>,
+        ports: Arc<Ports>,
+        serving: Inbox<serving::Input>,
+        threads: usize,
+        started: Instant,
+    ) -> Self {
         let (open, published, sweepers) = Default::default();
-        Self { ports, open, published, sweepers, turnstile: Turnstile::new(threads), serving, started }
+        Self { places, ports, open, published, sweepers, turnstile: Turnstile::new(threads), serving, started }
     }
 
     fn now(&self) -> Now {
@@ -82,14 +97,31 @@ impl Sockets {
 
     pub(crate) fn open(&self, conn: ConnId, stream: SharedStream) -> Opened<'_> {
         let (port, stream) = (self.ports.open(self.now()), Mutex::new((stream, None)));
-        let socket = Arc::new(Socket { conn, port, stream, task: Notify::new(), started: self.started });
+        let alarm = {
+            let _on_quiet_thread = self.places.quiet.enter();
+            Mutex::new(Box::pin(sleep(Duration::ZERO)))
+        };
+        let socket = Arc::new(Socket {
+            conn,
+            port,
+            stream,
+            alarm,
+            task: Notify::new(),
+            is_quiet: false.into(),
+            started: self.started,
+        });
         self.open.write().insert(conn, socket.clone());
         Opened { sockets: self, socket }
     }
 
-    /// A connection's port has frames of its own.
+    /// A connection's port has frames of its own. A verdict must not wait for the end of a nap, so the caller writes it.
     pub(crate) fn wake(&self, conn: ConnId) {
-        self.open.read().get(&conn).into_iter().for_each(|socket| socket.wake());
+        let Some(socket) = self.socket(conn) else { return };
+        if socket.is_quiet.load(Relaxed) && socket.port.queued_bytes() <= SHORT_BYTES {
+            self.write_now(&socket, self.now());
+        } else {
+            socket.wake();
+        }
     }
 
     /// A ring has published, and these connections have seats in it.
@@ -100,6 +132,18 @@ impl Sockets {
         if published.rings.len() == 1 {
             self.sweepers.notify_one();
         }
+    }
+
+    /// [`Sockets::sweep`], on the calling thread.
+    pub(crate) fn sweep_now(&self, conns: &[ConnId]) {
+        let now = self.now();
+        for socket in conns.iter().filter_map(|conn| self.socket(*conn)) {
+            self.write_now(&socket, now);
+        }
+    }
+
+    fn socket(&self, conn: ConnId) -> Option<Arc<Socket>> {
+        self.open.read().get(&conn).cloned()
     }
 
     /// For how long the sweepers have had work since the last call.
@@ -119,10 +163,7 @@ impl Sockets {
             }
             let now = self.now();
             for socket in sockets.drain(..) {
-                // Its task waits for a socket that is full, and finds out if it has failed.
-                if !matches!(self.write(&socket, &mut Context::from_waker(Waker::noop()), now), Poll::Ready(Ok(()))) {
-                    socket.wake();
-                }
+                self.write_now(&socket, now);
             }
             if has_more { tokio::task::yield_now().await } else { self.sweepers.notified().await }
         }
@@ -145,6 +186,15 @@ impl Sockets {
         !rings.is_empty()
     }
 
+    /// Writes in the place of the socket's task. That is woken to wait for a socket that is full, or to find that it has failed.
+    fn write_now(&self, socket: &Socket, now: Now) {
+        if !matches!(self.write(socket, &mut Context::from_waker(Waker::noop()), now), Poll::Ready(Ok(()))) {
+            socket.wake();
+        } else {
+            socket.set_alarm(now);
+        }
+    }
+
     /// Writes all that the port gives out, as far as the socket takes it, and passes on the port's call.
     fn write(&self, socket: &Socket, context: &mut Context<'_>, now: Now) -> Poll<io::Result<()>> {
         let written = socket.write(context, now);
@@ -158,6 +208,7 @@ impl Sockets {
 impl Socket {
     /// [`Port::heard`].
     pub(crate) fn heard(&self) -> bool {
+        self.is_quiet.store(quiet::is_this_thread(), Relaxed);
         self.port.heard(self.started.elapsed())
     }
 
@@ -168,6 +219,13 @@ impl Socket {
             self.wake();
         }
         left
+    }
+
+    /// Returns whether the port is still open.
+    fn set_alarm(&self, now: Now) -> bool {
+        let Some(time) = self.port.next_wake(now) else { return false };
+        self.alarm.lock().as_mut().reset((self.started + time).into());
+        true
     }
 
     /// Has its task look at the port.
@@ -193,17 +251,18 @@ impl Socket {
 impl Opened<'_> {
     /// The connection's own part of the writing. It ends with the port, or with the socket, whose reader finds out why.
     pub(crate) async fn keep_writing(&self) {
-        let (Self { sockets, socket }, mut timer) = (self, pin!(sleep_until(Instant::now().into())));
+        let Self { sockets, socket } = self;
         let mut is_full = false;
         loop {
             let write = |context: &mut Context<'_>| sockets.write(socket, context, sockets.now());
             tokio::select! {
                 biased;
                 () = socket.task.notified() => sockets.turnstile.pass(socket.port.queued_bytes()).await,
-                () = &mut timer => match socket.port.next_wake(sockets.now()) {
-                    Some(time) => timer.as_mut().reset((sockets.started + time).into()),
-                    None => return,
-                },
+                () = poll_fn(|context| socket.alarm.lock().as_mut().poll(context)) => {
+                    if !socket.set_alarm(sockets.now()) {
+                        return;
+                    }
+                }
                 _ = poll_fn(write), if is_full => {}
             }
             is_full = match poll_fn(|context| Poll::Ready(write(context))).await {
