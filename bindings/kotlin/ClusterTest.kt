@@ -54,6 +54,9 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
     } while (page.events.none { it is Event.Changed && order.id in it.ids })
     office.sync(WAIT)
     same(office.get(order.id).json, """{"title":"Gleis 🚧"}""")
+    office.keepTable("work_order", indexes = listOf(listOf("title")))
+    val sql = "SELECT id FROM work_order WHERE value->>'title' = ?"
+    same(office.query(sql, """["Gleis 🚧"]""").rows, """[["${order.id}"]]""")
     same(tablet.status().digest, office.status().digest)
     same(tablet.listObjects(state = State.SKIPPED).items.map { it.heads }, listOf(listOf(photo.change)))
     fails<InstepException.NotHeld> { tablet.payload(photo.id, photo.change) }

@@ -1,12 +1,13 @@
 """An offline-first, selective replica of shared spaces.
 
 All of it is generated from crates/ffi. This file adds names that type checkers can follow for the generated errors
-and events, `patch`, and checks on the arguments that are easiest to get wrong.
+and events, `patch`, `query`, and checks on the arguments that are easiest to get wrong.
 """
 
 import json
 import os
 from collections.abc import Collection
+from dataclasses import dataclass
 from datetime import timedelta
 from decimal import Decimal
 from typing import Any
@@ -30,6 +31,7 @@ from ._native.instep import (
     ObjectView,
     PayloadReader,
     Progress,
+    QueryResult,
     RefusedChange,
     RefusedPage,
     Side,
@@ -51,6 +53,24 @@ if hasattr(os, "register_at_fork"):
 def patch(value: Any) -> Content:
     """Returns `value` as a JSON merge patch, in which `None` removes a field and a `Decimal` keeps its digits."""
     return _native.UniffiEnumVariantContentJson(_as_json(value))
+
+
+@dataclass(frozen=True)
+class Rows:
+    """A `QueryResult` whose rows are Python values."""
+
+    columns: list[str]
+    rows: list[list[Any]]
+    complete: bool
+    next: str
+
+
+def query(
+    space: Space, sql: str, *params: Any, after: str | None = None, timeout: timedelta | None = None
+) -> Rows:
+    """`Space.query`, with Python values in place of JSON text."""
+    result = space.query(sql, _as_json(params), after, timeout)
+    return Rows(result.columns, json.loads(result.rows), result.complete, result.next)
 
 
 def _as_json(value: Any) -> str:
@@ -193,10 +213,12 @@ __all__ = [
     "ObjectView",
     "PayloadReader",
     "Progress",
+    "QueryResult",
     "Refused",
     "RefusedChange",
     "RefusedEvent",
     "RefusedPage",
+    "Rows",
     "SavedEvent",
     "Side",
     "Space",
@@ -214,5 +236,6 @@ __all__ = [
     "Written",
     "init_device",
     "patch",
+    "query",
     "verify_device",
 ]

@@ -216,3 +216,17 @@ def test_a_conflict_shows_each_side_until_the_field_is_written(site: Site) -> No
     assert {side.change: json.loads(side.json) for side in conflict.values} == sides
     space.change(order.id, instep.patch({"state": "b"}), found.entry.held_heads)
     assert space.get(order.id).conflicts == []
+
+
+def test_a_query_sees_unsaved_writes_and_takes_python_values(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), ["job"], offline=True)
+    space.keep_table("job", [["crew", "due"]], search=["title"])
+    sql = "SELECT name, value->>'due', unsaved FROM job WHERE value->>'crew' = ? AND value->>'due' > ?"
+    empty = instep.query(space, sql, "O'Hare", 1)
+    space.put_named("job", "J-1", instep.patch({"crew": "O'Hare", "due": 1.5}))
+    assert (empty.rows, instep.query(space, sql, "O'Hare", 1, after=empty.next).rows) == ([], [["J-1", 1.5, 1]])
+    with pytest.raises(TypeError, match="a list of strings"):
+        space.keep_table("job", ["crew"])  # type: ignore[list-item]
+    space.drop_table("job")
+    with pytest.raises(instep.Invalid, match="no such table"):
+        instep.query(space, sql, "O'Hare", 1)

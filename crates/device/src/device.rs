@@ -14,6 +14,7 @@ use instep_replica::{Config, Now, Replica};
 
 use crate::{
     Event, Result, Space, Verified,
+    derived::Derivations,
     driver::{Driver, Stop},
     folder,
 };
@@ -98,7 +99,12 @@ impl Device {
             folder::sync_once(&unsynced)?;
         }
         let (id, admin) = (replica.id(), replica.map().admin);
-        Ok(Self { driver: Arc::new(Driver::start(replica, endpoint, waiting, options)?), id, admin, unsynced })
+        let derivations = Derivations::new(dir.as_ref())?;
+        if !options.read_only {
+            derivations.keep_only(&replica.spaces())?;
+        }
+        let driver = Arc::new(Driver::start(replica, endpoint, waiting, derivations, options)?);
+        Ok(Self { driver, id, admin, unsynced })
     }
 
     /// See [`Options::puts_off_sync`].

@@ -28,6 +28,7 @@
 
 mod batch;
 mod clock;
+mod derived;
 mod device;
 mod driver;
 mod error;
@@ -42,6 +43,8 @@ mod space;
 mod views;
 mod write;
 
+#[doc(hidden)]
+pub use derived::Derived;
 pub use device::{Device, Observer, Options, repair, verify};
 pub use error::{Error, Result};
 pub use events::{Event, EventCursor, SyncId};

@@ -68,6 +68,9 @@ impl Space {
             core.waiters.forget_space(self.id);
             Ok((commit, core.waiters.begin(Topic::Left(self.id))))
         })?;
+        if let Err(error) = self.driver.derivations.remove(self.id) {
+            tracing::warn!(%error, "the tables of a space that was left stay until the next opening");
+        }
         match self.driver.finish(freed, Duration::MAX) {
             // The space is left, and the next opening frees the rest.
             Err(Error::Closed) => Ok(()),

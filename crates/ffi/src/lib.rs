@@ -8,11 +8,13 @@ mod error;
 mod event;
 mod records;
 mod space;
+mod tables;
 
 pub use device::{Device, close_inherited_locks, init_device, verify_device};
 pub use error::InstepError;
 pub use event::{Event, EventPage};
 pub use records::*;
 pub use space::{PayloadReader, Space};
+pub use tables::QueryResult;
 
 uniffi::setup_scaffolding!("instep");

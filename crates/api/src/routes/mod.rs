@@ -7,6 +7,7 @@ mod named;
 mod parameters;
 mod reads;
 mod spaces;
+mod tables;
 mod writes;
 
 use std::sync::Arc;
@@ -71,6 +72,8 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(contents::get_content))
         .routes(routes!(contents::list_contents))
         .routes(routes!(writes::write_batch))
+        .routes(routes!(tables::keep_table, tables::drop_table))
+        .routes(routes!(tables::query))
         .routes(routes!(changed::list_changed))
         .routes(routes!(events::stream_events))
 }

@@ -8,6 +8,7 @@ mod read;
 mod select;
 mod space;
 mod sync;
+mod tables;
 mod watch;
 mod write;
 
@@ -34,6 +35,11 @@ pub trait Action {
     /// Whether it only shows what the device has, so that the device need not connect for it.
     const OFFLINE: bool = Self::READS;
 
+    /// Whether its arguments make it follow the space until it is stopped.
+    fn watches(&self) -> bool {
+        false
+    }
+
     /// Does it.
     fn run(self, space: &Space, format: Format) -> Result<()>;
 }
@@ -51,7 +57,7 @@ pub struct OnSpace<A: Args> {
 
 impl<A: Args + Action> OnSpace<A> {
     fn run(self) -> Result<()> {
-        self.target.with::<A>(|space| {
+        self.target.with::<A>(self.action.watches(), |space| {
             if !A::READS {
                 space.client.link.ensure_writable()?;
             }
@@ -87,6 +93,12 @@ pub enum Command {
     /// List objects, skipped ones included
     #[command(after_help = "Examples:\n  instep ls --type work_order\n  instep ls --state pending --json")]
     Ls(OnSpace<lists::List>),
+    /// Keep a SQL table of one type's objects
+    #[command(after_help = tables::TABLE_EXAMPLES)]
+    Table(OnSpace<tables::Table>),
+    /// Run a SQL query over the tables
+    #[command(after_help = tables::QUERY_EXAMPLES)]
+    Query(OnSpace<tables::Query>),
     /// List the fields that concurrent changes have written differently, with each side's value
     #[command(after_help = "Examples:\n  instep conflicts --type work_order\n  instep conflicts 3fa9 --json")]
     Conflicts(OnSpace<lists::Conflicts>),
@@ -132,6 +144,8 @@ impl Command {
             Self::Log(command) => command.run(),
             Self::Rm(command) => command.run(),
             Self::Ls(command) => command.run(),
+            Self::Table(command) => command.run(),
+            Self::Query(command) => command.run(),
             Self::Conflicts(command) => command.run(),
             Self::Changed(command) => command.run(),
             Self::Watch(command) => command.run(),

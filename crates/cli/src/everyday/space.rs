@@ -47,8 +47,9 @@ pub struct Target {
 
 impl Target {
     /// Does `work` on the space, and then closes the device if this process had it open.
-    pub fn with<A: Action>(&self, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
-        with_device(&self.device, A::SIGNAL, A::OFFLINE, |client| work(&self.find(client, A::JOINS)?))
+    pub fn with<A: Action>(&self, watches: bool, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
+        let signal = if watches { Meaning::Stop } else { A::SIGNAL };
+        with_device(&self.device, signal, A::OFFLINE && !watches, |client| work(&self.find(client, A::JOINS)?))
     }
 
     fn find(&self, client: &Client, may_join: bool) -> Result<Space> {

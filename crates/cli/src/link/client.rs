@@ -151,6 +151,13 @@ impl Client {
         self.retry(|address| parse(self.send(address, &request, ())?))
     }
 
+    /// [`Client::call`], with a JSON body.
+    pub fn call_json<T: DeserializeOwned>(&self, request: Request, body: &impl Serialize) -> Result<T> {
+        let request = request.header("content-type", "application/json");
+        let body = serde_json::to_vec(body)?;
+        self.retry(|address| parse(self.send(address, &request, &body)?))
+    }
+
     /// Opens the answer to a request that is safe to repeat.
     pub fn open(&self, request: Request) -> Result<impl Read + use<>> {
         self.retry(|address| self.send(address, &request, ())).map(|answer| answer.into_body().into_reader())

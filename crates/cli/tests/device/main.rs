@@ -11,6 +11,7 @@ mod names;
 mod resuming;
 mod secrets;
 mod sharing;
+mod tables;
 mod transfer;
 mod values;
 mod whole_or_error;

@@ -45,6 +45,7 @@ pub(crate) use self::{
 };
 use crate::{
     Error, Options, Result,
+    derived::Derivations,
     driver::{
         fair_lock::FairLock,
         jobs::Jobs,
@@ -83,6 +84,7 @@ pub(crate) struct Driver {
     read_only: bool,
     pub(crate) stager: Stager,
     pub(crate) events: Arc<EventLog>,
+    pub(crate) derivations: Derivations,
 }
 
 struct Shared {
@@ -151,6 +153,7 @@ impl Driver {
         replica: Replica,
         endpoint: Endpoint,
         waiting: Arc<AtomicUsize>,
+        derivations: Derivations,
         options: Options,
     ) -> Result<Self> {
         let mut builder = Builder::new_current_thread();
@@ -172,7 +175,16 @@ impl Driver {
             move || shared.run(runtime, inbox)
         })?;
         let (thread_id, thread) = (thread.thread().id(), Mutex::new(Some(thread)));
-        Ok(Self { shared, thread, thread_id, process: process::id(), read_only: options.read_only, stager, events })
+        Ok(Self {
+            shared,
+            thread,
+            thread_id,
+            process: process::id(),
+            read_only: options.read_only,
+            stager,
+            events,
+            derivations,
+        })
     }
 
     pub(crate) fn ensure_unforked(&self) -> Result<()> {
@@ -316,9 +328,13 @@ impl Driver {
     /// Returns once the folder is unlocked.
     pub(crate) fn stop(&self, how: Stop) -> Result<()> {
         self.ensure_unforked()?;
-        self.shared.signal.stop(how);
         // A callback may own the last handle, and is dropped on the driver's thread, which cannot wait for itself.
-        if thread::current().id() == self.thread_id {
+        let may_wait = thread::current().id() != self.thread_id;
+        if may_wait {
+            self.derivations.close();
+        }
+        self.shared.signal.stop(how);
+        if !may_wait {
             return Ok(());
         }
         let mut thread = locked(&self.thread);

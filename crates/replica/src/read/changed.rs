@@ -40,6 +40,12 @@ impl ChangedCursor {
     pub(crate) fn first(extent: Extent, stamp: u64) -> Self {
         Self { epoch: extent.epoch, note: extent.end, within: Within::All(None), known: (extent.end, stamp) }
     }
+
+    /// Has a first cursor skip the list of all kept objects.
+    #[doc(hidden)]
+    pub fn without_listing(self) -> Self {
+        Self { within: Within::Note(0), ..self }
+    }
 }
 
 impl fmt::Display for ChangedCursor {

@@ -162,6 +162,18 @@ impl Replica {
         Ok(ChangedCursor::first(extent, stamp))
     }
 
+    /// Whether an object has a change that waits to be saved.
+    pub fn has_unsaved(&self, space: SpaceId, object: TreeId) -> Result<bool> {
+        let local = self.reader(space)?.local;
+        local.check_loaded()?;
+        Ok(local.outbox().of_tree(object).rev().any(|(_, queued)| local.outbox().is_unsaved(&queued.id)))
+    }
+
+    /// How many changes have been saved since the replica was opened.
+    pub fn saves(&self) -> u64 {
+        self.core.lately_saved.count()
+    }
+
     /// Moves the cursor a bounded step, past at most `limit` objects. It stays as it is once there are no more.
     /// A crash can take back what it has passed, so give it out only once [`Replica::make_durable`] is.
     pub fn changed(&self, space: SpaceId, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {

@@ -1,0 +1,99 @@
+//! What a crate above this one derives from a space, such as SQL tables. It is kept in the device's folder, closes before
+//! that is unlocked, and goes when the space is left.
+
+use std::{
+    any::Any,
+    collections::{HashMap, hash_map::Entry},
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use instep_model::{SpaceId, TreeId};
+
+use crate::{ChangedCursor, Error, Result, Space, driver::locked};
+
+const FOLDER: &str = "derived";
+
+/// The open files of what is derived from one space.
+pub trait Derived: Any + Send + Sync {
+    /// Ends all work in its folder, for good. It may wait for calls on the device.
+    fn close(&self);
+}
+
+/// Those of all spaces.
+pub(crate) struct Derivations {
+    folder: PathBuf,
+    /// `None` once the device is closing.
+    open: Mutex<Option<HashMap<SpaceId, Arc<dyn Derived>>>>,
+}
+
+impl Derivations {
+    pub fn new(device_folder: &Path) -> io::Result<Self> {
+        Ok(Self { folder: std::path::absolute(device_folder)?.join(FOLDER), open: Mutex::new(Some(HashMap::new())) })
+    }
+
+    /// Finishes for the spaces whose leaving a crash has cut short.
+    pub fn keep_only(&self, joined: &[SpaceId]) -> io::Result<()> {
+        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            if let Ok(space) = entry.file_name().to_string_lossy().parse()
+                && !joined.contains(&space)
+            {
+                self.remove(space)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove(&self, space: SpaceId) -> io::Result<()> {
+        let mut open = locked(&self.open);
+        if let Some(derived) = open.as_mut().and_then(|open| open.remove(&space)) {
+            derived.close();
+        }
+        match fs::remove_dir_all(self.folder.join(space.to_string())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub fn close(&self) {
+        let open = locked(&self.open).take();
+        for derived in open.unwrap_or_default().values() {
+            derived.close();
+        }
+    }
+}
+
+#[doc(hidden)]
+impl Space {
+    /// What is derived from this space. At its first use, `open` is given its folder, which may not exist yet.
+    pub fn derived<T: Derived>(&self, open: impl FnOnce(PathBuf) -> T) -> Result<Arc<T>> {
+        self.driver.ensure_writable()?;
+        let derivations = &self.driver.derivations;
+        let mut all = locked(&derivations.open);
+        let all = all.as_mut().ok_or(Error::Closed)?;
+        if let Entry::Vacant(entry) = all.entry(self.id()) {
+            self.driver.read(|replica| replica.members(self.id()).map(drop))?;
+            entry.insert(Arc::new(open(derivations.folder.join(self.id().to_string()))));
+        }
+        let derived: Arc<dyn Any + Send + Sync> = all[&self.id()].clone();
+        Ok(derived.downcast().expect("only one kind of thing is derived"))
+    }
+
+    /// A cursor from which [`Space::changed`] lists only what changes after this call.
+    pub fn latest_changed_cursor(&self) -> Result<ChangedCursor> {
+        let first = self.driver.update(|core, now| Ok(core.replica.first_changed_cursor(self.id(), now)?))?;
+        self.driver.make_durable()?;
+        Ok(first.without_listing())
+    }
+
+    /// Whether an object has a change that waits to be saved. [`Space::changed`] does not tell when that ends.
+    pub fn has_unsaved(&self, object: TreeId) -> Result<bool> {
+        self.driver.read(|replica| replica.has_unsaved(self.id(), object))
+    }
+
+    /// How many changes, of all spaces, have been saved since the device was opened.
+    pub fn saves(&self) -> Result<u64> {
+        self.driver.read(|replica| Ok(replica.saves()))
+    }
+}

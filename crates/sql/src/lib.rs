@@ -1,0 +1,95 @@
+//! SQL over the objects that a device keeps. Importing [`Sql`] adds its methods to [`Space`].
+//!
+//! ```no_run
+//! use instep_sql::{Sql, Table};
+//!
+//! # fn show(space: &instep_device::Space) -> instep_device::Result<()> {
+//! space.keep_table("work_order", &Table::default().index(["assignee", "due"]).search(["title"]))?;
+//! let sql = "SELECT id, value->>'title' FROM work_order WHERE value->>'assignee' = ? ORDER BY value->>'due'";
+//! for row in space.query(sql, &["crew-7".into()])?.rows {
+//!     println!("{} {}", row[0], row[1]);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A space's tables are a SQLite database in the device's folder. Each query first applies what [`Space::changed`] lists, so
+//! no thread runs while nobody asks. The database is a cache: only the tables' definitions cannot be made again.
+
+mod database;
+mod definitions;
+mod error;
+mod reader;
+mod schema;
+mod writer;
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use instep_device::{Error, Result, Space};
+use serde_json::Value;
+
+use crate::database::Database;
+pub use crate::{
+    definitions::Table,
+    reader::{QUERY_TIME, RESULT_BYTES, Rows},
+};
+
+/// A waiting query rests this many times as long as its last run took, so that a busy space cannot make it take a core.
+const REST_RATIO: u32 = 4;
+
+/// Tables and queries. All of it works offline.
+pub trait Sql {
+    /// Keeps a table `ty(id, name, value, held_heads, conflicted, unsaved)` of the type's live objects, and returns once it is
+    /// filled. It lasts until it is dropped. Asking again for the same table costs nothing, so an app can do so at each start.
+    fn keep_table(&self, ty: &str, table: &Table) -> Result<()>;
+
+    /// Drops a type's table, if there is one. The objects stay.
+    fn drop_table(&self, ty: &str) -> Result<()>;
+
+    /// Runs one statement that only reads. It sees all that the device had before the call, unsaved writes included.
+    ///
+    /// `params` fill its `?`s. An array or an object is passed as JSON text. A query fails with [`Error::Invalid`] after
+    /// [`QUERY_TIME`], and with [`Error::TooLarge`] beyond [`RESULT_BYTES`].
+    fn query(&self, sql: &str, params: &[Value]) -> Result<Rows>;
+
+    /// Waits until the query's result differs from the one whose [`Rows::next`] is `after`. After `timeout` it gives the same
+    /// result again.
+    fn query_after(&self, sql: &str, params: &[Value], after: &str, timeout: Duration) -> Result<Rows>;
+}
+
+impl Sql for Space {
+    fn keep_table(&self, ty: &str, table: &Table) -> Result<()> {
+        self.derived(Database::new)?.define(self, &ty.parse()?, Some(table))
+    }
+
+    fn drop_table(&self, ty: &str) -> Result<()> {
+        self.derived(Database::new)?.define(self, &ty.parse()?, None)
+    }
+
+    fn query(&self, sql: &str, params: &[Value]) -> Result<Rows> {
+        self.derived(Database::new)?.query(self, sql, params)
+    }
+
+    fn query_after(&self, sql: &str, params: &[Value], after: &str, timeout: Duration) -> Result<Rows> {
+        let started = Instant::now();
+        let left = || timeout.saturating_sub(started.elapsed());
+        loop {
+            let cursor = self.event_cursor();
+            let run_started = Instant::now();
+            let rows = self.query(sql, params)?;
+            let rested_at = Instant::now() + REST_RATIO * run_started.elapsed();
+            if rows.next != after || left().is_zero() {
+                return Ok(rows);
+            }
+            match self.events(cursor, left()) {
+                Ok(events) if events.is_empty() => return Ok(rows),
+                Ok(_) | Err(Error::EventsMissed) => {}
+                Err(error) => return Err(error),
+            }
+            thread::sleep(rested_at.saturating_duration_since(Instant::now()).min(left()));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A connection that runs an app's queries. It can only read the tables, and stops at the limits of time and size.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, BufWriter},
+    mem,
+    path::Path,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use instep_device::Error;
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags,
+    config::DbConfig,
+    hooks::{AuthAction, AuthContext, Authorization},
+    limits::Limit,
+    params_from_iter,
+    types::{Value as Cell, ValueRef},
+};
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::{
+    database::locked,
+    error::{Failure, Result},
+    writer::STEPS_PER_LOOK,
+};
+
+/// How long one query may run.
+pub const QUERY_TIME: Duration = Duration::from_secs(10);
+/// The memory that one result may take: its text, and 32 bytes for each cell.
+pub const RESULT_BYTES: usize = 256 << 20;
+
+/// The pragmas that only describe. Full-text search uses the first itself.
+const PRAGMAS: [&str; 5] = ["data_version", "table_info", "table_xinfo", "table_list", "index_list"];
+
+/// A query's result.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Rows {
+    /// The columns' names.
+    pub columns: Vec<String>,
+    /// Each cell is null, a number or text. JSON comes as text, and a blob as hex digits.
+    pub rows: Vec<Vec<Value>>,
+    /// False while an object of a table that the query reads is pending, or the device has not yet listed the whole space.
+    pub complete: bool,
+    /// Stands for this result in [`Sql::query_after`](crate::Sql::query_after), also after a restart.
+    pub next: String,
+}
+
+pub(crate) struct Reader {
+    connection: Connection,
+    is_closed: Arc<AtomicBool>,
+    /// The tables that the running query reads.
+    tables: Arc<Mutex<BTreeSet<String>>>,
+}
+
+impl Reader {
+    pub fn open(file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(file, flags)?;
+        connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, RESULT_BYTES as i32)?;
+        // Otherwise a misspelt "column" is taken for text.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
+        let tables = Arc::<Mutex<BTreeSet<String>>>::default();
+        let read = Arc::clone(&tables);
+        connection.authorizer(Some(move |context: AuthContext<'_>| match context.action {
+            AuthAction::Read { table_name, .. } => {
+                locked(&read).insert(table_name.to_ascii_lowercase());
+                Authorization::Allow
+            }
+            AuthAction::Pragma { pragma_name, .. } if PRAGMAS.contains(&pragma_name) => Authorization::Allow,
+            // SQLite counts these as reading, but they open other files or outlast the statement.
+            AuthAction::Pragma { .. }
+            | AuthAction::Attach { .. }
+            | AuthAction::Detach { .. }
+            | AuthAction::Transaction { .. }
+            | AuthAction::Savepoint { .. }
+            | AuthAction::Unknown { .. } => Authorization::Deny,
+            _ => Authorization::Allow,
+        }));
+        Ok(Self { connection, is_closed, tables })
+    }
+
+    /// `is_complete` is given the name of each table that the query reads, in lower case.
+    pub fn query(&self, sql: &str, params: &[Value], is_complete: impl Fn(&str) -> bool) -> Result<Rows> {
+        let deadline = Instant::now() + QUERY_TIME;
+        let is_closed = self.is_closed.clone();
+        let must_stop = move || is_closed.load(Relaxed) || Instant::now() > deadline;
+        self.connection.progress_handler(STEPS_PER_LOOK, Some(must_stop));
+        locked(&self.tables).clear();
+        if sql.contains('\0') {
+            return Err(Error::Invalid("SQL cannot have a NUL character: pass such text as a parameter".into()).into());
+        }
+        let mut statement = self.connection.prepare(sql).map_err(explain)?;
+        if !statement.readonly() || statement.column_count() == 0 {
+            return Err(not_a_read());
+        }
+        let columns = Vec::from_iter(statement.column_names().into_iter().map(String::from));
+        let mut found = statement.query(params_from_iter(params.iter().map(cell_of))).map_err(explain)?;
+        let mut rows = Vec::new();
+        let mut bytes = 0;
+        while let Some(cells) = found.next().map_err(explain)? {
+            let mut row = Vec::with_capacity(columns.len());
+            for column in 0..columns.len() {
+                let value = value_of(cells.get_ref(column)?)?;
+                bytes += size_of::<Value>() + value.as_str().map_or(0, str::len);
+                if bytes > RESULT_BYTES {
+                    let limit = RESULT_BYTES >> 20;
+                    return Err(Error::TooLarge(format!("the result is over {limit} MiB: add a LIMIT")).into());
+                }
+                row.push(value);
+            }
+            rows.push(row);
+        }
+        let complete = mem::take(&mut *locked(&self.tables)).iter().all(|table| is_complete(table));
+        let next = fingerprint(&(&columns, &rows, complete))?;
+        Ok(Rows { columns, rows, complete, next })
+    }
+}
+
+fn fingerprint(result: &impl Serialize) -> io::Result<String> {
+    let mut hasher = BufWriter::new(blake3::Hasher::new());
+    serde_json::to_writer(&mut hasher, result)?;
+    Ok(hasher.into_inner()?.finalize().to_hex()[..32].to_owned())
+}
+
+fn not_a_read() -> Failure {
+    Error::Invalid("a query is one statement that only reads, such as SELECT: write to the objects instead".into())
+        .into()
+}
+
+fn explain(error: rusqlite::Error) -> Failure {
+    match error.sqlite_error_code() {
+        Some(ErrorCode::AuthorizationForStatementDenied | ErrorCode::ReadOnly) => not_a_read(),
+        Some(ErrorCode::OperationInterrupted) => {
+            Error::Invalid(format!("the query was stopped after {QUERY_TIME:?}: it may never end, or lack an index"))
+                .into()
+        }
+        _ => error.into(),
+    }
+}
+
+fn cell_of(value: &Value) -> Cell {
+    match value {
+        Value::Null => Cell::Null,
+        Value::Bool(truth) => Cell::from(*truth),
+        Value::Number(number) => number.as_i64().map_or_else(|| Cell::from(number.as_f64()), Cell::Integer),
+        Value::String(text) => Cell::Text(text.clone()),
+        Value::Array(_) | Value::Object(_) => Cell::Text(value.to_string()),
+    }
+}
+
+fn value_of(cell: ValueRef<'_>) -> Result<Value> {
+    let unfit = |what| Failure::from(Error::Invalid(format!("the result has {what}, which JSON cannot hold")));
+    Ok(match cell {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(number) => number.into(),
+        ValueRef::Real(number) => {
+            serde_json::Number::from_f64(number).ok_or_else(|| unfit("an infinite number"))?.into()
+        }
+        ValueRef::Text(text) => str::from_utf8(text).map_err(|_| unfit("text that is not UTF-8"))?.into(),
+        ValueRef::Blob(bytes) => hex::encode(bytes).into(),
+    })
+}

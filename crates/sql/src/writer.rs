@@ -1,0 +1,236 @@
+//! The one connection that writes: it makes tables, and keeps their rows equal to the device's objects.
+//!
+//! Rows commit together with the cursor of changed objects, and a row is never older than that cursor. So the database may
+//! lose its last commits, or be an old copy, and still catches up.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use instep_device::{ChangedCursor, Error, Query, Space, State};
+use instep_model::{Mark, TreeId, TypeName};
+use rusqlite::{Connection, OptionalExtension, Transaction, params};
+
+use crate::{
+    Table,
+    definitions::{self, Definitions},
+    error::{Failure, Result},
+    schema::{self, quoted},
+};
+
+/// The objects that are read at a time.
+const PAGE: usize = 8192;
+/// Steps of SQLite's machine between two looks at whether to stop.
+pub(crate) const STEPS_PER_LOOK: i32 = 200;
+
+const SETUP: &str = r#"
+    PRAGMA auto_vacuum = FULL;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL;
+    PRAGMA journal_size_limit = 4194304;
+    CREATE TABLE IF NOT EXISTS "$state" (cursor TEXT NOT NULL, tables TEXT NOT NULL);
+"#;
+
+pub(crate) struct Writer {
+    connection: Connection,
+    folder: PathBuf,
+    /// The tables that the app has asked for,
+    wanted: Definitions,
+    /// and those that the database has.
+    built: Definitions,
+    /// `None` if no row can be trusted.
+    cursor: Option<ChangedCursor>,
+    /// [`Space::saves`] when the `unsaved` column was last checked.
+    saves: Option<u64>,
+}
+
+impl Writer {
+    pub fn open(folder: &Path, file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
+        let connection = Connection::open(file)?;
+        connection.execute_batch(SETUP)?;
+        connection.progress_handler(STEPS_PER_LOOK, Some(move || is_closed.load(Relaxed)));
+        let state = connection.query_row(r#"SELECT cursor, tables FROM "$state""#, [], |row| {
+            Ok((row.get::<_, String>(0)?, row.get::<_, String>(1)?))
+        });
+        let (cursor, built) = match state.optional().map_err(Failure::Damaged)? {
+            Some((cursor, tables)) => (cursor.parse().ok(), serde_json::from_str(&tables).map_err(damaged)?),
+            None => (None, Definitions::new()),
+        };
+        let wanted = match definitions::load(folder)? {
+            Some(wanted) => wanted,
+            None => definitions::store(folder, &built).map(|()| built.clone())?,
+        };
+        Ok(Self { connection, folder: folder.into(), wanted, built, cursor, saves: None })
+    }
+
+    pub fn types(&self) -> impl Iterator<Item = &TypeName> {
+        self.built.keys()
+    }
+
+    /// Makes, changes or drops a table. Only a definition that SQLite has accepted is stored.
+    pub fn define(&mut self, space: &Space, ty: &TypeName, table: Option<&Table>) -> Result<()> {
+        let mut wanted = self.wanted.clone();
+        match table {
+            Some(table) => wanted.insert(ty.clone(), schema::check(table).map(|()| table.clone())?),
+            None => wanted.remove(ty),
+        };
+        self.build(space, &wanted)?;
+        if wanted != self.wanted {
+            definitions::store(&self.folder, &wanted)?;
+            self.wanted = wanted;
+        }
+        Ok(())
+    }
+
+    /// Brings all tables up to what the device had at the call.
+    pub fn catch_up(&mut self, space: &Space) -> Result<()> {
+        let saves = space.saves()?;
+        loop {
+            if self.cursor.is_none() || self.built != self.wanted {
+                self.build(space, &self.wanted.clone())?;
+            }
+            if self.built.is_empty() {
+                return Ok(());
+            }
+            match self.apply_page(space) {
+                Ok(objects) if objects < PAGE => break,
+                Err(Failure::Other(Error::CursorExpired(_))) => self.cursor = None,
+                outcome => _ = outcome?,
+            }
+        }
+        if self.saves != Some(saves) {
+            self.clear_saved(space)?;
+            self.saves = Some(saves);
+        }
+        Ok(())
+    }
+
+    /// Gives the database exactly these tables, in one commit.
+    fn build(&mut self, space: &Space, wanted: &Definitions) -> Result<()> {
+        let stays = |ty: &TypeName| self.cursor.is_some() && self.built.get(ty) == wanted.get(ty);
+        if self.built.keys().chain(wanted.keys()).all(stays) {
+            return Ok(());
+        }
+        let cursor = match &self.cursor {
+            Some(cursor) if wanted.keys().any(stays) => cursor.clone(),
+            _ => space.latest_changed_cursor()?,
+        };
+        let transaction = self.connection.transaction()?;
+        for (ty, table) in self.built.iter().filter(|(ty, _)| !stays(ty)) {
+            transaction.execute_batch(&schema::drop_table(ty, table).join(";"))?;
+        }
+        for (ty, table) in wanted.iter().filter(|(ty, _)| !stays(ty)) {
+            transaction.execute_batch(&schema::create_table(ty))?;
+            fill(&transaction, space, ty)?;
+            transaction.execute_batch(&schema::create_indexes(ty, table).join(";"))?;
+        }
+        commit(transaction, &cursor, wanted)?;
+        self.built = wanted.clone();
+        self.cursor = Some(cursor);
+        Ok(())
+    }
+
+    /// Says how many objects the page had.
+    fn apply_page(&mut self, space: &Space) -> Result<usize> {
+        let (objects, next) = space.changed(self.cursor.as_ref(), PAGE)?;
+        if self.cursor.as_ref() != Some(&next) {
+            let transaction = self.connection.transaction()?;
+            for object in objects.iter().filter(|object| self.built.contains_key(&object.ty)) {
+                put_row(&transaction, space, &object.ty, object.id)?;
+            }
+            commit(transaction, &next, &self.built)?;
+            self.cursor = Some(next);
+        }
+        Ok(objects.len())
+    }
+
+    fn clear_saved(&mut self, space: &Space) -> Result<()> {
+        let transaction = self.connection.transaction()?;
+        for table in self.built.keys().map(|ty| quoted(ty.as_str())) {
+            let mut unsaved = transaction.prepare_cached(&format!("SELECT id FROM {table} WHERE unsaved"))?;
+            let ids = unsaved.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<Vec<String>>>()?;
+            let mut clear = transaction.prepare_cached(&format!("UPDATE {table} SET unsaved = 0 WHERE id = ?"))?;
+            for id in ids {
+                if !space.has_unsaved(id.parse().map_err(damaged)?)? {
+                    clear.execute([id])?;
+                }
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+}
+
+fn damaged(cause: impl std::error::Error + Send + Sync + 'static) -> Failure {
+    Failure::Damaged(rusqlite::Error::FromSqlConversionFailure(0, rusqlite::types::Type::Text, cause.into()))
+}
+
+fn as_json(value: &impl serde::Serialize) -> io::Result<String> {
+    Ok(serde_json::to_string(value)?)
+}
+
+fn commit(transaction: Transaction<'_>, cursor: &ChangedCursor, tables: &Definitions) -> Result<()> {
+    let replace = r#"REPLACE INTO "$state" (rowid, cursor, tables) VALUES (1, ?, ?)"#;
+    transaction.prepare_cached(replace)?.execute([cursor.to_string(), as_json(tables)?])?;
+    Ok(transaction.commit()?)
+}
+
+fn fill(connection: &Connection, space: &Space, ty: &TypeName) -> Result<()> {
+    let mut query = Query { ty: Some(ty.clone()), limit: PAGE, ..Query::default() };
+    loop {
+        let page = space.list(&query)?;
+        for entry in page.items.iter().filter(|entry| !entry.held_heads.is_empty()) {
+            put_row(connection, space, ty, entry.id)?;
+        }
+        query.after = page.next;
+        if page.next.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+/// Makes an object's row what the device shows of it now.
+fn put_row(connection: &Connection, space: &Space, ty: &TypeName, id: TreeId) -> Result<()> {
+    let table = quoted(ty.as_str());
+    match put_live_row(connection, space, &table, id) {
+        Ok(true) => {}
+        // One that is damaged turns pending, and is listed as changed when it is back.
+        Ok(false) | Err(Failure::Other(Error::NotFound(_) | Error::NotHeld(_))) => {
+            connection.prepare_cached(&format!("DELETE FROM {table} WHERE id = ?"))?.execute([id.to_string()])?;
+        }
+        Err(failure) => return Err(failure),
+    }
+    Ok(())
+}
+
+/// Says whether the object is live.
+fn put_live_row(connection: &Connection, space: &Space, table: &str, id: TreeId) -> Result<bool> {
+    let object = space.get(id)?;
+    if object.deleted || object.entry.held_heads.is_empty() || object.entry.state == State::Skipped {
+        return Ok(false);
+    }
+    let key = id.to_string();
+    let value = as_json(&object.value)?;
+    let heads = as_json(&object.entry.held_heads)?;
+    let is_conflicted = !object.conflicts.is_empty();
+    let is_unsaved = space.has_unsaved(id)?;
+    let update = format!("UPDATE {table} SET value = ?2, held_heads = ?3, conflicted = ?4, unsaved = ?5 WHERE id = ?1");
+    if connection.prepare_cached(&update)?.execute(params![key, value, heads, is_conflicted, is_unsaved])? == 0 {
+        let name = name_of(space, id)?;
+        let insert = format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?, ?)");
+        connection.prepare_cached(&insert)?.execute(params![key, name, value, heads, is_conflicted, is_unsaved])?;
+    }
+    Ok(true)
+}
+
+/// A name is in the change that follows the root.
+fn name_of(space: &Space, id: TreeId) -> Result<Option<String>> {
+    Ok(match space.history(id, None, 2)?.items.pop().and_then(|first| first.mark) {
+        Some(Mark::Name(name)) => Some(name.as_str().to_owned()),
+        _ => None,
+    })
+}

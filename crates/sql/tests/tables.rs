@@ -1,0 +1,273 @@
+//! Tables and queries on real devices, beside a real cluster.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use instep_device::{Content, Device, Error, Options, Query, Role, Selection, Space, SpaceId, State, types};
+use instep_server::testing::{TestCluster, wait_for};
+use instep_sql::{Sql, Table};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const NAMES: [&str; 3] = ["a", "it's", "é\""];
+
+struct Tablet {
+    device: Device,
+    space: Space,
+    folder: TempDir,
+}
+
+impl Tablet {
+    fn join(cluster: &TestCluster, id: SpaceId) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        cluster.grant(id, &[Device::init(&folder, cluster.folder().cluster_file()).unwrap()], Role::Writer);
+        let device = Device::open(&folder).unwrap();
+        let space = device.join(id, Selection::All).unwrap();
+        space.sync(PATIENCE).unwrap();
+        space.keep_table("order", &Table::default().index(["crew", "site.km"]).search(["title"])).unwrap();
+        Self { device, space, folder }
+    }
+
+    /// Kills it, and opens it offline.
+    fn restart(&mut self) {
+        self.device.abort();
+        self.device = Device::open_with(&self.folder, Options { offline: true, ..Options::default() }).unwrap();
+        self.space = self.device.space(self.space.id()).unwrap();
+    }
+
+    fn derived(&self) -> PathBuf {
+        self.folder.path().join("derived").join(self.space.id().to_string())
+    }
+
+    fn rows(&self, sql: &str) -> Value {
+        json!(self.space.query(sql, &[]).unwrap().rows)
+    }
+
+    /// The table, worked out from the objects.
+    fn replayed(&self) -> Vec<Value> {
+        let space = &self.space;
+        let unsaved = space.unsaved(None, 10_000).unwrap().items;
+        let entries = space.list(&Query { ty: "order".parse().ok(), ..Query::default() }).unwrap().items;
+        let held = entries.iter().filter(|it| it.state != State::Skipped && !it.held_heads.is_empty());
+        let live = held.map(|entry| space.get(entry.id).unwrap()).filter(|object| !object.deleted);
+        Vec::from_iter(live.map(|object| {
+            let id = object.entry.id;
+            let name = NAMES.iter().find(|name| space.named_id("order", name).unwrap() == id);
+            let is_unsaved = u8::from(unsaved.iter().any(|change| change.object == id));
+            let (value, heads) = (json!(object.value), json!(object.entry.held_heads).to_string());
+            let is_conflicted = u8::from(!object.conflicts.is_empty());
+            json!([id, name, value.to_string(), heads, is_conflicted, is_unsaved, value["title"]])
+        }))
+    }
+
+    /// Compares them at a moment when the device is still, and gives the rows.
+    fn check(&self) -> Vec<Value> {
+        loop {
+            let before = self.replayed();
+            let rows =
+                self.rows(r#"SELECT o.*, s.title FROM "order" o FULL JOIN order_search s USING (id) ORDER BY id"#);
+            if self.replayed() == before {
+                assert_eq!(rows, json!(before));
+                return before;
+            }
+        }
+    }
+}
+
+fn start() -> (TestCluster, Tablet) {
+    let cluster = TestCluster::start(3);
+    let tablet = Tablet::join(&cluster, cluster.create_space("north"));
+    (cluster, tablet)
+}
+
+fn order(title: impl ToString) -> Content<'static> {
+    Content::json(&json!({"title": title.to_string(), "crew": 7, "site": {"km": 12}}))
+}
+
+#[test]
+fn a_table_equals_its_objects_across_edits_kills_narrowing_and_pins() {
+    let (cluster, first) = start();
+    let mut tablets = [Tablet::join(&cluster, first.space.id()), first];
+    let mut rng = StdRng::seed_from_u64(1);
+    let (mut named, mut conflicted, mut unsaved) = (0, 0, 0);
+    for step in 0..400 {
+        let tablet = &mut tablets[rng.random_range(0..2)];
+        let space = tablet.space.clone();
+        let name = NAMES.choose(&mut rng).unwrap();
+        let by_name = space.named_id("order", name).unwrap();
+        let any = space.list(&Query::default()).unwrap().items.choose(&mut rng).map_or(by_name, |entry| entry.id);
+        let is_named = NAMES.iter().any(|name| space.named_id("order", name).unwrap() == any);
+        let outcome = match rng.random_range(0..16) {
+            0 | 1 => space.create("order", order(step)).map(drop),
+            2 => space.put_named("order", name, &json!({"title": step.to_string()})).map(drop),
+            3..=5 => space.change(by_name, order(step)).map(drop),
+            6 => space.change(any, order(step)).map(drop),
+            7 if !is_named => space.delete(any).map(drop),
+            8 => space.select(types(["note"]).unwrap()),
+            9..=11 => space.select(Selection::All),
+            12 if space.entry(any).is_ok_and(|entry| !entry.pinned) => space.pin(any),
+            12 => space.unpin(any),
+            13 => {
+                tablet.restart();
+                Ok(())
+            }
+            _ => {
+                tablet.device.go_online();
+                space.sync(PATIENCE)
+            }
+        };
+        match outcome {
+            Ok(()) | Err(Error::TypeNotSelected(_) | Error::NotFound(_) | Error::NotHeld(_) | Error::Deleted(_)) => {}
+            Err(error) => panic!("step {step}: {error}"),
+        }
+        for row in if rng.random_bool(0.5) { tablet.check() } else { Vec::new() } {
+            named += u32::from(row[1].is_string());
+            conflicted += u32::from(row[4] == 1);
+            unsaved += u32::from(row[5] == 1);
+        }
+    }
+    assert!(named > 0 && conflicted > 0 && unsaved > 0, "{named} {conflicted} {unsaved}");
+}
+
+#[test]
+fn a_row_is_unsaved_until_its_write_is_saved_and_goes_if_that_is_refused() {
+    let (cluster, mut tablet) = start();
+    tablet.restart();
+    let written = tablet.space.create("order", order("kept")).unwrap();
+    assert_eq!(tablet.rows("SELECT unsaved FROM 'order'"), json!([[1]]));
+    tablet.device.go_online();
+    tablet.space.wait_saved(&written, PATIENCE).unwrap();
+    assert_eq!(tablet.rows("SELECT unsaved FROM 'order'"), json!([[0]]));
+
+    tablet.space.sync(PATIENCE).unwrap();
+    tablet.restart();
+    tablet.space.change(written.id, order("refused")).unwrap();
+    tablet.space.create("order", order("refused")).unwrap();
+    assert_eq!(tablet.rows("SELECT count(*) FROM order_search('refused')"), json!([[2]]));
+    cluster.grant(tablet.space.id(), &[tablet.device.id()], Role::Reader);
+    tablet.device.go_online();
+    wait_for("both are refused", || (tablet.space.status().unwrap().refused == 2).then_some(()));
+    assert_eq!(tablet.rows("SELECT value->>'title', unsaved FROM 'order'"), json!([["kept", 0]]));
+    assert_eq!(tablet.rows("SELECT count(*) FROM order_search('refused')"), json!([[0]]));
+}
+
+#[test]
+fn a_result_is_incomplete_while_its_tables_have_pending_objects_and_a_wait_ends_when_they_come() {
+    let (_cluster, mut tablet) = start();
+    tablet.space.keep_table("note", &Table::default()).unwrap();
+    tablet.space.create("order", order("clip")).unwrap();
+    tablet.space.sync(PATIENCE).unwrap();
+    tablet.space.select(types(["note"]).unwrap()).unwrap();
+    tablet.restart();
+    tablet.space.select(Selection::All).unwrap();
+    let sql = "SELECT count(*) FROM 'ORDER'";
+    let before = tablet.space.query(sql, &[]).unwrap();
+    assert!(!before.complete && !tablet.space.query("SELECT id FROM order_search('clip')", &[]).unwrap().complete);
+    assert!(tablet.space.query("SELECT count(*) FROM note", &[]).unwrap().complete);
+    assert_eq!(tablet.space.query_after(sql, &[], &before.next, Duration::from_millis(50)).unwrap(), before);
+
+    tablet.device.go_online();
+    let mut rows = before;
+    while !rows.complete {
+        let next = tablet.space.query_after(sql, &[], &rows.next, PATIENCE).unwrap();
+        assert_ne!(next, rows);
+        rows = next;
+    }
+    assert_eq!(json!(rows.rows), json!([[1]]));
+}
+
+#[test]
+fn each_usual_spelling_of_a_field_uses_its_index() {
+    let (_cluster, tablet) = start();
+    for (crew, km) in [
+        ("value->>'crew'", "value->>'$.site.km'"),
+        ("value ->> '$.crew'", "value->>'$.site.km'"),
+        ("json_extract(value, '$.crew')", "json_extract(value, '$.site.km')"),
+    ] {
+        let plan = tablet.rows(&format!("EXPLAIN QUERY PLAN SELECT id FROM 'order' WHERE {crew} = 7 ORDER BY {km}"));
+        assert!(plan[0][3].as_str().unwrap().starts_with("SEARCH") && plan[1].is_null(), "{plan}");
+    }
+}
+
+#[test]
+fn what_is_no_plain_read_fails_by_name_and_changes_nothing() {
+    let (_cluster, tablet) = start();
+    tablet.space.create("order", order("clip")).unwrap();
+    let other = tablet.folder.path().join("other.sqlite");
+    let endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n)";
+    for (sql, cause) in [
+        ("DELETE FROM 'order' RETURNING id", "only reads"),
+        ("CREATE TEMP TABLE t (a)", "only reads"),
+        ("BEGIN", "only reads"),
+        ("PRAGMA query_only = 0", "only reads"),
+        ("", "only reads"),
+        (&format!("ATTACH '{}' AS other", other.display()), "only reads"),
+        (&format!("VACUUM INTO '{}'", other.display()), "only reads"),
+        ("SELECT 1; DROP TABLE 'order'", "Multiple statements"),
+        ("SELEC 1", "syntax error"),
+        ("SELECT * FROM photo", "no such table: photo"),
+        ("SELECT ?", "number of parameters"),
+        (&format!("{endless} SELECT count(*) FROM n"), "stopped after 10s"),
+        (&format!("{endless} SELECT printf('%9000000s', i) FROM n"), "over 256 MiB"),
+    ] {
+        let error = tablet.space.query(sql, &[]).unwrap_err();
+        assert!(matches!(error, Error::Invalid(_) | Error::TooLarge(_)), "{sql}: {error:?}");
+        assert!(error.to_string().contains(cause), "{sql}: {error}");
+    }
+    for (ty, table) in [("ORDER", Table::default()), ("order", Table::default().search(["a", "A"]))] {
+        assert!(matches!(tablet.space.keep_table(ty, &table), Err(Error::Invalid(_))), "{ty}");
+    }
+    assert!(!other.exists());
+    assert_eq!(tablet.check().len(), 1);
+}
+
+#[test]
+fn names_of_types_and_fields_stay_text() {
+    let (_cluster, tablet) = start();
+    let (ty, field, text) = ("x\"; DROP TABLE \"order", "it's due); --", "'); --");
+    tablet.space.create(ty, Content::json(&json!({field: text}))).unwrap();
+    tablet.space.keep_table(ty, &Table::default().index([field]).search([field])).unwrap();
+    let sql = r#"SELECT count(*) FROM "x""; DROP TABLE ""order" WHERE value->>? = ?"#;
+    assert_eq!(json!(tablet.space.query(sql, &[field.into(), text.into()]).unwrap().rows), json!([[1]]));
+    tablet.space.drop_table(ty).unwrap();
+    assert!(tablet.space.query(sql, &[field.into(), text.into()]).is_err());
+    assert!(tablet.check().is_empty());
+}
+
+#[test]
+fn a_lost_damaged_old_or_foreign_file_costs_only_time_and_leaving_removes_them() {
+    let (cluster, mut tablet) = start();
+    let other = Tablet::join(&cluster, cluster.create_space("south"));
+    other.space.create("order", order("foreign")).unwrap();
+    other.check();
+    other.device.close().unwrap();
+    tablet.restart();
+    let (rows, definitions) = (tablet.derived().join("rows.sqlite"), tablet.derived().join("tables.json"));
+    let (old, foreign) = (fs::read(&rows).unwrap(), fs::read(other.derived().join("rows.sqlite")).unwrap());
+    let harms: [(_, &[u8]); 6] = [
+        (&rows, &[7; 9000]),
+        (&rows, &old),
+        (&rows, &foreign),
+        (&definitions, b"{"),
+        (&rows, &[]),
+        (&rows, &old[..5000]),
+    ];
+    for (done, (file, bytes)) in harms.into_iter().enumerate() {
+        tablet.space.create("order", order(done)).unwrap();
+        tablet.device.close().unwrap();
+        fs::write(file, bytes).unwrap();
+        tablet.restart();
+        assert_eq!(tablet.check().len(), done + 1);
+    }
+    tablet.device.close().unwrap();
+    assert!(matches!(tablet.space.query("SELECT 1", &[]), Err(Error::Closed)));
+    assert_eq!(instep_device::verify(&tablet.folder).unwrap().problems, [""; 0]);
+    tablet.restart();
+    tablet.device.go_online();
+    tablet.space.sync(PATIENCE).unwrap();
+    tablet.check();
+    tablet.space.leave().unwrap();
+    assert!(matches!(tablet.space.query("SELECT 1", &[]), Err(Error::NotJoined(_))));
+    assert!(!tablet.derived().exists());
+}
