@@ -176,8 +176,6 @@ pub(crate) enum Dial {
     Copy(u64),
     /// For the feed's notes to this node.
     Relay(NodeIndex),
-    /// From a node that the map leaves out.
-    Former(NodeIndex),
 }
 
 impl Dial {
@@ -188,7 +186,6 @@ impl Dial {
             Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
             Self::Copy(number) => number << 8 | LANES.len() as u64,
             Self::Relay(node) => serial << 24 | u64::from(node) << 8 | Self::RELAY as u64,
-            Self::Former(node) => serial << 24 | u64::from(node) << 8 | (LANES.len() + 1) as u64,
         })
     }
 
@@ -196,7 +193,6 @@ impl Dial {
         match usize::from(id as u8) {
             Self::RELAY => Some(Self::Relay((id >> 8) as NodeIndex)),
             kind if kind == LANES.len() => Some(Self::Copy(id >> 8)),
-            kind if kind == LANES.len() + 1 => Some(Self::Former((id >> 8) as NodeIndex)),
             kind => Some(Self::Stream(((id >> 8) as NodeIndex, *LANES.get(kind)?))),
         }
     }

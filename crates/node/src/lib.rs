@@ -17,7 +17,7 @@
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
 //! | `payloads`, `intake`, `sessions`, `relay_links` | Work for devices. |
-//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `restore`, `transition` | Work in the background. |
+//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `transition` | Work in the background. |
 //! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
 //! | `verify`, `sent_facts` | Checks from outside. |
 
@@ -40,7 +40,6 @@ mod protocol;
 mod ready;
 mod relay_links;
 mod replication;
-mod restore;
 mod salvage;
 mod saver;
 mod scrub;
@@ -61,6 +60,6 @@ pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use saver::{Report, Saver};
 pub use sent_facts::SentFacts;
 pub use status::{
-    AdminReply, AdminRequest, Counters, FormerNode, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
+    AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };
 pub use verify::{has_ledger, is_node_folder, stored_address, verify};

@@ -38,7 +38,7 @@ const RETRY_BYTES_PER_S: f64 = 16e6;
 const PATIENCE: Duration = Duration::from_secs(7);
 
 /// Each space that a pass over the old logs has tried, with the trees in which a change still lacks a parent.
-pub(crate) type Stranded = BTreeMap<SpaceId, BTreeSet<TreeId>>;
+type Stranded = BTreeMap<SpaceId, BTreeSet<TreeId>>;
 
 pub(crate) struct Salvage {
     salvaged: Salvaged,
@@ -77,8 +77,6 @@ struct Leftovers {
 struct Pass {
     /// Where the node's log ended when it began.
     began_at: Offset,
-    /// How many changes had been salvaged by then.
-    salvaged: u64,
     reading: Reading,
     ready: VecDeque<Unit>,
 }
@@ -125,11 +123,6 @@ impl Salvage {
         log.end() > 0 || self.salvaged != Salvaged::All
     }
 
-    /// The logs that are set apart.
-    pub fn logs(&self) -> &[Arc<SetApart>] {
-        &self.logs
-    }
-
     /// The length of the logs that are set apart.
     pub fn log_bytes(&self) -> u64 {
         self.logs.iter().map(|log| log.end).sum()
@@ -155,7 +148,6 @@ impl Salvage {
             self.discard_spent_logs(log, ready, replication);
             self.pass = self.is_due(replication, now).then(|| Pass {
                 began_at: log.end(),
-                salvaged: ready.counters.salvaged,
                 reading: Reading::Idle(std::mem::take(&mut self.left).spans),
                 ready: VecDeque::new(),
             });
@@ -164,9 +156,6 @@ impl Salvage {
         else {
             return;
         };
-        if ready.counters.salvaged > pass.salvaged {
-            ledger.note_addition(now);
-        }
         let Leftovers { bytes: left_bytes, unreadable_bytes, .. } = self.left;
         let since = self.retries.map_or(now, |(since, _)| since);
         self.retries = Some((since, now + REST + Duration::from_secs_f64(left_bytes as f64 / RETRY_BYTES_PER_S)));
@@ -210,7 +199,7 @@ impl Salvage {
 }
 
 /// Takes the outcome of a whole pass over the old logs. It decides whether they are kept, so it has to outlast a restart.
-pub(crate) fn note_stranded(ledger: &mut Ledger, ready: &mut Ready, found: &Stranded) {
+fn note_stranded(ledger: &mut Ledger, ready: &mut Ready, found: &Stranded) {
     let mut stranded = ledger.stranded.clone();
     stranded.extend(found.iter().map(|(space, trees)| (*space, trees.len() as u64)));
     stranded.retain(|_, trees| *trees > 0);
@@ -221,8 +210,8 @@ pub(crate) fn note_stranded(ledger: &mut Ledger, ready: &mut Ready, found: &Stra
 }
 
 /// Whether the salvage takes a space back at this stage of the map. Only an owner's changes are acknowledged, and what
-/// has been given up since must stay so. All else is left to the handover.
-pub(crate) fn salvages(ledger: &Ledger, space: SpaceId) -> bool {
+/// has been given up since must stay so. All else is left to `cluster restore`.
+fn salvages(ledger: &Ledger, space: SpaceId) -> bool {
     ledger.place(space).is_owner(ledger.me()) && !ledger.is_dropped(space, 1)
 }
 
@@ -293,10 +282,14 @@ impl Unit {
         let Some(changes) = &self.changes else { return Ok(!replication.groups().is_all_whole()) };
         let (place, me) = (ledger.place(changes.space), ledger.me());
         if !salvages(ledger, changes.space) {
-            // The node may yet come to own the space, or the handover need them.
+            // The node may yet come to own the space, or a restore need them.
             let may_own = place.is_holder(me) && !ledger.is_dropped(changes.space, 1);
             let is_stranded = ledger.stranded.contains_key(&changes.space);
-            return Ok(may_own || is_stranded || ledger.losses.may_hold_last_copies());
+            if !may_own && ledger.losses.is_from_a_backup() {
+                ledger.kept_spaces.entry(changes.space).or_default();
+            }
+            let is_kept = ledger.kept_spaces.contains_key(&changes.space);
+            return Ok(may_own || is_stranded || is_kept || ledger.losses.may_hold_last_copies());
         }
         for Record { change, .. } in changes.records.iter().filter(|record| record.ty.is_members()) {
             // Only once the co-owners have been read does it show whether the cluster has lost the space.

@@ -1,6 +1,6 @@
 //! What a node says about itself, and what an operator can ask of it.
 
-use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,8 +43,6 @@ pub struct Status {
     pub proposals: Vec<ClusterMap>,
     /// Whether the node has left the cluster. It [may be needed](Self::may_be_switched_off) all the same.
     pub removed: bool,
-    /// Whether it has left with spaces that a restored cluster may lack, and that cluster has yet to be opened with them.
-    pub offers_backup: bool,
     /// How many spaces it has.
     pub spaces: u64,
     /// How many of those admit no device until they are opened.
@@ -53,11 +51,9 @@ pub struct Status {
     pub closure: Closure,
     /// Whether it has lost data, or begun empty, and has yet to read its co-owners. Until then the closure may grow.
     pub has_loss: bool,
-    /// How many closed spaces it has yet to hand over, since its backup is from before they moved.
-    pub handing_over: u64,
-    /// The restored nodes that the map leaves out, and whose backups have yet to be taken in.
-    pub former_nodes: Vec<FormerNode>,
-    /// In how many of those that it owns it has yet to catch up, or may lack a change that was saved over 3 s ago.
+    /// The spaces of which its folder has a copy from a backup that their owners may lack. `cluster restore` adds those.
+    pub kept_spaces: Vec<SpaceId>,
+    /// In how many of the spaces that it owns it has yet to catch up, or may lack a change that was saved over 3 s ago.
     pub spaces_behind: u64,
     /// In how many others it lacks the large payload of such a change, which a co-owner may have.
     pub spaces_lacking_payloads: u64,
@@ -98,25 +94,9 @@ pub struct Status {
 impl Status {
     /// Whether the node has left the cluster, and has nothing that the cluster may yet need.
     pub fn may_be_switched_off(&self) -> bool {
-        self.removed && !self.offers_backup && self.damaged_trees == 0
+        self.removed && self.damaged_trees == 0
     }
 }
-
-/// A node of an earlier map.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct FormerNode {
-    /// Its number there.
-    pub index: NodeIndex,
-    /// Its public key.
-    pub id: DeviceId,
-    /// Whether an operator has [trusted](AdminRequest::Trust) it.
-    pub is_trusted: bool,
-    /// Whether it is connected.
-    pub is_calling: bool,
-}
-
-instep_wire::extensible!(FormerNode);
 
 /// A peer that a node waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -301,7 +281,7 @@ pub enum AdminRequest {
     /// One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`] once it is on that node's disk.
     /// The nodes do the rest by themselves; it is done when the map is in force and there is no transition.
     ///
-    /// It is refused if the node waits for one that the map leaves out, or that one has yet to hand over closed spaces.
+    /// It is refused if the node waits for one that the map leaves out.
     Propose(ClusterMap),
     /// [`AdminRequest::Propose`], and no node is to wait for those that the map leaves out. A change that was saved
     /// with one of them alone is lost.
@@ -309,10 +289,6 @@ pub enum AdminRequest {
     /// No node is to wait for this one until one of the present proposals has been chosen, so that the map which leaves
     /// it out can follow that. Answered by [`AdminReply::Status`].
     GiveUp(NodeIndex),
-    /// Has the cluster take closed spaces from one of the [`Status::former_nodes`] that is calling this node, until they
-    /// are opened. If it has come after an opening, that closes every space.
-    /// Answered by [`AdminReply::Status`].
-    Trust(DeviceId),
     /// Lets devices into the closed spaces, if this names all the [losses](Closure::losses) that close them. One node is
     /// enough. Answered by [`AdminReply::Status`] once that is on its disk.
     Open(Vec<LossId>),

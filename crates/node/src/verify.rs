@@ -30,12 +30,9 @@ fn stored_ledger(disk: &dyn Disk) -> Option<ledger::Ledger> {
 }
 
 /// The address of the node that has run in this folder, by its own maps. They list it for as long as it is leaving.
-/// One that was restored after it had left needs its address until the cluster opens, since it may have spaces to hand over.
-pub fn stored_address(disk: &dyn Disk, is_restored: bool) -> Option<String> {
+pub fn stored_address(disk: &dyn Disk) -> Option<String> {
     let ledger = stored_ledger(disk)?;
-    let former = ledger.last_own_map().filter(|_| is_restored || ledger.losses.may_hold_last_copies());
-    let node = ledger.layout.nodes().find(|node| node.id == ledger.id).or_else(|| former?.node_with_id(&ledger.id));
-    node.map(|node| node.address.clone())
+    ledger.layout.nodes().find(|node| node.id == ledger.id).map(|node| node.address.clone())
 }
 
 /// Checks a stopped node's folder in full, large payloads included. The node's next start fetches what is wrong again,

@@ -100,17 +100,12 @@ fn log_differences(old: &Status, new: &Status) {
     if new.map.version != old.map.version {
         info!(version = new.map.version, nodes = new.map.nodes.len(), "a new map is in force");
     }
-    let need = |status: &Status| status.removed.then(|| (status.may_be_switched_off(), status.offers_backup));
-    match need(new).filter(|_| need(new) != need(old)) {
+    let is_spare = |status: &Status| status.removed.then(|| status.may_be_switched_off());
+    match is_spare(new).filter(|_| is_spare(new) != is_spare(old)) {
         None => {}
-        Some((true, _)) => info!("this node has left the cluster, and can be switched off"),
-        Some((false, false)) => warn!(
-            "this node has left the cluster with changes whose parents that lacks; keep this node running while any \
-             further backup may be restored"
-        ),
-        Some((false, true)) => warn!(
-            "this node has left the cluster; if that has been restored, keep this node running until `cluster open` has \
-             taken in its spaces"
+        Some(true) => info!("this node has left the cluster, and can be switched off"),
+        Some(false) => warn!(
+            "this node has left the cluster with changes whose parents that lacks; keep its folder for `cluster restore`"
         ),
     }
 }

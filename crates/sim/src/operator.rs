@@ -181,9 +181,8 @@ impl World {
     /// Starts to let devices into a restored cluster, which waits until all its nodes have recovered.
     pub fn open_cluster(&mut self) {
         let statuses = self.map().nodes.iter().map(|node| self.try_node(self.nodes[usize::from(node.index)]));
-        let is_settled = statuses
-            .map(|node| node.map(|node| node.status()))
-            .all(|it| it.is_some_and(|it| !it.has_loss && it.handing_over == 0));
+        let is_settled =
+            statuses.map(|node| node.map(|node| node.status())).all(|it| it.is_some_and(|it| !it.has_loss));
         if !is_settled || self.open_closures() {
             self.schedule(self.now + ms(100), Event::Call(Self::open_cluster));
         }

@@ -116,7 +116,8 @@ fn options(run: &Run) -> Result<Options> {
     let (listed, map) = find_place(run, map, key.id()).ok_or_else(|| {
         bad_input(format!(
             "{} is not the key of any node in {}; is the cluster file up to date? The last one that had a node which is \
-             leaving, or has left, is node-N.toml in the cluster's folder: put it beside the cluster file",
+             leaving, or has left, is node-N.toml in the cluster's folder: put it beside the cluster file. \
+             `instep cluster restore` takes the folder of a node that has left",
             run.key.display(),
             run.cluster.display()
         ))
@@ -166,7 +167,7 @@ fn find_place(run: &Run, map: ClusterMap, id: DeviceId) -> Option<(String, Clust
     }
     let disk = run.data.is_dir().then(|| RealDisk::open(&run.data)).transpose().ok()?;
     if let Some(disk) = disk.filter(|disk| instep_node::has_ledger(disk)) {
-        return Some((instep_node::stored_address(&disk, run.recover)?, map));
+        return Some((instep_node::stored_address(&disk)?, map));
     }
     let earlier = earlier_cluster_files(run).into_iter().filter_map(|file| read_cluster(&file).ok());
     let has_node = |last: &ClusterMap| last.admin == map.admin && last.node_with_id(&id).is_some();

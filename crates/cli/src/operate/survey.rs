@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_net::{Client, Stopwatch, read_key};
-use instep_node::{AdminReply, AdminRequest, Closure, FormerNode, Lack, SpaceStatus, Status};
+use instep_node::{AdminReply, AdminRequest, Closure, Lack, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -182,9 +182,10 @@ impl Survey {
         closure
     }
 
-    /// The nodes of earlier maps that have closed spaces to hand over, as each node that answers sees them.
-    pub fn former_nodes(&self) -> impl Iterator<Item = &FormerNode> {
-        self.answers().flat_map(|answer| &answer.status.former_nodes)
+    /// The nodes whose folders have spaces from a backup that the owners may lack, each with those spaces.
+    pub fn kept_spaces(&self) -> BTreeMap<NodeIndex, Vec<SpaceId>> {
+        let keepers = self.answers().map(|answer| &answer.status).filter(|status| !status.kept_spaces.is_empty());
+        keepers.map(|status| (status.index, status.kept_spaces.clone())).collect()
     }
 
     /// The latest map that is in force, or that the cluster is moving to.

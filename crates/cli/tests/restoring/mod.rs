@@ -12,6 +12,7 @@ use instep_wire::{Record, ToDevice, ToNode};
 use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 
+use crate::backups::{addresses, rebuild};
 use crate::{ACCESS, Running, Shell, once_recovered, signal, three_nodes};
 
 /// A thread ends the call that it is in before it stops.
@@ -79,68 +80,8 @@ fn folders_that_are_copied_back_stay_closed_until_all_have_been_seen_and_opened(
     shell.fails(3, &format!("space revoke other {stolen} {ACCESS}"), "space list");
 }
 
-fn former_nodes(shell: &Shell) -> serde_json::Value {
-    once_recovered(shell, "c")["former_nodes"].clone()
-}
-
-/// Restores six nodes. Only the first three have backups, of the space "old", and they have been removed since.
-fn restore_with_removed_nodes(shell: &Shell) -> (Vec<Running>, impl Sized) {
-    let (start, first_ports) = stopped_with_a_space(shell);
-    in_shell(shell, "mkdir backup; cp -a d0 d1 d2 c/cluster.toml backup");
-    let mut nodes = Vec::from([0, 1, 2].map(&start));
-    shell.run("cluster status c --wait 30");
-    let ports = [(); 3].map(|()| reserve_port());
-    for (node, (_, address)) in (3..).zip(&ports) {
-        shell.run(&format!("cluster add-node c {address} --no-wait"));
-        nodes.push(start(node));
-        shell.run(&format!("cluster add-node c {address}"));
-    }
-    (0..3).for_each(|node| _ = shell.run(&format!("cluster remove-node c {node}")));
-    nodes.clear();
-
-    in_shell(shell, "rm -r d?; cp -a backup/. .");
-    nodes.extend((0..6).map(|node| restore(shell, node)));
-    wait_for("the removed nodes to call", || (former_nodes(shell) == json!([0, 1, 2])).then_some(()));
-    (nodes, (first_ports, ports))
-}
-
 #[test]
-fn spaces_that_removed_nodes_hand_over_after_open_has_given_up_are_not_opened_unseen() {
-    let shell = Shell::new();
-    let (nodes, _ports) = restore_with_removed_nodes(&shell);
-    let removed = Vec::from_iter(nodes[..3].iter().map(|node| node.child.id().to_string())).join(" ");
-    in_shell(&shell, &format!("kill -STOP {removed}; for node in {removed}; do {UNTIL_STOPPED}; done"));
-    shell.fails(1, "cluster open c", "still handing over");
-    in_shell(&shell, &format!("kill -CONT {removed}; cp -a c elsewhere"));
-    // A status from the operator's own folder would list the space.
-    let former = || once_recovered(&shell, "elsewhere")["former_nodes"].clone();
-    wait_for("the handover to end", || (former() == json!([])).then_some(()));
-    shell.fails(1, "cluster open c", "\"old\"");
-    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
-}
-
-#[test]
-fn removed_nodes_that_were_restored_start_again_and_hand_over() {
-    let shell = Shell::new();
-    let (mut nodes, _ports) = restore_with_removed_nodes(&shell);
-    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
-    let (map, first) =
-        ["c/cluster.toml", "backup/cluster.toml"].map(|file| read_cluster(&shell.path(file)).unwrap()).into();
-    let client = instep_net::Client::new(admin, map);
-    for (index, node) in first.nodes.iter().enumerate() {
-        wait_for("the node to leave", || ask(&client, node, &AdminRequest::Status).filter(|status| status.removed));
-        nodes[index].end_with("TERM");
-        let run = format!("node run --cluster c/cluster.toml --key c/node-{index}.key --data d{index}");
-        nodes[index].child = shell.command(&run).stderr(Stdio::null()).spawn().unwrap();
-        wait_for("the node to start again", || ask(&client, node, &AdminRequest::Status));
-    }
-    shell.fails(1, "cluster open c", "which have left the map");
-    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
-    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
-}
-
-#[test]
-fn a_folder_from_after_a_nodes_removal_starts_with_the_newest_cluster_file_and_is_offered() {
+fn a_folder_from_after_a_nodes_removal_is_restored_with_the_newest_cluster_file() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
     let mut nodes = Vec::from([0, 1, 2].map(&start));
@@ -159,48 +100,40 @@ fn a_folder_from_after_a_nodes_removal_starts_with_the_newest_cluster_file_and_i
 
     shell.fails(2, "node run --cluster c/cluster.toml --key c/node-0.key --data d0", "is not the key of any node");
     in_shell(&shell, "rm -r d1 d2 d3");
+    nodes.extend((1..4).map(&start));
+    shell.run("cluster restore c d0 --yes");
+    once_recovered(&shell, "c");
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+}
+
+#[test]
+fn folders_from_before_and_after_spaces_have_moved_are_not_opened_in_place_and_a_rebuild_has_all() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = Vec::from([0, 1, 2].map(&start));
+    for space in 0..40 {
+        shell.run(&format!("space create s{space} {ACCESS}"));
+    }
+    wait_for("node 0 to have all", || (shell.json("cluster status c")["nodes"][0]["spaces"] == 40).then_some(()));
+    nodes[0].end_with("TERM");
+    in_shell(&shell, "mkdir backup; cp -a d0 backup");
+    nodes[0] = start(0);
+    let (_port, address) = reserve_port();
+    shell.run("cluster status c --wait 30");
+    shell.run(&format!("cluster add-node c {address} --no-wait"));
+    nodes.push(start(3));
+    shell.run(&format!("cluster add-node c {address}"));
+    nodes.clear();
+
+    in_shell(&shell, "rm -r d0 d2 d3; cp -a backup/. .");
     nodes.extend((0..4).map(|node| restore(&shell, node)));
-    wait_for("it to call", || (former_nodes(&shell) == json!([0])).then_some(()));
-}
-
-#[test]
-fn removed_nodes_that_have_gone_away_are_waited_for_until_the_loss_is_accepted_and_are_taken_in_when_they_return() {
-    let shell = Shell::new();
-    let (mut nodes, _ports) = restore_with_removed_nodes(&shell);
-    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
-    let client = instep_net::Client::new(admin, read_cluster(&shell.path("c/cluster.toml")).unwrap());
-    let former = read_cluster(&shell.path("backup/cluster.toml")).unwrap().nodes.remove(1);
-    let status = || ask(&client, &former, &AdminRequest::Status);
-    nodes.drain(..3);
-    shell.fails(1, "cluster open c", "nodes {0, 1, 2} have gone away");
-    assert_eq!(
-        shell.run("cluster open c --accept-loss"),
-        "the cluster is open to devices; spaces that were closed: 0\n"
-    );
-
-    nodes.push(restore(&shell, 1));
-    wait_for("it to call", || (former_nodes(&shell) == json!([1])).then_some(()));
-    assert!(status().unwrap().offers_backup);
-    shell.fails(1, "cluster open c", "which have left the map");
-    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
-    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
-    wait_for("it to be needed no more", || status().filter(|it| !it.offers_backup));
-}
-
-#[test]
-fn the_backups_of_removed_nodes_are_taken_in_before_the_cluster_opens() {
-    let shell = Shell::new();
-    let _restored = restore_with_removed_nodes(&shell);
-    // A folder that is older than the removal cannot tell it from the replacement of a leaked key.
-    in_shell(&shell, "rm c/node-1.removed");
-    shell.fails(1, "cluster open c", "node 1 has left the map, and this folder does not say how");
-    // Nor can one in which an earlier release has noted it.
-    in_shell(&shell, "touch c/node-1.removed");
-    shell.fails(1, "cluster open c", "node 1 has left the map, and this folder does not say how");
-    in_shell(&shell, "echo 'removed, not replaced' >c/node-1.removed");
-    shell.fails(1, "cluster open c", "which have left the map");
-    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
-    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
+    assert!(once_recovered(&shell, "c")["kept_spaces"]["0"].is_array());
+    shell.fails(1, "cluster open c", "instep cluster rebuild");
+    nodes.clear();
+    let _nodes = rebuild(&shell, &addresses(&shell)[..3], &start);
+    shell.run("cluster restore c d0 d1 --yes");
+    once_recovered(&shell, "c");
+    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 40\n");
 }
 
 #[test]
@@ -518,20 +451,6 @@ fn the_key_of_a_replaced_node_does_not_take_its_successors_address() {
     shell.run("cluster status c --wait 30");
     shell.run("cluster replace-node c 0 --no-wait");
     shell.fails(2, "node run --cluster c/cluster.toml --key c/node-0.key --data empty", "is not the key of any node");
-}
-
-#[test]
-fn a_local_cluster_keeps_a_restored_node_that_has_left_running_until_it_has_handed_over() {
-    let shell = Shell::new();
-    let (nodes, _ports) = restore_with_removed_nodes(&shell);
-    drop(nodes);
-    in_shell(&shell, "for node in 0 1 2 3 4 5; do mv d$node c/node-$node; done");
-    let up = shell.start("cluster up c", "ready");
-    shell.fails(1, "cluster open c", "which have left the map");
-    assert!(up.nodes.iter().all(|&node| signal("0", node)), "a node that is needed has been stopped");
-    wait_for("the handover to end", || (former_nodes(&shell) == json!([])).then_some(()));
-    assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
-    wait_for("those nodes to be stopped", || (!up.nodes[3..].iter().any(|&node| signal("0", node))).then_some(()));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use instep_disk::{Disk, ForgivingDisk};
 use instep_model::{DeviceId, SpaceId};
 use instep_payload::Files;
-use instep_store::{Entry, Record, Store};
+use instep_store::{Entry, Limits, Record, Store};
 
 use super::parcels::{ParcelBuilder, tier_of};
 use crate::{
@@ -37,7 +37,10 @@ impl NodeFolder {
     /// Opening upgrades and tidies a store, so give it a disk that keeps its writes in memory.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Error> {
         let disk = ForgivingDisk::shared(disk);
-        let store = Store::open(disk.clone(), instep_store::Config::node(0))?;
+        let open = || Store::open(disk.clone(), instep_store::Config::node(0));
+        // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
+        open()?.set_apart(&Limits::default())?;
+        let store = open()?;
         let (_, ledger) = LedgerFile::open(&*disk).map_err(Error::Ledger)?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
         Ok(Self { store, files, admin: ledger.map(|ledger| ledger.layout.map.admin) })
@@ -49,7 +52,7 @@ impl NodeFolder {
         mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
         mut take: impl FnMut(Block) -> Result<(), E>,
     ) -> Result<u64, E> {
-        let mut damaged_bytes = read_log(self.store.read_log(0), &mut is_wanted, &mut take)?;
+        let mut damaged_bytes = 0;
         for log in self.store.logs_set_apart().map_err(Error::from)? {
             damaged_bytes += read_log(log.read(0), &mut is_wanted, &mut take)?;
         }

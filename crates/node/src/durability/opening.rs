@@ -50,10 +50,6 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         (None, None) => return Err(Error::NotInMap),
     };
     ledger.forget_outlived_restore(store.spaces());
-    // Up to 0.7.0 a node that had left kept no map with itself in it, which it has to show to hand over.
-    if ledger.last_own_map().is_none() && config.map.node_with_id(&config.id).is_some() {
-        ledger.left_map = Some(config.map.clone());
-    }
     if is_index_foreign {
         // It may be the log that has been swapped, and then the ledger describes another one too.
         tracing::warn!("the log lacks the last change of the index");
@@ -187,7 +183,7 @@ fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew
         left.extend(ledger.is_left_behind(space, end).then_some(space));
         ledger.is_live(space, end)
     })? {
-        // Once the index is past the spaces that have moved away, nothing else shows the handover that they are here.
+        // Once the index is past the spaces that have moved away, nothing else shows that they are here.
         if left.len() > noted {
             for space in left.iter() {
                 ledger.keep_leftovers(*space, log.end());

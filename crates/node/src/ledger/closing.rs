@@ -2,7 +2,6 @@
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_store::Offset;
-use instep_wire::Now;
 
 use super::{Ledger, LossId};
 
@@ -25,10 +24,12 @@ impl Ledger {
         self.losses.own.map_or(LossId(self.boot().0), |own| own.id)
     }
 
-    /// See [`super::Losses::note_addition`]. The peers hear of it later in the turn.
-    pub fn note_addition(&mut self, now: Now) {
-        let id = LossId(self.boot().0).beside(&instep_wire::encode(&(now, self.losses.closure().additions())));
-        self.losses.note_addition(id);
+    /// The [kept spaces](Ledger::kept_spaces) whose owners may lack something that this folder has.
+    pub fn needed_kept_spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.kept_spaces
+            .iter()
+            .filter(|(space, is_needed)| **is_needed || self.is_closed(**space))
+            .map(|(space, _)| *space)
     }
 
     /// Notes that the log has a space before `log_end`, which the index may not show.
@@ -39,8 +40,8 @@ impl Ledger {
     /// Dropped records are of no more use once they cannot be the last copies.
     pub fn forget_dropped_leftovers(&mut self) {
         if !self.losses.may_hold_last_copies() {
-            self.leftovers
-                .retain(|space, records| self.dropped.get(space).is_none_or(|dropped| records.end > *dropped));
+            let is_dropped = |space, end| self.dropped.get(&space).is_some_and(|dropped| end <= *dropped);
+            self.leftovers.retain(|space, it| !is_dropped(*space, it.end) || self.kept_spaces.contains_key(space));
         }
     }
 }

@@ -11,7 +11,7 @@ use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::Deserialize;
 
-use super::{Boots, Floors, Ledger, LossId, Losses, Pledges};
+use super::{Boots, Floors, Ledger, LossId, Losses, Pledges, losses::earlier::LossesOf080};
 use crate::map::{Agreement, Lane, Layout};
 
 /// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
@@ -84,9 +84,9 @@ struct Fourth {
     sealed_at: Offset,
     settled: bool,
     pledges: Pledges,
-    losses: Losses,
-    lineage: Option<BTreeSet<LossId>>,
-    left_map: Option<ClusterMap>,
+    losses: LossesOf080,
+    _lineage: Option<BTreeSet<LossId>>,
+    _left_map: Option<ClusterMap>,
     leftovers: BTreeMap<SpaceId, Range<Offset>>,
     stranded: BTreeMap<SpaceId, u64>,
     floors: BTreeMap<(NodeIndex, Lane), Floors>,
@@ -122,9 +122,7 @@ fn decode_fourth(body: &[u8]) -> Option<(u64, Ledger)> {
         sealed_at: old.sealed_at,
         settled: old.settled,
         pledges: old.pledges,
-        losses: old.losses,
-        lineage: old.lineage,
-        left_map: old.left_map,
+        losses: old.losses.into(),
         leftovers: old.leftovers,
         stranded: old.stranded,
         floors: old.floors,
@@ -173,7 +171,6 @@ fn decode_up_to_third(body: &[u8]) -> Option<(u64, Ledger)> {
         sealed_at: head.sealed_at,
         settled: head.settled,
         pledges: tail.pledges,
-        lineage: losses.ancestry(head.index).cloned(),
         losses,
         old_keepers: if head.lossy { BTreeSet::new() } else { tail.keepers },
         floors,

@@ -1,9 +1,11 @@
 //! Which spaces are closed to devices. That is a stored fact, which spreads to every node and which only the operator
 //! ends, so no restart, later loss or change of map can open a space.
 
+pub(super) mod earlier;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use instep_model::{ChangeId, ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_model::{ChangeId, ClusterMap, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,12 +35,8 @@ pub struct Closure {
     nodes: BTreeMap<LossId, NodeIndex>,
     /// The maps of that time. A later one may give a space owners that have lost nothing, but also never had it.
     maps: Vec<ClusterMap>,
-    /// The spaces that no node had any more and that have come back, and those to which a late backup adds.
+    /// The spaces that no node had any more and that have come back, and those that are being restored.
     spaces: BTreeMap<LossId, SpaceId>,
-    /// The keys of the restored nodes that have left the map, and whose backups an operator is having taken in.
-    trusted: BTreeMap<LossId, DeviceId>,
-    /// Names each pass over a backup that has added something, which may be the parents that a damaged one lacks.
-    additions: BTreeSet<LossId>,
 }
 
 impl Closure {
@@ -49,39 +47,7 @@ impl Closure {
 
     /// What [`crate::AdminRequest::Open`] has to name to end it.
     pub fn losses(&self) -> impl Iterator<Item = LossId> {
-        self.nodes.keys().chain(self.spaces.keys()).copied().chain(self.handovers())
-    }
-
-    /// Those of them that stand for the backup of a node that has left the map.
-    pub fn handovers(&self) -> impl Iterator<Item = LossId> {
-        self.trusted.keys().copied()
-    }
-
-    /// Whether closed spaces are taken from this former node.
-    pub(crate) fn trusts(&self, id: &DeviceId) -> bool {
-        self.trusted.values().any(|trusted| trusted == id)
-    }
-
-    /// It grows with each [addition](Losses::note_addition).
-    pub(crate) fn additions(&self) -> usize {
-        self.additions.len()
-    }
-
-    /// Whether the two differ at most in their additions.
-    pub(crate) fn has_losses_of(&self, other: &Self) -> bool {
-        self.has_nodes_of(other) && self.maps == other.maps && self.spaces == other.spaces
-    }
-
-    /// Whether they differ at most in those, and in the spaces that they close by name.
-    pub(crate) fn has_nodes_of(&self, other: &Self) -> bool {
-        self.nodes == other.nodes && self.trusted == other.trusted
-    }
-
-    /// Names a former node's handover for this very closure. A larger one may need more, or need it again.
-    pub(crate) fn receipt(&self, id: &DeviceId) -> u64 {
-        self.losses()
-            .chain(self.additions.iter().copied())
-            .fold(0, |receipt, loss| xxh3_64_with_seed(&id.0, receipt ^ loss.0))
+        self.nodes.keys().chain(self.spaces.keys()).copied()
     }
 
     /// The nodes that have lost data.
@@ -95,7 +61,7 @@ impl Closure {
         new.iter().any(|(_, node)| !self.spaces.is_empty() || old.iter().any(|(_, other)| other == node))
     }
 
-    /// The spaces that devices or late backups have brought back.
+    /// The spaces that devices, late backups or a restore have brought back.
     pub fn returned(&self) -> impl Iterator<Item = SpaceId> {
         self.spaces.values().copied()
     }
@@ -116,8 +82,6 @@ impl Closure {
     pub fn merge(&mut self, other: &Self) {
         self.nodes.extend(&other.nodes);
         self.spaces.extend(&other.spaces);
-        self.trusted.extend(&other.trusted);
-        self.additions.extend(&other.additions);
         for map in &other.maps {
             if !self.maps.contains(map) {
                 self.maps.push(map.clone());
@@ -134,15 +98,6 @@ pub(crate) struct OwnLoss {
     pub is_certain: bool,
 }
 
-/// What a node that the map leaves out says of its backup.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    /// The loss under which it offers that, once it knows that it has left.
-    pub loss: Option<LossId>,
-    /// Whether it has found the backup late. If all the cluster's nodes have started empty, nobody else knows of a loss.
-    pub is_late: bool,
-}
-
 /// What the ledger keeps, and what each peer is told before any `Pong`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Losses {
@@ -155,14 +110,8 @@ pub(crate) struct Losses {
     /// All such losses, whether or not they were first starts. Disks that have ever been in one cluster share some.
     empty_starts: BTreeSet<LossId>,
     /// Set while this disk is a *late* backup, to a loss that the cluster was opened with in its absence. Nobody
-    /// remembers which spaces that was for, so the node offers all that it no longer owns.
+    /// remembers which spaces that was for, so the node keeps all that it no longer owns.
     pub missed: Option<LossId>,
-    /// Whether this node has yet to hand over spaces.
-    pub is_handing_over: bool,
-    /// The former nodes that have called while the closure stood. Each is waited for, however long it stays away.
-    callers: BTreeMap<DeviceId, NodeIndex>,
-    /// A [receipt](Closure::receipt) for each of their handovers that has ended.
-    receipts: BTreeSet<u64>,
     /// Only in what peers are told, and while this node has a loss: the edits that have created the spaces of its backup.
     pub creations: Vec<(SpaceId, ChangeId)>,
 }
@@ -174,17 +123,12 @@ impl Losses {
 
     /// Whether a space that this node no longer owns may be missing on the nodes that do.
     pub fn may_hold_last_copies(&self) -> bool {
-        self.own.is_some() || self.asks_for_handover()
+        self.own.is_some() || self.missed.is_some() || !self.closure.is_empty()
     }
 
-    /// Whether the node is to offer any such spaces now.
-    pub fn asks_for_handover(&self) -> bool {
-        !self.closure.is_empty() || self.missed.is_some()
-    }
-
-    /// Whether this node is handing over spaces, or may yet find that it has to.
-    pub fn may_hand_over(&self) -> bool {
-        self.is_handing_over || self.own.is_some_and(|own| own.is_certain)
+    /// Whether this disk is known to be from an earlier time than the node has seen.
+    pub fn is_from_a_backup(&self) -> bool {
+        self.own.is_some_and(|own| own.is_certain) || self.missed.is_some()
     }
 
     /// Notes a loss of this node's. An empty disk does not make an earlier loss any less certain.
@@ -193,56 +137,10 @@ impl Losses {
     }
 
     /// Forgets what was closed under the maps that had this node, which is leaving. If it may have the last copies of some
-    /// spaces, it keeps a `loss` for good, and so goes on asking the cluster what is closed there.
+    /// spaces, it keeps a `loss` for good, and with that all of its folder.
     pub fn leave(&mut self, loss: Option<LossId>) {
         self.own = loss.map(|id| OwnLoss { id, is_certain: true });
-        self.end_closure();
-    }
-
-    /// Whether the cluster may lack what a former node has.
-    pub fn wants_backup(&self, Offer { loss, is_late }: Offer) -> bool {
-        let is_new = loss.is_some_and(|loss| !self.is_opened(loss));
-        !self.closure.is_empty() || is_new && (is_late || !self.opened.is_empty())
-    }
-
-    pub fn is_opened(&self, loss: LossId) -> bool {
-        self.opened.contains(&loss)
-    }
-
-    /// Notes a former node's call, with the closure that it knows of, and whether it `is_done` with that.
-    pub fn note_call(&mut self, (id, index): (DeviceId, NodeIndex), offer: Offer, (its, is_done): (&Closure, bool)) {
-        self.callers.extend((!self.closure.is_empty()).then_some((id, index)));
-        if self.closure.trusts(&id) && offer.loss.is_some() {
-            // With a new loss it may be on another backup.
-            self.trust((id, index), offer);
-            // It may know of losses that a further restore has made all others forget. Only an opening ends those.
-            self.close(its);
-            self.receipts.extend(Some(its.receipt(&id)).filter(|it| is_done && *it == self.closure.receipt(&id)));
-        }
-    }
-
-    /// Has a former node's backup taken in. That takes a further opening, since it may close spaces.
-    pub fn trust(&mut self, (id, index): (DeviceId, NodeIndex), offer @ Offer { loss, .. }: Offer) {
-        let is_known = loss.map_or(self.closure.trusts(&id), |loss| self.closure.trusted.contains_key(&loss));
-        if self.wants_backup(offer) && !is_known {
-            self.closure.trusted.insert(loss.unwrap_or(LossId(self.closure.receipt(&id))), id);
-            self.callers.insert(id, index);
-        }
-    }
-
-    /// Whether a former node has handed over all that is closed.
-    pub fn has_taken_in(&self, id: &DeviceId) -> bool {
-        self.receipts.contains(&self.closure.receipt(id))
-    }
-
-    /// The former nodes that have called.
-    pub fn callers(&self) -> impl Iterator<Item = (DeviceId, NodeIndex)> {
-        self.callers.iter().map(|(id, index)| (*id, *index))
-    }
-
-    /// Whether the other knows the same of former nodes.
-    pub fn has_calls_of(&self, other: &Self) -> bool {
-        self.callers == other.callers && self.receipts == other.receipts
+        self.closure = Closure::default();
     }
 
     /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.
@@ -258,7 +156,7 @@ impl Losses {
 
     /// Whether the disk of a peer with a loss may have spaces that the cluster has lost.
     pub fn may_lack_spaces_of(&self, theirs: &Self) -> bool {
-        !self.closure.is_empty() || theirs.missed.is_some() || theirs.unseen_opening(self, None).is_some()
+        !self.closure.is_empty() || theirs.missed.is_some() || theirs.unseen_opening(self).is_some()
     }
 
     /// Notes that these `nodes` have run in a past of which no record is kept. `start` stands for its empty starts.
@@ -281,7 +179,7 @@ impl Losses {
     }
 
     /// Names a loss of all disks, if `me` is from after one and a node of this `ancestry` from before it, or the reverse.
-    pub fn loss_between(&self, me: NodeIndex, ancestry: Option<&BTreeSet<LossId>>) -> Option<LossId> {
+    fn loss_between(&self, me: NodeIndex, ancestry: Option<&BTreeSet<LossId>>) -> Option<LossId> {
         let (own, theirs) = self.ancestry(me).zip(ancestry)?;
         own.first().filter(|_| own.is_disjoint(theirs)).map(|start| start.beside(b"unnoticed"))
     }
@@ -297,15 +195,14 @@ impl Losses {
     pub fn compare_pasts(&mut self, me: NodeIndex, has_log: bool, (peer, theirs): (NodeIndex, &Self)) {
         let unnoticed = self.unnoticed_loss(me, (peer, theirs)).or(theirs.unnoticed_loss(peer, (me, self)));
         if self.own.is_some() && has_log {
-            self.missed = self.unseen_opening(theirs, None).or(unnoticed).or(self.missed);
+            self.missed = self.unseen_opening(theirs).or(unnoticed).or(self.missed);
         }
         self.open(unnoticed.into_iter());
     }
 
-    /// A loss that the other knows to be opened, and that is neither opened here nor in a closure that is `dealt_with`.
-    fn unseen_opening(&self, other: &Self, dealt_with: Option<&Closure>) -> Option<LossId> {
-        let seen =
-            BTreeSet::from_iter(self.opened.iter().copied().chain(dealt_with.into_iter().flat_map(Closure::losses)));
+    /// A loss that the other knows to be opened, and this node does not.
+    fn unseen_opening(&self, other: &Self) -> Option<LossId> {
+        let seen = BTreeSet::from_iter(&self.opened);
         other.opened.iter().copied().rfind(|loss| !seen.contains(loss))
     }
 
@@ -349,13 +246,6 @@ impl Losses {
         self.close(&Closure { spaces: [(id, space)].into(), ..Closure::default() });
     }
 
-    /// Has every damaged backup offered once more before the closure can end.
-    pub fn note_addition(&mut self, id: LossId) {
-        if !self.closure.is_empty() {
-            self.closure.additions.insert(id);
-        }
-    }
-
     /// Takes in what a peer knows of births and closures.
     pub fn merge(&mut self, theirs: &Self) {
         for (node, birth) in theirs.births.iter() {
@@ -363,30 +253,7 @@ impl Losses {
         }
         self.empty_starts = self.empty_starts.union(&theirs.empty_starts).copied().take(EMPTY_STARTS).collect();
         self.open(theirs.opened.iter().copied());
-        if self.close(&theirs.closure) {
-            self.callers.extend(&theirs.callers);
-            self.receipts.extend(&theirs.receipts);
-        }
-    }
-
-    /// [`Losses::merge`], for a node that has left the map. It is late until an opening has named its loss, so after any
-    /// opening for which it has not handed over, it needs a loss that has not been named yet.
-    pub fn merge_as_former(&mut self, (id, me): (&DeviceId, NodeIndex), (peer, theirs): (NodeIndex, &Self)) {
-        // The receipt outlasts the restarts and changes of map that make the node offer everything again.
-        let is_done = self.has_taken_in(id);
-        let missed = self.unseen_opening(theirs, Some(&self.closure).filter(|_| is_done));
-        // A cluster that knows of no loss may have begun anew all the same.
-        let missed = missed.or(self.loss_between(me, theirs.ancestry(peer).filter(|_| !theirs.has_ever_closed())));
-        self.merge(theirs);
-        match self.own.filter(|own| self.is_opened(own.id)) {
-            Some(own) => {
-                self.missed = missed;
-                if let Some(missed) = missed {
-                    self.lose(own.id.beside(&missed.0.to_le_bytes()), true);
-                }
-            }
-            None => self.missed = missed.or(self.missed),
-        }
+        self.close(&theirs.closure);
     }
 
     /// Ends the closure if all its losses have now been opened. One that has grown since the operator looked may close
@@ -396,22 +263,14 @@ impl Losses {
         self.opened.extend(losses.filter(|loss| known.insert(*loss)));
         self.opened.drain(..self.opened.len().saturating_sub(OPENED));
         if self.closure.losses().all(|loss| known.contains(&loss)) {
-            self.end_closure();
+            self.closure = Closure::default();
         }
     }
 
-    fn end_closure(&mut self) {
-        self.closure = Default::default();
-        self.callers = Default::default();
-        self.receipts = Default::default();
-    }
-
-    /// Returns false if all of it has been opened.
-    fn close(&mut self, closure: &Closure) -> bool {
-        let stands = closure.losses().any(|loss| !self.is_opened(loss));
-        if stands {
+    /// Does nothing if all of it has been opened.
+    fn close(&mut self, closure: &Closure) {
+        if closure.losses().any(|loss| !self.opened.contains(&loss)) {
             self.closure.merge(closure);
         }
-        stands
     }
 }

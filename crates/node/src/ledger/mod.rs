@@ -19,7 +19,7 @@ use std::{
 
 pub(crate) use floors::Floors;
 use instep_disk::{Disk, File, Job, Ticket};
-use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId, codec::Reader};
+use instep_model::{DeviceId, NodeIndex, SpaceId, codec::Reader};
 use instep_store::Offset;
 use instep_wire::{BootId, Position};
 pub use losses::{Closure, LossId};
@@ -87,16 +87,14 @@ pub(crate) struct Ledger {
     pub settled: bool,
     pub pledges: Pledges,
     pub losses: Losses,
-    /// The [empty starts](Losses::ancestry) that were known when the first of this line of maps was changed. They travel
-    /// with the layout, since a node that passes that on may itself be from after a loss of all disks.
-    pub lineage: Option<BTreeSet<LossId>>,
-    /// The last map that had this node, once it has left.
-    pub left_map: Option<ClusterMap>,
     /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
     pub old_keepers: BTreeSet<NodeIndex>,
     /// Where the log has spaces that the index may not show. Either they have moved away and are not dropped yet, or they
     /// were dropped while losses may make these the last copies.
     pub leftovers: BTreeMap<SpaceId, Range<Offset>>,
+    /// The spaces that this folder has brought from a backup and has not passed on, each with whether the cluster may need that copy.
+    /// One that it may need is kept for as long as the folder is.
+    pub kept_spaces: BTreeMap<SpaceId, bool>,
     /// The spaces of which a log that was set apart has changes whose parents the owners lack, each with the number of such
     /// trees. A device or a later backup may bring those parents, so that log is kept.
     pub stranded: BTreeMap<SpaceId, u64>,
@@ -133,10 +131,9 @@ impl Ledger {
             settled: false,
             pledges: Pledges::default(),
             losses: Losses::default(),
-            lineage: None,
-            left_map: None,
             old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),
+            kept_spaces: BTreeMap::new(),
             stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
@@ -188,12 +185,6 @@ impl Ledger {
 
     pub fn is_removed(&self) -> bool {
         self.layout.index_of(&self.id).is_none()
-    }
-
-    /// The newest map that has this node.
-    pub fn last_own_map(&self) -> Option<&ClusterMap> {
-        let maps = [self.layout.target(), self.layout.origin()].into_iter().chain(&self.left_map);
-        maps.into_iter().find(|map| map.node_with_id(&self.id).is_some())
     }
 
     /// Whether a record of `space` that ends at `end` has been given up.
@@ -436,7 +427,7 @@ fn parse(bytes: &[u8]) -> io::Result<Option<(u64, Ledger)>> {
 
 #[test]
 fn failed_fsyncs_in_two_lives_and_a_power_cut_leave_a_sound_copy() {
-    use instep_model::{NodeInfo, SecretKey};
+    use instep_model::{ClusterMap, NodeInfo, SecretKey};
     let node =
         |index| NodeInfo { index, id: DeviceId([index as u8; 32]), address: format!("n:{index}"), zone: String::new() };
     let map = ClusterMap::new(&SecretKey::from_seed([9; 32]), (0..3).map(node).collect()).unwrap();

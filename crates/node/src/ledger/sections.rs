@@ -20,7 +20,7 @@ pub(super) type Sections = BTreeMap<Tag, Bytes>;
 const IDENTITY: Tag = 0;
 type Identity = (DeviceId, NodeIndex, Layout);
 /// The tags of sections that a release has written, and that are no longer needed. No tag is used again.
-const RETIRED: [Tag; 0] = [];
+const RETIRED: [Tag; 2] = [42, 44];
 
 /// Gives each field of the ledger its section. A field that is in neither list does not compile.
 macro_rules! sections {
@@ -72,9 +72,8 @@ sections! {
         36 => settled,
         38 => pledges,
         40 => losses,
-        42 => lineage,
-        44 => left_map,
         46 => leftovers,
+        47 => kept_spaces,
         48 => stranded,
         50 => floors,
         52 => lost_payloads,

@@ -35,10 +35,6 @@ impl Links {
         // An operator may have corrected an address in the cluster file.
         let file = Some(&self.cluster_file).filter(|map| map.version >= ledger.layout.map.version);
         let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
-        self.dial_node(ready, purpose, node);
-    }
-
-    pub fn dial_node(&mut self, ready: &mut Ready, purpose: Dial, node: NodeInfo) {
         self.dials += 1;
         ready.dial(purpose.id(self.dials), node);
     }

@@ -17,7 +17,7 @@ use crate::{ledger::Ledger, ready::Ready};
 /// The write that gives up the log. After it the store is of no further use.
 pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> impl FnOnce() -> Result<()> + Send + use<> {
     let mut dropped = ledger.dropped.clone();
-    // What was given up with no handover may be the last copy.
+    // What was given up without being passed on may be the last copy.
     dropped.extend(ledger.leftovers.iter().map(|(space, records)| (*space, records.start)));
     store.set_apart_later(&Limits { saved: ledger.saved, dropped })
 }

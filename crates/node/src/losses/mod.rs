@@ -4,6 +4,7 @@
 //! closure then goes ahead of this node's `Pong`s in the same way. So no round passes in a space that ought to be
 //! closed before both nodes of that round know that it is.
 
+pub(crate) mod keeping;
 pub(crate) mod returning;
 
 use std::collections::BTreeMap;
@@ -24,8 +25,6 @@ use crate::{
 pub(crate) struct LossWatch {
     /// Those since this node was last whole. It may yet learn that it has had one all along.
     losses: BTreeMap<NodeIndex, OwnLoss>,
-    /// Whether each, by its last word, may have spaces to hand over.
-    may_hand_over: BTreeMap<NodeIndex, bool>,
     /// All nodes of a new cluster are born at once, so news of that is gathered until this time.
     tell_births_at: Option<Now>,
     /// This node's own [`Losses::creations`], as they were before it had read any peer.
@@ -58,8 +57,6 @@ impl LossWatch {
                 false => tracing::warn!(lost = ?closure.nodes(), "spaces are closed to devices until `cluster open`"),
             }
             ready.persist_ledger();
-        } else if !ledger.losses.has_calls_of(&before) {
-            ready.persist_ledger();
         } else if ledger.losses.own == before.own {
             return;
         }
@@ -90,19 +87,11 @@ impl LossWatch {
         // A node that is being added starts empty. Kept until it is in the map, that would come to count as a loss.
         let is_old = ledger.layout.origin().node(peer).is_some();
         self.losses.extend(theirs.own.filter(|loss| loss.is_certain || is_old).map(|loss| (peer, loss)));
-        self.may_hand_over.insert(peer, theirs.may_hand_over());
     }
 
     /// Whether it is time to tell of the births that have been gathered.
     pub fn take_due_births(&mut self, now: Now) -> bool {
         self.tell_births_at.take_if(|at| now >= *at).is_some()
-    }
-
-    /// Whether a node may have the only copy of a closed space that it no longer owns, which no change of map moves.
-    pub fn may_hand_over(&self, ledger: &Ledger, node: NodeIndex) -> bool {
-        let (losses, told) = (&ledger.losses, self.may_hand_over.get(&node).copied());
-        let word = if node == ledger.me() { Some(losses.may_hand_over()) } else { told };
-        !losses.closure().is_empty() && word.unwrap_or_else(|| losses.closure().nodes().contains(&node))
     }
 
     /// Takes proof that this disk once had more.

@@ -1,6 +1,6 @@
 //! Closing a space that the cluster had lost altogether, when a device or a late backup brings it back. It comes with members
-//! that no operator has checked. Its creation comes in an offer, from a restored owner's log, from a log that was set apart,
-//! or in a parcel, and each of those ways leads here first.
+//! that no operator has checked. Its creation comes in an offer, from a restored owner's log, or from a log that was set
+//! apart, and each of those ways leads here first.
 
 use std::collections::BTreeSet;
 

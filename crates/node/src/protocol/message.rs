@@ -11,10 +11,7 @@ use instep_store::Offset;
 use instep_wire::{BootId, Now, PayloadKey, PayloadMessage, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Stamp, Words, audit, copy,
-    handover::{self, Answer, Parcel},
-};
+use super::{Stamp, Words, audit, copy};
 use crate::{
     ledger::{Floors, Ledger, LossId, Losses},
     map::{Agreement, Lane, Layout, Placement, Standing},
@@ -94,15 +91,9 @@ pub(crate) enum Message {
     Fragment { bytes: Bytes, is_last: bool },
     /// Shipper, before any `Pong` and at each change: whether it has lost data, and what is closed to devices.
     Losses(Box<Losses>),
-    /// Shipper: changes of a closed space that it no longer owns, and the follower does.
-    HandOver(Box<Parcel>),
-    /// Follower: whether those are saved, with their payloads here. If not, they are to be offered again.
-    HandedOver(Answer),
     /// Both, last: another process has followed the one with this boot under its key. So this one has to start again if
     /// it is at the node's address, and else to stop.
     Twin { boot: BootId, is_at_address: bool },
-    /// Both, on a connection that a node has opened which the map leaves out.
-    Former(Box<handover::Note>),
     /// Shipper, before any `Pong`: the last boots of each node that another has followed.
     Barred(Vec<(NodeIndex, BootId)>),
 }
@@ -145,19 +136,13 @@ pub(crate) struct Inventory {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub(crate) struct View {
-    /// See [`crate::ledger::Ledger::lineage`]. Before there is one, the sender's own empty starts.
-    pub lineage: Option<BTreeSet<LossId>>,
     pub layout: Layout,
     pub confirmed: bool,
 }
 
 impl View {
     pub fn of(ledger: &Ledger) -> Self {
-        Self {
-            lineage: ledger.lineage.as_ref().or(ledger.losses.ancestry(ledger.index)).cloned(),
-            layout: ledger.layout.clone(),
-            confirmed: ledger.confirmed,
-        }
+        Self { layout: ledger.layout.clone(), confirmed: ledger.confirmed }
     }
 }
 

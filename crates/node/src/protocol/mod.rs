@@ -2,7 +2,6 @@
 
 pub(crate) mod audit;
 pub(crate) mod copy;
-pub(crate) mod handover;
 pub(crate) mod incoming;
 mod message;
 mod words;

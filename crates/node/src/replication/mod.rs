@@ -191,10 +191,6 @@ impl Replication {
         self.links.dial_for(ledger, ready, peer, purpose);
     }
 
-    pub fn dial_node(&mut self, ready: &mut Ready, purpose: Dial, node: NodeInfo) {
-        self.links.dial_node(ready, purpose, node);
-    }
-
     pub fn dial_failed(&mut self, lane: LaneOf, now: Now) {
         self.links.dial_failed(lane, self.groups.standing().awaited.contains(&lane.0), now);
     }
@@ -318,8 +314,8 @@ impl Replication {
     }
 
     /// Takes a turn's steps. The peers are told of the losses anyway if those `have_changed`.
-    pub fn review_losses(&mut self, log: &Log, ledger: &mut Ledger, ready: &mut Ready, have_changed: bool, now: Now) {
-        if self.losses.take_due_births(now) || have_changed {
+    pub fn review_losses(&mut self, log: &Log, ledger: &mut Ledger, ready: &mut Ready, now: Now) {
+        if self.losses.take_due_births(now) {
             self.tell_losses(log, ledger, ready);
         }
         let is_whole = !ledger.lossy && self.groups.is_whole_in_all_spaces(ledger);

@@ -47,7 +47,6 @@ use crate::{
     ready::Ready,
     relay_links::RelayLinks,
     replication::{Replication, Replies},
-    restore::{Former, Handover},
     salvage::Salvage,
     scrub::Scrub,
     sessions::Barriers,
@@ -75,8 +74,6 @@ pub struct Saver {
     relay_links: RelayLinks,
     payloads: Payloads,
     salvage: Salvage,
-    handover: Handover,
-    former: Former,
     /// The closure for which sessions were last ended.
     enforced: Closure,
     giving: Giving,
@@ -120,8 +117,6 @@ impl Saver {
             relay_links: RelayLinks::default(),
             payloads: Payloads::new(files.clone(), &config, &log, &ledger, now),
             salvage: Salvage::new(&log, &mut ready, now)?,
-            handover: Handover::default(),
-            former: Former::default(),
             enforced: Closure::default(),
             giving: Giving::new(files.clone(), config.copy_bytes_per_s),
             taking: Taking::new(disk.clone(), files),
@@ -175,7 +170,6 @@ impl Saver {
                 Some(Dial::Copy(number)) => {
                     self.taking.dialled(&self.ledger, &mut self.ready, number, conn, peer, self.now)
                 }
-                Some(Dial::Former(index)) => self.former.dialled(&mut self.ready, conn, (index, peer), self.now),
                 Some(Dial::Relay(_)) => {
                     self.relay_links.dialled(&mut self.ready, conn, self.ledger.peer_with_id(&peer), now)
                 }
@@ -223,7 +217,7 @@ impl Saver {
             Some(Dial::Copy(number)) => {
                 self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
             }
-            Some(Dial::Former(_)) | None => {}
+            None => {}
         }
     }
 
@@ -239,9 +233,6 @@ impl Saver {
         self.take_relay_events();
         self.giving.closed(conn);
         self.capabilities.remove(&conn);
-        if self.former.closed(conn) {
-            self.forget_source(conn, Vec::new());
-        }
         if let Some(number) = self.taking.number_of(conn) {
             self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
         }
@@ -288,7 +279,6 @@ impl Saver {
         }
         let others = [
             self.payloads.fetcher.next_wake(),
-            self.handover.next_wake(self.timers.turned_at),
             self.giving.next_wake(self.timers.turned_at),
             Some(self.replication.next_wake(self.timers.turned_at)),
         ];

@@ -12,7 +12,6 @@ use super::Saver;
 use crate::{
     durability::disk_watch::Health,
     map::{Lane, Placement},
-    restore::offered_loss,
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
     transition,
 };
@@ -102,7 +101,6 @@ impl Report<'_> {
         let durable = if ready.is_held() { self.saver.persister.durable() } else { ledger };
         let is_lossy = ledger.lossy || durable.lossy;
         let answers = &self.saver.intake.answers;
-        let handing_over = self.saver.handover.spaces_left(log, ledger, self.saver.salvage.salvaged()) as u64;
         let owes_only_votes = !ledger.layout.is_sealed()
             && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
         Status {
@@ -110,7 +108,6 @@ impl Report<'_> {
             ready: replication.groups().is_whole_in_all_spaces(ledger)
                 && (!is_lossy || !ledger.owed.is_empty() && owes_only_votes)
                 && (ledger.losses.own.is_some() || durable.losses.own.is_none())
-                && handing_over == 0
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused,
@@ -130,13 +127,11 @@ impl Report<'_> {
                 .filter(|_| !ledger.is_removed()),
             proposals: ledger.agreement.proposals.values().cloned().collect(),
             removed: ledger.is_removed(),
-            offers_backup: offered_loss(ledger, self.saver.salvage.has_any_log(log)).is_some(),
             spaces: places.len() as u64,
             closed_spaces: places.iter().filter(|place| ledger.is_closed(place.space)).count() as u64,
             closure: ledger.losses.closure().clone(),
             has_loss: ledger.losses.own.or(durable.losses.own).is_some(),
-            handing_over,
-            former_nodes: self.saver.former.waiting(ledger),
+            kept_spaces: ledger.needed_kept_spaces().collect(),
             spaces_behind: spaces_behind as u64,
             spaces_lacking_payloads: (lacks.len() - spaces_behind) as u64,
             lacks_room: self.saver.payloads.fetcher.turns_payloads_away(),
@@ -263,10 +258,6 @@ impl Saver {
             }
             Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
             Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
-            Ok(AdminRequest::Trust(id)) => {
-                self.former.trust(&self.log, &mut self.ledger, &mut self.ready, &mut self.replication, id, self.now);
-                Ok(status(self))
-            }
             Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.ledger;
@@ -287,9 +278,6 @@ impl Saver {
         let kept = || retired.iter().filter(|peer| !accepts_loss && !self.ledger.pledges.given_up.contains(peer));
         let needed = kept().find(|peer| holders.contains(peer));
         let unheard = kept().find(|peer| self.replication.groups().standing().awaited.contains(peer));
-        let leavers = self.ledger.layout.target().nodes.iter().filter(|node| map.node(node.index).is_none());
-        let giver =
-            leavers.map(|node| node.index).find(|node| self.replication.losses().may_hand_over(&self.ledger, *node));
         let ledger = &mut self.ledger;
         if !ledger.confirmed || ledger.is_removed() {
             return Err("this node is not part of the running cluster; ask another".into());
@@ -305,12 +293,6 @@ impl Saver {
                 return Err(format!(
                     "this node has not heard from node {peer} since it started, and cannot vote on a map before that; \
                      --accept-loss goes on without it"
-                ));
-            }
-            if let Some(node) = giver.filter(|_| !accepts_loss) {
-                return Err(format!(
-                    "node {node} may have the only copy of spaces that it has yet to hand over; keep it running until \
-                     `instep cluster status` shows it ready, or give --accept-loss to go on without them"
                 ));
             }
             ledger.agreement.propose(ledger.layout.target(), map)?;

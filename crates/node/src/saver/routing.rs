@@ -45,12 +45,6 @@ impl Saver {
                 Frame::Peer(message, _) => self.hear_follower(conn, lane, message),
                 Frame::Offer(_) | Frame::Part(_) | Frame::Device(_) | Frame::Piece(_) => false,
             }
-        } else if self.former.has(conn) {
-            self.stirred = true;
-            match incoming.0 {
-                Frame::Peer(message, _) => self.hear_on_former_link(conn, message),
-                frame => matches!(frame, Frame::Heartbeat),
-            }
         } else {
             self.hear_of_copy(conn, incoming.0)
         };
@@ -131,10 +125,6 @@ impl Saver {
                     &want,
                     self.now,
                 );
-            }
-            Frame::Peer(Message::Former(note), _) => {
-                self.forget_device(conn);
-                return self.answer_former_node(conn, id, *note);
             }
             Frame::Device(_) | Frame::Peer(..) | Frame::Piece(_) => return false,
         }
@@ -234,7 +224,6 @@ impl Saver {
                 self.enforce_closure();
             }
             Message::Barred(boots) => replication.hear_of_barred(ready, &boots, now),
-            Message::HandOver(parcel) => return self.take_parcel(conn, *parcel),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {
                     replication.groups().is_all_whole() && ledger.pledges.notes.contains(&(lane.0, third))
@@ -320,7 +309,6 @@ impl Saver {
                     shipper.parts.want(request, key, part);
                 }
             }
-            Message::HandedOver(answer) => self.handover.hear(conn, answer, now),
             Message::WantHistory { request, tree, held } => {
                 let (batch, more) = log.history(&tree, &held).ok().unzip();
                 ready.send(conn, &Message::History { request, batch, more: more == Some(true) });

@@ -169,7 +169,7 @@ impl Saver {
         self.replication.review(&self.log, &mut self.ledger, &mut self.ready, backlog, beat, self.now);
         self.advance_transition();
 
-        self.watch_losses();
+        self.watch_losses(beat);
 
         let passed = self.barriers.advance(&self.log, &self.ledger, &self.replication, beat, self.now);
         self.serve_backups();

@@ -25,12 +25,6 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
     let (me, log_end) = (ledger.me(), log.end());
 
     let departs = layout.index_of(&ledger.id).is_none() && !ledger.is_removed();
-    if departs {
-        ledger.left_map = ledger.last_own_map().cloned();
-    }
-    if ledger.lineage.as_ref().is_none_or(BTreeSet::is_empty) {
-        ledger.lineage = ledger.losses.ancestry(me).cloned();
-    }
     assert!(!ledger.confirmed || layout.stage() > ledger.layout.stage(), "a node never goes back to an earlier stage");
     let before = std::mem::replace(&mut ledger.layout, layout);
     ledger.places = Placements::default();
@@ -51,7 +45,7 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
         if !holds {
             log.discard(space);
         }
-        if keeps_all && !(holds && held) {
+        if (keeps_all || ledger.kept_spaces.contains_key(&space)) && !(holds && held) {
             kept.push(space);
         }
         // What is left over from an earlier time as an owner cannot be part of a fresh copy.
@@ -60,21 +54,26 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
             dropped.insert(space);
         }
     }
+    let in_step = ledger.confirmed && (finishes || continues);
     for space in kept {
         ledger.keep_leftovers(space, log_end);
+        // Nothing shows that the stages which it has missed have passed on all that it has.
+        if !in_step {
+            ledger.kept_spaces.entry(space).or_default();
+        }
     }
     let layout = &ledger.layout;
     if departs {
         let loss = LossId(ledger.boots.current().0).beside(b"left");
         // That it had finished may be a backup's word, and the nodes that it gave its spaces to be lost.
-        let is_restored = ledger.losses.own.is_some_and(|own| own.is_certain) || ledger.losses.missed.is_some();
+        let is_restored = ledger.losses.is_from_a_backup();
         ledger.losses.leave((keeps_all && !finishes || is_restored).then_some(loss));
     }
     if departs && !finishes && !log.spaces().is_empty() {
         tracing::warn!(
             spaces = ?log.spaces(),
-            "the cluster's map leaves this node out, and no handover of these spaces is known here; if the cluster \
-             has been restored, this folder may have changes that it lacks"
+            "the cluster's map leaves this node out, and it has not passed these spaces on; if the cluster \
+             has lost data, `instep cluster restore` adds what this folder has"
         );
     }
     if layout.target() != before.target() {
@@ -84,7 +83,6 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
     if finishes {
         ledger.merge_lanes();
     }
-    let in_step = ledger.confirmed && (finishes || continues);
     if !in_step {
         ledger.start_over();
     }

@@ -67,12 +67,6 @@ impl MapChange {
             // One that has slept through several maps may know only one node that is left.
             let witnesses = ledger.peers().filter(|peer| theirs.layout.target().node(*peer).is_some()).count();
             if theirs.layout.index_of(&ledger.id).is_some() || witnesses < QUORUM || self.may_depart(known) {
-                // A map from before a loss of all disks knows nothing of what this node has saved since.
-                let loss = ledger.losses.loss_between(ledger.index, theirs.lineage.as_ref());
-                if theirs.layout.index_of(&ledger.id).is_none() && !ledger.is_removed() {
-                    ledger.losses.missed = loss.or(ledger.losses.missed);
-                }
-                ledger.lineage.clone_from(&theirs.lineage);
                 return Compared { is_node: true, has_lost_all: false, enter: Some(theirs.layout.clone()) };
             }
             return Compared { is_node: true, has_lost_all: false, enter: None };

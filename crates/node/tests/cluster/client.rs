@@ -1,6 +1,6 @@
 //! A bare device and operator: signs changes, offers them, serves their payloads, and keeps what it is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use instep_model::{
@@ -19,6 +19,8 @@ pub struct Client {
     /// The number of objects at which each subscription started, or why it ended.
     pub streams: BTreeMap<ConnId, Result<u64, End>>,
     pub maps: Vec<ClusterMap>,
+    /// The connections whose messages somebody else reads.
+    pub inboxes: BTreeMap<ConnId, VecDeque<ToDevice>>,
     replies: BTreeMap<ConnId, AdminReply>,
     payloads: BTreeMap<PayloadHash, Bytes>,
     /// The last change to each space's members, and how many there have been.
@@ -39,6 +41,9 @@ impl Client {
     pub fn received(&mut self, conn: ConnId, frame: &[u8]) -> Option<Bytes> {
         if frame.is_empty() {
             return Some(Bytes::new());
+        } else if let Some(inbox) = self.inboxes.get_mut(&conn) {
+            inbox.push_back(decode(frame).unwrap());
+            return None;
         }
         match decode(frame).unwrap() {
             ToDevice::Verdicts { verdicts, .. } => {

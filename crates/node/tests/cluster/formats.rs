@@ -130,3 +130,18 @@ fn a_folder_of_0_8_0_opens_whole() {
 fn a_folder_of_0_8_0_is_packed_although_the_power_keeps_failing() {
     opens_whole_after_0_8_0(|disk, map| pack_with_crashes(disk, Some(map)));
 }
+
+#[test]
+fn the_folders_of_earlier_releases_are_restored_into_a_cluster_of_other_nodes() {
+    for (fixture, objects, digest) in
+        [("repaired-by-0.5.0", 4, "f8829f0bb74e"), ("made-by-0.6.0", 41, DIGEST), ("made-by-0.8.0", 21, "434d29030ec7")]
+    {
+        let (mut cluster, disk, space) = (Cluster::new(5), SimDisk::new(0), SpaceId::named(&admin().id(), "depot"));
+        load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fixture), "", &disk);
+        let restored = cluster.restore_from(&[disk]);
+        assert!(restored.incomplete.is_empty() && restored.lacking_payloads.is_empty(), "{fixture}: {restored:?}");
+        assert_eq!(cluster.agree(space), objects, "{fixture}");
+        let copy = cluster.node(cluster.owners(space)[0]).space(space).unwrap();
+        assert!(copy.digest.to_string().starts_with(digest), "{fixture}");
+    }
+}

@@ -22,6 +22,7 @@ mod pledges;
 mod recovery;
 mod refill;
 mod replays;
+mod restorer;
 mod salvage;
 mod saving;
 mod shuffled;

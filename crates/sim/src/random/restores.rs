@@ -61,6 +61,13 @@ impl Run {
         rounds.truncate(self.pick(&[1, 2, 4, 6, 6]));
         let (expected, absent) = self.restore_some_of(&rounds);
         self.wait_while_closed();
+        let nodes = self.world.nodes_in_map();
+        // `cluster open` refuses then.
+        if nodes.iter().any(|node| !self.world.node(*node).status().kept_spaces.is_empty()) {
+            self.count(format_args!("RebuildFromFolders"));
+            let folders = Vec::from_iter(nodes.iter().map(|node| self.world.disk(*node).snapshot()));
+            return self.rebuild_from(&Vec::from_iter(&folders), expected);
+        }
         for change in expected {
             let is_back = self.world.nodes.iter().any(|node| self.world.is_owners_copy(change, *node));
             assert!(is_back, "a restored backup has {change:?}, and no owner has it in the end");

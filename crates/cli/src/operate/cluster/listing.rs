@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::SpaceId;
 use instep_net::ClusterFolder;
 use instep_node::LossId;
 use serde::{Deserialize, Serialize};
@@ -21,26 +21,15 @@ pub struct Listing {
     checkable_spaces: BTreeSet<SpaceId>,
     /// Whether these were all the spaces that those losses had closed.
     is_complete: bool,
-    unfinished: BTreeSet<(NodeIndex, bool)>,
-}
-
-/// The former nodes whose handovers have begun and not ended, and whether each is going on.
-fn unfinished(survey: &Survey) -> BTreeSet<(NodeIndex, bool)> {
-    survey.former_nodes().filter(|node| node.is_trusted).map(|node| (node.index, node.is_calling)).collect()
 }
 
 impl Listing {
     pub fn of(survey: &Survey) -> Self {
         let closure = survey.closure();
         let spaces = BTreeSet::from_iter(survey.closed_spaces().filter(SpaceSummary::can_be_checked).map(|it| it.id));
-        let is_settled = why_unsettled(survey).is_none() && survey.former_nodes().next().is_none();
+        let is_settled = why_unsettled(survey).is_none();
         let is_complete = is_settled && closure.returned().all(|space| spaces.contains(&space));
-        Self {
-            losses: closure.losses().collect(),
-            checkable_spaces: spaces,
-            is_complete,
-            unfinished: unfinished(survey),
-        }
+        Self { losses: closure.losses().collect(), checkable_spaces: spaces, is_complete }
     }
 
     /// Notes that it has been shown. Whoever cannot write the folder cannot open the cluster from it either.
@@ -76,13 +65,9 @@ impl Listing {
         // With no further loss, only the operator can have added to a complete list.
         let unlisted = unlisted.iter().filter(|_| has_new_loss || !self.is_complete);
         let unlisted = Vec::from_iter(unlisted.map(SpaceSummary::label)).join(", ");
-        let cause = if closure.handovers().any(is_new) || is_same_closure && self.unfinished != unfinished(survey) {
-            Some("nodes which have left the map have handed spaces over".into())
-        } else {
-            // That may have undone what the operator has repeated.
-            let is_later = has_new_loss && self.is_complete || closure.may_have_recurred(&self.losses);
-            (is_later && !listed.is_empty()).then(|| "more has been lost since the spaces were listed".into())
-        };
+        // That may have undone what the operator has repeated.
+        let is_later = has_new_loss && self.is_complete || closure.may_have_recurred(&self.losses);
+        let cause = (is_later && !listed.is_empty()).then(|| "more has been lost since the spaces were listed".into());
         let unlisted = (!unlisted.is_empty()).then(|| format!("{unlisted} had not been listed as closed"));
         cause.into_iter().chain(unlisted).reduce(|first, second| format!("{first}, and {second}"))
     }

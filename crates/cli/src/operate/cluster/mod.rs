@@ -61,7 +61,7 @@ pub enum Command {
     Open {
         #[command(flatten)]
         folder: Folder,
-        /// Go on without a restored node that has left the map, and has gone away before it had handed over its spaces
+        /// Go on although a restore has not ended, or restored folders have spaces that their nodes no longer own
         #[arg(long)]
         accept_loss: bool,
     },

@@ -1,11 +1,10 @@
 //! `instep cluster open`: lets devices into the spaces that a restore, or a loss on two owners, has closed.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
@@ -31,7 +30,10 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
          `instep cluster restore`, or give --accept-loss to go on with what the cluster has"
     );
     let listed = Listing::shown(folder);
-    let survey = settled(folder, &client, accept_loss).await?;
+    let survey = settled(&client).await?;
+    if !accept_loss {
+        ensure_no_space_is_left_behind(&survey)?;
+    }
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
     Listing::of(&survey).keep(folder);
     if let Some(news) = listed.news(&survey) {
@@ -73,7 +75,7 @@ fn ensure_no_stray_node(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> 
         strays.is_empty(),
         "nothing was opened: this folder knows nodes {strays:?}, which are neither in the map nor retired. If they were \
          added after the backups and still run, they save apart from the cluster. Let them reach the other nodes, or \
-         switch them off and run `instep cluster remove-node` for each"
+         switch them off and run `instep cluster remove-node` for each. Or stop all nodes, and use `instep cluster rebuild`"
     );
     Ok(())
 }
@@ -95,53 +97,30 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
     Ok(())
 }
 
-/// A survey that shows every closed space, with all that the backups have of it.
-async fn settled(folder: &ClusterFolder, client: &Client, accept_loss: bool) -> Result<Survey> {
+/// A folder from before a change of map may have the only copy of a space that has moved.
+fn ensure_no_space_is_left_behind(survey: &Survey) -> Result<()> {
+    let (closure, mut kept) = (survey.closure(), survey.kept_spaces());
+    kept.retain(|_, spaces| spaces.iter().any(|space| closure.closes(space)));
+    ensure!(
+        kept.is_empty(),
+        "nothing was opened: the folders of nodes {:?} have spaces that have moved since their backups, and the owners \
+         may lack those. Stop all nodes, run `instep cluster rebuild`, and then `instep cluster restore` with their \
+         folders. If those have been restored from already, or are not needed, give --accept-loss",
+        Vec::from_iter(kept.keys())
+    );
+    Ok(())
+}
+
+/// A survey that shows every closed space.
+async fn settled(client: &Client) -> Result<Survey> {
     let waiting = Stopwatch::start();
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;
-        let calling = BTreeSet::from_iter(survey.former_nodes().filter(|it| it.is_calling).map(|it| it.index));
-        let (mut awaited, mut passed_over) = (BTreeSet::new(), BTreeMap::new());
-        for index in BTreeSet::from_iter(survey.former_nodes().map(|node| node.index)) {
-            match Retirement::of(folder, index) {
-                Some(Retirement::Replaced) => _ = passed_over.insert(index, "was replaced, so its key may have leaked"),
-                _ if accept_loss && !calling.contains(&index) => _ = passed_over.insert(index, "is away"),
-                Some(Retirement::Removed) => _ = awaited.insert(index),
-                Some(Retirement::Unstated) | None => bail!(
-                    "nothing was opened: node {index} has left the map, and this folder does not say how; if it was \
-                     removed and its key cannot have leaked, write the line \"{}\" to {}, or else \"{}\"",
-                    Retirement::REMOVED,
-                    Retirement::mark(folder, index).display(),
-                    Retirement::REPLACED
-                ),
-            }
-        }
-        let untrusted = survey.former_nodes().filter(|node| !node.is_trusted && awaited.contains(&node.index));
-        trust(client, &survey, untrusted.map(|node| node.id).collect()).await;
-        let mut busy = format!("nodes {awaited:?}, which have left the map, are still handing over their spaces");
-        if !awaited.is_subset(&calling) {
-            busy += &format!(
-                "; nodes {:?} have gone away, so start them again, or give --accept-loss to go on without the rest",
-                &awaited - &calling
-            );
-        }
-        match why_unsettled(&survey).or((!awaited.is_empty()).then_some(busy)) {
-            None => {
-                for (index, why) in passed_over {
-                    note(format_args!("Node {index} {why}, and its backup is not used."));
-                }
-                return Ok(survey);
-            }
+        match why_unsettled(&survey) {
+            None => return Ok(survey),
             Some(why) if waiting.elapsed() >= SETTLING => bail!("nothing was opened: {why}"),
             Some(_) => tokio::time::sleep(LOOK_EVERY).await,
         }
-    }
-}
-
-/// Has the nodes take what these former nodes offer. The next survey shows any that has not heard.
-async fn trust(client: &Client, survey: &Survey, former: BTreeSet<DeviceId>) {
-    for id in former {
-        ask_each(client, survey.answering(), &AdminRequest::Trust(id)).await;
     }
 }
 
@@ -161,8 +140,6 @@ pub fn why_unsettled(survey: &Survey) -> Option<String> {
         ))
     } else if let Some(nodes) = recovering {
         Some(format!("nodes {nodes:?} are still recovering"))
-    } else if let Some(nodes) = those(|status| status.handing_over > 0) {
-        Some(format!("nodes {nodes:?} are still handing over spaces that have moved since their backups"))
     } else if survey.is_changing() {
         Some("the map is still changing".into())
     } else {

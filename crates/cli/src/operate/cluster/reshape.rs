@@ -216,11 +216,10 @@ impl Command<'_> {
         } else {
             note(format_args!("Node {index} is already out of the map."));
         }
-        // A restore has undone its addition. One that has called with a backup may instead have been replaced.
+        // A restore has undone its addition.
         if !survey.closure().is_empty()
             && let Some((index, how)) = self.reshape.retires().filter(|_| !lacks_successor)
             && Retirement::of(self.folder, index).is_none()
-            && survey.former_nodes().all(|node| node.index != index)
         {
             how.note(self.folder, index)?;
         }

@@ -1,13 +1,13 @@
 //! `instep cluster status`: every node's state, and the spaces that have fewer than three copies.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
-use instep_model::{NodeIndex, OWNERS};
+use instep_model::{NodeIndex, OWNERS, SpaceId};
 use instep_net::Stopwatch;
 use instep_node::{Lack, Status, Transition};
 use serde::Serialize;
@@ -58,8 +58,8 @@ struct Report {
     closed_spaces_recovering: Vec<SpaceSummary>,
     /// Why these may not be all, so that `cluster open` refuses.
     cannot_open: Option<String>,
-    /// The restored nodes that the map leaves out, and whose backups have yet to be taken in.
-    former_nodes: BTreeSet<NodeIndex>,
+    /// By node, the spaces that its folder has from a backup, and that their owners may lack.
+    kept_spaces: BTreeMap<NodeIndex, Vec<SpaceId>>,
 }
 
 #[derive(Serialize, Default)]
@@ -152,7 +152,7 @@ impl Report {
             closed_spaces,
             closed_spaces_recovering,
             cannot_open: why_unsettled(survey).filter(|_| closed),
-            former_nodes: survey.former_nodes().map(|node| node.index).collect(),
+            kept_spaces: survey.kept_spaces(),
         })
     }
 
@@ -215,12 +215,12 @@ impl Report {
                  `instep space members`, repeat the revocations and grants, and then run `instep cluster open`."
             )?;
         }
-        if !self.former_nodes.is_empty() {
+        for (node, spaces) in &self.kept_spaces {
             writeln!(
                 out,
-                "\nNodes {:?} have left the map, and their backups may have what a restore has lost. Unless they were\n\
-                 replaced, `instep cluster open` takes that in, and closes the spaces that it adds to until it is run again.",
-                self.former_nodes
+                "\nNode {node} keeps {} spaces from a backup that their owners may lack. Stop it, run\n\
+                 `instep cluster restore` with its folder, and start it on an empty one.",
+                spaces.len()
             )?;
         }
         Ok(())
@@ -262,9 +262,6 @@ impl NodeRow {
         }
         if status.ready && !status.can_restart_without.is_empty() {
             state += &format!(", can restart without nodes {:?}", status.can_restart_without);
-        }
-        if status.handing_over > 0 {
-            state += &format!(", handing over {} spaces", status.handing_over);
         }
         if status.lacks_room {
             state += ", no room for large payloads";

@@ -65,7 +65,7 @@ pub async fn run(up: Up) -> Result<()> {
 fn leavers(folder: &ClusterFolder, map: &ClusterMap) -> Result<Vec<NodeInfo>> {
     let leaver = |index| {
         let data = Some(data_folder(folder, index)).filter(|data| data.is_dir())?;
-        let address = instep_node::stored_address(&RealDisk::open(data).ok()?, false)?;
+        let address = instep_node::stored_address(&RealDisk::open(data).ok()?)?;
         let id = read_key(&folder.node_key(index)).ok()?.id();
         map.nodes.iter().all(|node| node.address != address).then(|| NodeInfo {
             index,

@@ -2,7 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, ClusterMap, Digest, Heads, Kind, MemberEdit, Members, NodeInfo, Role, Root, SpaceId};
-use instep_node::{AdminReply, AdminRequest};
+use instep_node::AdminRequest;
 use instep_wire::{End, Record, Refusal, Verdict};
 
 use crate::{
@@ -179,30 +179,6 @@ fn two_lost_disks_close_a_young_cluster_although_one_of_the_two_meets_nobody_who
 }
 
 #[test]
-fn no_node_takes_a_map_without_one_that_has_yet_to_hand_spaces_over() {
-    let mut cluster = Cluster::new(3);
-    cluster.fill(40, 2);
-    let mut backups = cluster.back_up();
-    cluster.grow_to(7);
-    backups[0] = cluster.back_up().remove(0);
-    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
-    cluster.machines[1].held_label = Some("read to hand over");
-    cluster.restore(&Vec::from_iter(0..7), &backups);
-    cluster.until("the others are ready", seconds(10), |it| (0..7).all(|node| it.status(node).ready == (node != 1)));
-    let without = cluster.map.successor(&admin(), [0, 2, 3, 4, 5, 6].map(info).into()).unwrap();
-    let takes = |cluster: &mut Cluster, node| match cluster.ask(node, &admin(), &AdminRequest::Propose(without.clone()))
-    {
-        AdminReply::Refused(why) => !why.contains("yet to hand over"),
-        _ => true,
-    };
-    assert!((0..7).all(|node| !takes(&mut cluster, node)));
-    cluster.machines[1].held_label = None;
-    cluster.until_ready();
-    cluster.run(seconds(1));
-    assert!(takes(&mut cluster, 0));
-}
-
-#[test]
 fn a_space_stays_closed_when_all_its_owners_are_replaced() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
@@ -215,6 +191,10 @@ fn a_space_stays_closed_when_all_its_owners_are_replaced() {
         cluster.until_changed();
         cluster.assert_closed(space);
     }
+    assert!(
+        (0..6).all(|node| cluster.status(node).kept_spaces.is_empty()),
+        "an orderly change has left a space behind"
+    );
     cluster.open();
     cluster.write(5, space, 1, 10);
 }
@@ -386,13 +366,11 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
             cluster.propose(0, &[0, 1, 2, 3, 4, 5]);
             cluster.run(seconds(1));
         }
-        cluster.machines[1].held_label = (how == "restarted").then_some("read to hand over");
         cluster.restore(&[1], &late);
         cluster.run(seconds(5));
         if how == "restarted" {
-            assert!(!cluster.status(1).has_loss && !cluster.status(1).ready);
+            assert!(!cluster.status(1).has_loss);
             cluster.stop(1);
-            cluster.machines[1].held_label = None;
             cluster.start(1);
         } else if how == "during a change" {
             cluster.start(5);
@@ -400,16 +378,15 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
         cluster.until_changed();
         let has_moved = |it: &Cluster, space: &SpaceId| !it.owners(*space).contains(&1);
         assert!([written, idle].iter().all(|some| some.iter().any(|space| has_moved(&cluster, space))));
+        let closure = cluster.status(0).closure;
+        assert!(how == "never closed" || idle.iter().all(|space| !closure.closes(space)), "{how}");
+        // No opening and no change of map takes them away.
+        cluster.open();
+        cluster.grow_to(7);
+        cluster.restore_kept_spaces();
         written.iter().for_each(|space| assert_eq!(cluster.agree(*space), 5, "{how}"));
         idle.iter().for_each(|space| assert_eq!(cluster.agree(*space), 2, "{how}"));
-        let closure = cluster.status(0).closure;
-        assert!(idle.iter().all(|space| closure.closes(space) == (how == "never closed")), "{how}");
-        cluster.open();
-        cluster.until("no old log is kept", seconds(5), |it| it.status(1).set_apart_bytes == 0);
-        if !is_damaged {
-            cluster.grow_to(7);
-            cluster.assert_placed(written, 5);
-        }
+        written.iter().for_each(|space| cluster.assert_closed(*space));
     }
 }
 
@@ -422,9 +399,9 @@ fn a_backup_that_has_seen_the_opening_or_adds_nothing_closes_nothing() {
     let after = cluster.back_up();
     cluster.grow_to(5);
     for (backups, is_late) in [(after, false), (before, true)] {
-        cluster.machines[1].held_label = (!is_late).then_some("read to hand over");
         cluster.restore(&[1], &backups);
         cluster.until_ready();
+        assert_eq!(!cluster.status(1).kept_spaces.is_empty(), is_late);
         assert!((0..5).all(|node| cluster.status(node).closure.is_empty()));
     }
 }
@@ -572,7 +549,7 @@ fn backups_from_before_and_after_changes_of_map_bring_back_every_space_with_its_
     (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
     cluster.restore(&Vec::from_iter(0..7), &backups);
     cluster.until_ready();
-    // The former owners keep their copies until a change of map has ended in the open cluster.
+    cluster.restore_kept_spaces();
     cluster.open();
     cluster.grow_to(8);
     cluster.assert_placed(&spaces, 5);
@@ -601,6 +578,7 @@ fn a_restored_node_keeps_a_space_that_a_change_under_way_gives_back_to_it() {
     let (mut cluster, spaces, backups) = shrinking_cluster();
     cluster.restore(&Vec::from_iter(0..6), &backups);
     cluster.until_changed();
+    cluster.restore_kept_spaces();
     spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
 }
 
@@ -615,6 +593,7 @@ fn a_damaged_backup_keeps_a_space_that_a_change_under_way_gives_back_to_its_node
         }
         cluster.restore(&Vec::from_iter(0..6), &backups);
         cluster.until_changed();
+        cluster.restore_kept_spaces();
         spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
     }
 }

@@ -41,6 +41,8 @@ impl Cluster {
     pub(super) fn assert_restored_from(&mut self, backup: SimDisk, spaces: &[SpaceId]) {
         self.restore(&[0, 1, 2, 3], &[SimDisk::new(0), backup]);
         self.until_ready();
+        assert!(spaces.iter().all(|space| self.status(1).kept_spaces.contains(space)));
+        self.restore_kept_spaces();
         let is_back = |space: &SpaceId| self.node(self.owners(*space)[0]).space(*space).is_some();
         assert!(spaces.iter().all(is_back), "a space that had moved has not come back");
         spaces.iter().for_each(|space| assert_eq!(self.agree(*space), 5));

@@ -2,7 +2,6 @@
 
 use instep_disk::SimDisk;
 use instep_model::{ClusterMap, SpaceId};
-use instep_node::AdminRequest;
 use instep_store::Store;
 use instep_wire::{BootId, Position};
 
@@ -128,31 +127,16 @@ fn a_backup_brings_back_the_spaces_that_had_moved_before_0_7_0_built_its_index_a
 }
 
 #[test]
-fn a_node_that_was_removed_under_0_7_0_hands_over_with_the_cluster_file_that_it_ran_with() {
-    removed_node_hands_over(&[0, 2, 3]);
-}
-
-/// An open bug: see journal/bugs/backup-with-a-rebuilt-index-hands-nothing-over.md.
-#[test]
-#[should_panic(expected = "the removed node does not call")]
-fn a_node_that_was_removed_under_0_7_0_hands_over_with_the_newest_cluster_file() {
-    removed_node_hands_over(&[0, 1, 2, 3]);
-}
-
-/// Node 1 is removed under 0.7.0, and then has the only backup.
-fn removed_node_hands_over(with_newest_file: &[usize]) {
+fn the_folder_of_a_node_that_was_removed_under_0_7_0_is_restored_with_the_newest_cluster_file() {
     let mut cluster = Cluster::new(4);
     let mut spaces: Vec<SpaceId> = cluster.fill(16, 5);
     spaces.retain(|space| cluster.owners(*space).contains(&1));
     cluster.propose(0, &[0, 2, 3]);
     cluster.until_changed();
-    let backups = [SimDisk::new(0), cluster.back_up_as_0_7_0(true, 1).remove(1)];
-    with_newest_file.iter().for_each(|node| cluster.machines[*node].config.map = cluster.map.clone());
-    cluster.restore(&[0, 1, 2, 3], &backups);
+    let backup = cluster.back_up_as_0_7_0(true, 1).remove(1);
+    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    cluster.restore(&[0, 2, 3], &[]);
+    cluster.restore_from(&[backup]);
     cluster.until_ready();
-    cluster.run(seconds(2));
-    assert_eq!(cluster.status(3).former_nodes.len(), 1, "the removed node does not call");
-    cluster.ask(3, &admin(), &AdminRequest::Trust(info(1).id));
-    cluster.until("it has handed over", seconds(10), |it| it.status(3).former_nodes.is_empty());
     cluster.assert_placed(&spaces, 5);
 }

@@ -1,0 +1,33 @@
+//! Keeping the spaces that a restored folder has, and that its node does not own.
+//!
+//! A change of map passes spaces on as it goes. But a folder from before the change can be put back beside one from after it, or
+//! beside empty disks, and then has the only copy. Only `cluster restore` brings that back, so the node keeps it, and lists it.
+
+use crate::{groups::Salvaged, ledger::Ledger, log::Log, ready::Ready};
+
+/// Call it on the beat, and before the node's loss is forgotten.
+pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged: Salvaged) {
+    ledger.forget_dropped_leftovers();
+    if !ledger.losses.is_from_a_backup() && ledger.kept_spaces.values().all(|is_needed| *is_needed) {
+        return;
+    }
+    let mut kept = ledger.kept_spaces.clone();
+    if ledger.losses.is_from_a_backup() {
+        let unowned = log.spaces().into_iter().filter(|space| !ledger.place(*space).is_holder(ledger.index));
+        for space in unowned.chain(ledger.leftovers.keys().copied()) {
+            kept.entry(space).or_default();
+        }
+    }
+    for (space, is_needed) in &mut kept {
+        *is_needed |= ledger.losses.missed.is_some() || ledger.is_closed(*space);
+    }
+    // Until the node has passed on the spaces that it owns, a change of map may leave those behind too.
+    if ledger.losses.own.is_none() && salvaged != Salvaged::NotYet && ledger.layout.extra_lane().is_none() {
+        ledger.losses.missed = None;
+    }
+    kept.retain(|_, is_needed| *is_needed || ledger.losses.may_hold_last_copies());
+    if kept != ledger.kept_spaces {
+        ledger.kept_spaces = kept;
+        ready.try_persist_ledger();
+    }
+}
