@@ -12,6 +12,7 @@
 
 mod archive;
 mod backing_up;
+mod dead;
 mod error;
 mod journal;
 mod network;

@@ -6,9 +6,7 @@ use std::{
 };
 
 use instep_model::{ChangeId, SpaceId};
-use instep_node::backup_protocol::{Block, Tier};
-use instep_rules::{Deletions, Listing, Subject};
-use instep_wire::{Offered, PayloadKey, Record};
+use instep_node::backup_protocol::Tier;
 
 use super::{
     Archive,
@@ -16,7 +14,7 @@ use super::{
     decode,
     pack::{Listed, PackReader},
 };
-use crate::{Error, Result};
+use crate::{Error, Result, dead::Dead};
 
 /// A deletion has all of its space read. So those of one day are applied together.
 const PRUNE_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -30,44 +28,14 @@ pub struct Pruned {
     pub payloads: u64,
 }
 
-/// Some deletions, by space.
-pub(crate) struct Dead(BTreeMap<SpaceId, Deletions>);
-
-impl Dead {
-    fn under<'a>(deletions: impl Iterator<Item = &'a Undoable>) -> Self {
-        let mut spaces = BTreeMap::<_, Deletions>::new();
-        for Undoable { space, deletion, .. } in deletions {
-            spaces.entry(*space).or_default().add(deletion.clone(), Listing { start: 0, end: 0, commit: 0 });
-        }
-        Self(spaces)
-    }
-
-    pub fn has_payload(&self, key: &PayloadKey) -> bool {
-        self.0.get(&key.space).is_some_and(|it| it.is_dead(Subject { ty: &key.ty, tree: key.tree, is_purge: false }))
-    }
-
-    /// The block without its dead changes. The rest of each batch stays together.
-    fn take_out_of(&self, block: Block) -> Result<Block> {
-        let Some(deletions) = self.0.get(&block.space) else { return Ok(block) };
-        let is_live = |Record { ty, change, .. }: &&Record| {
-            !deletions.is_dead(Subject { ty, tree: change.tree(), is_purge: change.is_purge() })
-        };
-        let (mut records, mut changes) = (Vec::new(), 0);
-        for batch in decode(&block)?.batches() {
-            Offered::begin_batch(&mut records, batch.iter().filter(is_live).count());
-            for record in batch.iter().filter(is_live) {
-                record.encode(&mut records);
-                changes += 1;
-            }
-        }
-        Ok(Block { changes, records: records.into(), ..block })
-    }
+fn dead_under<'a>(deletions: impl Iterator<Item = &'a Undoable>) -> Dead {
+    deletions.map(|it| (it.space, it.deletion.clone())).collect()
 }
 
 impl Archive {
     /// The deletions that can still be undone.
     pub(crate) fn undoable(&self) -> Dead {
-        Dead::under(self.catalog.undoable.iter())
+        dead_under(self.catalog.undoable.iter())
     }
 
     /// Takes out what has been dead, or replaced by a full backup, for longer than `undo`. It can be killed and repeated.
@@ -77,13 +45,13 @@ impl Archive {
             return Ok(pruned);
         }
         let is_due = |time_ms: u64| time_ms.saturating_add(undo.as_millis() as u64) <= now_ms;
-        let dead = Dead::under(self.catalog.undoable.iter().filter(|it| is_due(it.time_ms)));
+        let dead = dead_under(self.catalog.undoable.iter().filter(|it| is_due(it.time_ms)));
         let mut fresh_starts = BTreeMap::new();
         for (space, progress) in &self.catalog.spaces {
             let due = progress.fresh_starts.iter().rfind(|it| it.completed_ms.is_some_and(is_due));
             fresh_starts.extend(due.map(|due| (*space, due.run)));
         }
-        if dead.0.is_empty() && fresh_starts.is_empty() {
+        if !self.catalog.undoable.iter().any(|it| is_due(it.time_ms)) && fresh_starts.is_empty() {
             return Ok(pruned);
         }
         self.keep_those_with_all_edits(&mut fresh_starts)?;
@@ -137,7 +105,7 @@ impl Archive {
         let is_replaced = |it: &Listed| fresh_starts.get(&it.space).is_some_and(|start| gives_way(&pack.run, start));
         let live_part = |it: &Listed| dead.take_out_of(reader.read(it)?);
         let has_dead =
-            |it: &Listed| dead.0.contains_key(&it.space) && !live_part(it).is_ok_and(|live| live.changes == it.changes);
+            |it: &Listed| dead.has_any_in(it.space) && !live_part(it).is_ok_and(|live| live.changes == it.changes);
         if !reader.index.iter().any(|it| is_replaced(it) || has_dead(it)) {
             return Ok(0);
         }

@@ -6,13 +6,13 @@ mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{DeviceId, Members, SpaceId, TreeId};
+use instep_model::{Deletion, DeviceId, Members, SpaceId, TreeId};
 use instep_node::backup_protocol::{Block, Tier};
 use instep_wire::{PayloadKey, Record};
 pub use source::Source;
 use upload::Upload;
 
-use crate::{Error, Network, Result, archive::decode};
+use crate::{Error, Network, Result, archive::decode, dead::Dead};
 
 /// What some sources would restore, for the operator to look at first.
 pub struct Plan {
@@ -77,6 +77,23 @@ impl Plan {
         self.purges.iter().filter(|block| block.space == space).map(|block| u64::from(block.changes)).sum()
     }
 
+    /// What the sources' deletions cover, but for those in `untaken` trees. It is not sent, so its payloads are never missed.
+    fn dead(&self, untaken: &BTreeSet<(SpaceId, TreeId)>) -> Result<Dead> {
+        let mut deletions = Vec::new();
+        let mut note = |space, records: &[Record]| {
+            for Record { ty, change, .. } in records.iter().filter(|it| !untaken.contains(&(space, it.change.tree()))) {
+                deletions.extend(Deletion::of(space, ty, change.tree(), change).map(|deletion| (space, deletion)));
+            }
+        };
+        for (space, edits) in &self.spaces {
+            note(*space, edits);
+        }
+        for block in &self.purges {
+            note(block.space, &decode(block)?.records);
+        }
+        Ok(deletions.into_iter().collect())
+    }
+
     /// Closes the spaces, and has all their changes saved. `watch` sees how many have been.
     pub fn restore(&self, network: &mut dyn Network, watch: &mut dyn FnMut(u64)) -> Result<Restored> {
         let files = self.sources.iter().map(Source::files).collect();
@@ -90,10 +107,11 @@ impl Plan {
         })?;
         let purges = || self.purges.iter().filter(|block| self.spaces.contains_key(&block.space));
         restored.incomplete.extend(send_all(&mut upload, |take| purges().try_for_each(|it| take_block(it, take)))?);
+        let dead = self.dead(&restored.incomplete)?;
         restored.incomplete.extend(send_all(&mut upload, |take| {
             for source in &self.sources {
                 let is_wanted = |space, tier| tier == Tier::Objects && self.spaces.contains_key(&space);
-                restored.damage.extend(source.read(is_wanted, |block| take_block(&block, take))?);
+                restored.damage.extend(source.read(is_wanted, |block| take_block(&dead.take_out_of(block)?, take))?);
             }
             Ok(())
         })?);

@@ -143,6 +143,10 @@ impl Losses {
         self.closure = Closure::default();
     }
 
+    pub fn is_opened(&self, loss: LossId) -> bool {
+        self.opened.contains(&loss)
+    }
+
     /// Notes that `node` has begun empty with this loss, or with `None`, that it has begun at some earlier time.
     pub fn note_birth(&mut self, node: NodeIndex, birth: Option<LossId>) {
         self.births.entry(node).or_insert(birth).take_if(|known| Some(*known) != birth);
@@ -269,7 +273,7 @@ impl Losses {
 
     /// Does nothing if all of it has been opened.
     fn close(&mut self, closure: &Closure) {
-        if closure.losses().any(|loss| !self.opened.contains(&loss)) {
+        if closure.losses().any(|loss| !self.is_opened(loss)) {
             self.closure.merge(closure);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_model::{DeviceId, NodeIndex, NodeInfo};
+use instep_model::{DeviceId, NodeIndex};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Now, Position};
 

@@ -27,7 +27,6 @@ pub(crate) use follower::{Follower, Read, STALL_REQUEST};
 use instep_model::{ClusterMap, NodeIndex, SpaceId};
 use instep_store::Offset;
 use instep_wire::{ConnId, Cut, Now, Position};
-pub(crate) use parts::Parts;
 pub(crate) use rhythm::{HEARTBEAT, LINKS_UP, LONG_TICK, LULL, Rhythm, SILENCE, floor};
 pub use rhythm::{LAZY_TICK, TICK};
 pub(crate) use shipper::{Haste, Shipper, Spared};

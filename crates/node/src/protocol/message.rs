@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Stamp, Words, audit, copy};
 use crate::{
-    ledger::{Floors, Ledger, LossId, Losses},
+    ledger::{Floors, Ledger, Losses},
     map::{Agreement, Lane, Layout, Placement, Standing},
 };
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub(crate) use clearance::{Clearance, Rebuff, Replies};
 pub(crate) use greeting::Welcome;
-use instep_model::{DeviceId, NodeIndex, NodeInfo, SpaceId};
+use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_wire::{BootId, ConnId, Now};
 use rounds::Rounds;

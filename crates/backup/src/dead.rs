@@ -1,0 +1,49 @@
+//! Leaving out what some deletions cover. The rule itself is that of the nodes.
+
+use std::collections::BTreeMap;
+
+use instep_model::{Deletion, SpaceId};
+use instep_node::backup_protocol::Block;
+use instep_rules::{Deletions, Listing, Subject};
+use instep_wire::{Offered, PayloadKey, Record};
+
+use crate::{Result, archive::decode};
+
+pub(crate) struct Dead(BTreeMap<SpaceId, Deletions>);
+
+impl FromIterator<(SpaceId, Deletion)> for Dead {
+    fn from_iter<I: IntoIterator<Item = (SpaceId, Deletion)>>(deletions: I) -> Self {
+        let mut spaces = BTreeMap::<_, Deletions>::new();
+        for (space, deletion) in deletions {
+            spaces.entry(space).or_default().add(deletion, Listing { start: 0, end: 0, commit: 0 });
+        }
+        Self(spaces)
+    }
+}
+
+impl Dead {
+    pub fn has_any_in(&self, space: SpaceId) -> bool {
+        self.0.contains_key(&space)
+    }
+
+    pub fn has_payload(&self, key: &PayloadKey) -> bool {
+        self.0.get(&key.space).is_some_and(|it| it.is_dead(Subject { ty: &key.ty, tree: key.tree, is_purge: false }))
+    }
+
+    /// The block without its dead changes. The rest of each batch stays together.
+    pub fn take_out_of(&self, block: Block) -> Result<Block> {
+        let Some(deletions) = self.0.get(&block.space) else { return Ok(block) };
+        let is_live = |Record { ty, change, .. }: &&Record| {
+            !deletions.is_dead(Subject { ty, tree: change.tree(), is_purge: change.is_purge() })
+        };
+        let (mut records, mut changes) = (Vec::new(), 0);
+        for batch in decode(&block)?.batches() {
+            Offered::begin_batch(&mut records, batch.iter().filter(is_live).count());
+            for record in batch.iter().filter(is_live) {
+                record.encode(&mut records);
+                changes += 1;
+            }
+        }
+        Ok(Block { changes, records: records.into(), ..block })
+    }
+}

@@ -1,0 +1,189 @@
+//! Backups of a running cluster, and restores into a rebuilt one. Each run is also checked by [`back_up`] itself.
+
+use std::time::Duration;
+
+use instep_backup::{Archive, BackedUp, BackupOptions, Pruned};
+use instep_disk::SimDisk;
+use instep_model::{ChangeId, SpaceId};
+use instep_replica::Target;
+use instep_sim::{Crash, Host, Meanwhile, Options, Tablet, World, back_up, restore, secs};
+
+use crate::{cluster, fill};
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const UNDO: Duration = Duration::from_millis(7 * DAY_MS);
+
+/// A cluster with a writer and 20 objects, and an empty disk for its backup.
+fn site(options: Options) -> (World, SpaceId, [Host; 3], Tablet, SimDisk) {
+    let (mut world, space, owners) = cluster(options);
+    let writer = world.join(space, &["order"]);
+    fill(&mut world, writer, "order", 20, None);
+    (world, space, owners, writer, SimDisk::new(0))
+}
+
+#[track_caller]
+fn run(world: &mut World, dest: &SimDisk, day: u64) -> BackedUp {
+    let done = back_up(world, dest, &BackupOptions::at(day * DAY_MS)).unwrap();
+    assert!(done.failed.is_empty(), "{done:?}");
+    done
+}
+
+fn prune(dest: &SimDisk, day: u64) -> Pruned {
+    Archive::open(dest.shared()).unwrap().prune(day * DAY_MS, UNDO).unwrap()
+}
+
+fn write_batch(world: &mut World, writer: Tablet, count: usize, bytes: usize) -> Vec<ChangeId> {
+    let writes = (0..count).map(|_| (Target::New("order".parse().unwrap()), Some(bytes))).collect();
+    world.write_batch(writer, writes).unwrap().iter().map(|written| written.change).collect()
+}
+
+fn objects(world: &World, space: SpaceId) -> u64 {
+    let owners = world.owners(space).into_iter().filter(|node| world.is_up(*node));
+    owners.filter_map(|node| world.node(node).space(space)).map(|it| it.objects).max().unwrap_or(0)
+}
+
+#[test]
+fn a_backup_from_an_owner_that_was_cut_off_has_what_the_others_have_saved() {
+    let (mut world, _, [home, second, third], writer, dest) = site(Options::small(1));
+    world.separate(home, &[second, third]);
+    world.reach_only(writer, second);
+    fill(&mut world, writer, "order", 3, None);
+    assert_eq!(run(&mut world, &dest, 0).changes, 25);
+}
+
+#[test]
+fn a_backup_goes_on_from_another_owner_and_starts_afresh_only_if_none_knows_its_cut() {
+    let (mut world, _, owners, writer, dest) = site(Options::small(2));
+    world.run_for(secs(1));
+    run(&mut world, &dest, 0);
+    for (wiped, expected) in [(&owners[..1], 3), (&owners[..], 28)] {
+        for node in wiped {
+            world.wipe(*node);
+            world.start(*node);
+            world.settle();
+        }
+        fill(&mut world, writer, "order", 3, None);
+        assert_eq!(run(&mut world, &dest, 1).changes, expected);
+    }
+}
+
+#[test]
+fn a_run_that_is_killed_at_any_write_leaves_whole_batches_and_the_next_goes_on_from_there() {
+    let (mut world, _, _, writer, dest) = site(Options::large(3));
+    for _ in 0..4 {
+        write_batch(&mut world, writer, 80, 15_000);
+    }
+    fill(&mut world, writer, "order", 2, Some(300_000));
+    let options = BackupOptions { commit_bytes: 1, ..BackupOptions::at(0) };
+    let mut has_resumed = false;
+    for writes in 0.. {
+        dest.rewind(&SimDisk::new(0));
+        dest.crash_after(writes);
+        if back_up(&mut world, &dest, &options).is_ok() {
+            break;
+        }
+        let kept = world.changes_in_backup(&dest).len() as u64;
+        assert_eq!(kept + run(&mut world, &dest, 0).changes, 344);
+        has_resumed |= (1..300).contains(&kept);
+    }
+    assert!(has_resumed);
+}
+
+#[test]
+fn a_backup_takes_a_payload_from_any_owner_and_from_a_later_run_if_none_answers_now() {
+    let (mut world, _, [home, second, third], writer, dest) = site(Options::small(4));
+    world.leave_no_room_for_payloads(home);
+    world.reach_only(writer, second);
+    fill(&mut world, writer, "order", 2, Some(300_000));
+    let lose_the_holders = |world: &mut World| {
+        world.crash(second, Crash::Kill);
+        world.crash(third, Crash::Kill);
+        true
+    };
+    let done = back_up(&mut Meanwhile(&mut world, lose_the_holders), &dest, &BackupOptions::at(0)).unwrap();
+    assert_eq!((done.changes, done.payloads, done.failed.len()), (24, 0, 1));
+    world.start(second);
+    world.start(third);
+    assert_eq!(run(&mut world, &dest, 0).payloads, 2);
+}
+
+#[test]
+fn a_restore_keeps_a_long_batch_whole_and_goes_on_when_its_owner_dies() {
+    let (mut world, space, _, writer, dest) = site(Options::large(5));
+    write_batch(&mut world, writer, 5000, 10);
+    world.sync(writer);
+    run(&mut world, &dest, 0);
+    world.rebuild(3);
+    world.run_for(secs(5));
+    let home = world.owners(space)[0];
+    let watch = |world: &mut World| {
+        assert!([0, 20, 5020].contains(&objects(world, space)), "a part of the batch is saved");
+        if objects(world, space) > 0 {
+            world.crash(home, Crash::PowerLoss);
+        }
+        true
+    };
+    restore(&mut Meanwhile(&mut world, watch), &[&dest]).unwrap();
+    assert_eq!((objects(&world, space), world.is_up(home)), (5020, false));
+}
+
+#[test]
+fn a_restore_has_the_changes_of_a_writer_that_was_revoked_before_the_backup() {
+    let (mut world, space, _, writer, dest) = site(Options::small(6));
+    let revocation = world.grant(&[writer], None);
+    world.wait_saved(revocation);
+    run(&mut world, &dest, 0);
+    world.rebuild(4);
+    assert!(restore(&mut world, &[&dest]).unwrap().incomplete.is_empty());
+    assert_eq!(objects(&world, space), 20);
+}
+
+#[test]
+fn a_payload_that_the_backup_has_lost_takes_no_later_change_with_it_and_a_device_brings_it_back() {
+    for is_removed in [true, false] {
+        let (mut world, _, _, writer, dest) = site(Options::small(7));
+        let photo = world.try_create(writer, "order", Some(300_000)).unwrap();
+        let caption = world.edit(writer, photo.object);
+        world.sync(writer);
+        run(&mut world, &dest, 0);
+        let (file, _) = dest.files().into_iter().find(|(path, _)| path.starts_with("payloads/")).unwrap();
+        match is_removed {
+            true => dest.shared().remove(&file).unwrap(),
+            false => dest.flip_byte(&file, 200_000),
+        }
+        world.rebuild(3);
+        assert_eq!(restore(&mut world, &[&dest]).unwrap().lacking_payloads.len(), 1);
+        assert!(world.has_two_copies(caption));
+        world.open_cluster();
+        world.settle();
+        assert!(world.has_two_copies(photo.change));
+    }
+}
+
+#[test]
+fn a_full_run_replaces_the_earlier_ones_only_after_the_time_to_undo_it() {
+    let (mut world, _, _, _, dest) = site(Options::small(8));
+    run(&mut world, &dest, 0);
+    back_up(&mut world, &dest, &BackupOptions { is_full: true, ..BackupOptions::at(10 * DAY_MS) }).unwrap();
+    assert_eq!([16, 17].map(|day| prune(&dest, day).changes), [0, 22]);
+    assert_eq!(world.changes_in_backup(&dest).len(), 22);
+    assert_eq!(dest.files().iter().filter(|(path, _)| path.starts_with("packs/")).count(), 1);
+}
+
+#[test]
+fn a_full_run_of_a_cluster_that_has_lost_data_never_replaces_the_earlier_ones() {
+    let (mut world, _, _, writer, dest) = site(Options::small(9));
+    run(&mut world, &dest, 0);
+    let older = dest.snapshot();
+    fill(&mut world, writer, "order", 5, None);
+    run(&mut world, &dest, 1);
+    world.crash(writer, Crash::Kill);
+    world.rebuild(3);
+    restore(&mut world, &[&older]).unwrap();
+    assert_eq!(back_up(&mut world, &dest, &BackupOptions::at(DAY_MS)).unwrap().failed.len(), 1, "it is closed");
+    world.open_cluster();
+    world.run_for(secs(5));
+    assert_eq!(run(&mut world, &dest, 2).changes, 22);
+    prune(&dest, 100);
+    assert_eq!(world.changes_in_backup(&dest).len(), 27);
+}
