@@ -11,7 +11,9 @@ from network import HOST, Network, Port, Proxy
 from record import NO_ANSWER, OK
 from rig import Process, Rig, Stalled, wait_for
 
-MOST_NODES = 10
+MOST_NODES = 13
+# The spares that the disasters need: one to replace a node, and three for a rebuild.
+LAST_SPARES = 4
 # Labels of copies of a node's folder: one of any age, one made just now, and one made under the map in force.
 OLD_COPY = ".old"
 NEW_COPY = ".new"
@@ -155,8 +157,17 @@ class Cluster:
         return granted
 
     def has_spare(self) -> bool:
-        """The last one is kept for the end of the run."""
-        return len(self.spare) > 1
+        return len(self.spare) > LAST_SPARES
+
+    def rebuild(self) -> None:
+        """Every node is lost, and three spares take over."""
+        for node in self.nodes:
+            node.wipe()
+        self.nodes = []
+        self.operate("rebuild", *(node.front.port for node in self.spare[:3]))
+        for _ in range(3):
+            self.admit()
+        self.wait_until_whole()
 
     def admit(self) -> None:
         node = self.spare.pop(0)

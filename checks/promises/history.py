@@ -11,6 +11,7 @@ from record import Entry
 AUDITOR = "auditor"
 AFTER_RESTORE = "after-restore"
 AFTER_LOSS = "after-loss"
+AFTER_REBUILD = "after-rebuild"
 RETIRED = "retired"
 LATECOMER = "latecomer"
 

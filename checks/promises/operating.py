@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 
-from history import AFTER_LOSS, AFTER_RESTORE, LATECOMER, RETIRED, History
+from history import AFTER_LOSS, AFTER_REBUILD, AFTER_RESTORE, LATECOMER, RETIRED, History
 
 
 def _names(text: str, node: int) -> bool:
@@ -43,3 +43,20 @@ def a_restored_cluster_stays_closed(history: History) -> Iterator[str]:
                 entry.op == "write" and (entry.answer["saved"] or entry.answer["change"] in found)
             ):
                 yield f"a revoked device was let in: {entry}"
+
+
+def a_backup_outlives_the_cluster(history: History) -> Iterator[str]:
+    """It has all that was saved before its last run, nothing that never was, and lets no revoked device in again."""
+    (backup,) = history.of("backup")
+    commands = [backup, *(entry for entry in history.after_restore if entry.op == "restore")]
+    yield from (f"it failed: {entry}" for entry in commands if not entry.ok)
+    found = history.payloads_found_by(AFTER_REBUILD)
+    saved = [change for change, write in history.writes.items() if write.answer["saved"] and write.end < backup.start]
+    if lost := [change for change in saved if found.get(change) != history.payloads.get(change)]:
+        yield f"{len(lost)} saved changes are not restored: {lost[:3]}"
+    if strange := [change for change, payload in found.items() if history.payloads.get(change) != payload]:
+        yield f"{len(strange)} changes are restored that the cluster never had: {strange[:3]}"
+    (members,) = (entry for entry in history.after_restore if entry.op == "members")
+    for who in history.revoked.keys() - history.regranted.keys():
+        if history.grants[who]["id"] in members.asked["listed"]:
+            yield f"{who} was revoked, and is a member again: {members}"

@@ -7,10 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
+from backups import Backups
 from cluster import BACKUP, Cluster, Node
 from deck import Deck
 from device import Client, Device
-from history import AFTER_LOSS, AFTER_RESTORE, AUDITOR, LATECOMER, RETIRED, History
+from history import AFTER_LOSS, AFTER_REBUILD, AFTER_RESTORE, AUDITOR, LATECOMER, RETIRED, History
 from load import RECEIPT, TYPES, User
 from moves import Cast
 from network import Link
@@ -69,8 +70,10 @@ class Scenario:
         for user, kind in itertools.product(self.users[: len(SPACES)], TYPES):
             user.create(kind)
         stop = threading.Event()
-        with ThreadPoolExecutor(len(self.users)) as pool:
+        backups = Backups(self.cluster, self.seed)
+        with ThreadPoolExecutor(len(self.users) + 1) as pool:
             working = [pool.submit(user.work, stop) for user in self.users]
+            working.append(pool.submit(backups.keep_running, stop))
             try:
                 deck.play(seconds, chosen, upgrade_to)
             finally:
@@ -80,6 +83,7 @@ class Scenario:
         if self.cluster.relays and not any(e.op == "fault" and e.asked["relayed"] for e in self.rig.entries):
             raise Stalled("no fault began while a device was on a relay")
         self._write_a_sample(self.users[0])
+        backups.finish()
         self.retired.client.device.revoke(SPACES[0])
         latecomer = self._come_and_go()
         clients = [*(user.client for user in self.users), self.prober.client, self.courier.client, watcher]
@@ -89,6 +93,7 @@ class Scenario:
         self._damage()
         self._restore_cluster(latecomer)
         self._accept_loss(deck)
+        self._rebuild(backups)
 
     def _stranger(self) -> str:
         folder = self.rig.folder / f"stranger-{next(self.guests)}"
@@ -254,3 +259,13 @@ class Scenario:
             self.courier.client.select([RECEIPT])
             self.courier.save(RECEIPT, 200)
             self._witness(AFTER_LOSS, SPACES)
+
+    def _rebuild(self, backups: Backups) -> None:
+        """No device runs, and nobody repeats a revocation, so all that the witness finds is from the backup."""
+        print(f"{self.rig.now():6.1f} s  rebuild", flush=True)
+        for process in self.rig.processes:
+            process.stop()
+        backups.rebuild_and_restore()
+        for space in SPACES:
+            self.rig.note("operator", "members", space, listed=self.cluster.space("members", self.spaces[space]))
+        self._witness(AFTER_REBUILD, SPACES)

@@ -8,7 +8,7 @@ from typing import Any
 import operating
 import outcomes
 import views
-from history import AFTER_LOSS, AUDITOR, LATECOMER, RETIRED, History
+from history import AFTER_LOSS, AFTER_REBUILD, AUDITOR, LATECOMER, RETIRED, History
 from record import OK, Entry
 from verdict import PROMISES, Promise, spaces
 
@@ -113,6 +113,11 @@ def _lies(history: History) -> Iterator[Lie]:
     yield operating.a_restored_cluster_stays_closed, "a device is let in", knock, replace(knock, status=OK)
     late = next(entry for entry in history.after_restore if (entry.who, entry.op) == (LATECOMER, "sync"))
     yield operating.a_restored_cluster_stays_closed, "a lost grant comes back", late, replace(late, status=OK)
+    rebuilt = next(e for e in history.after_restore if e.who == AFTER_REBUILD and e.asked == payload.asked)
+    yield operating.a_backup_outlives_the_cluster, "it lacks a change", rebuilt, replace(rebuilt, op="status")
+    members = next(entry for entry in history.after_restore if entry.op == "members")
+    unrevoked = _asking(members, listed=history.grants[RETIRED]["id"])
+    yield operating.a_backup_outlives_the_cluster, "it undoes a revocation", members, unrevoked
     verify = last("verify")
     yield outcomes.stores_verify, "a store is damaged", verify, replace(verify, asked={"code": 1})
 

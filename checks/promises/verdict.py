@@ -36,6 +36,7 @@ PROMISES: list[Promise] = [
     operating.a_starter_waits_and_says_for_whom,
     operating.no_loss_is_accepted_unasked,
     operating.a_restored_cluster_stays_closed,
+    operating.a_backup_outlives_the_cluster,
 ]
 
 

@@ -6,7 +6,7 @@ from catalogue import HERE, Seen, case
 from network import Link
 from processes import HOST, Node
 from rig import Rig
-from waits import NEVER, need, side_by_side, until, waited
+from waits import NEVER, need, side_by_side, waited
 
 
 @case(20)
@@ -84,63 +84,29 @@ def _remove_the_last_node_after_its_backup(rig: Rig, nodes: int, objects: int, s
     return space
 
 
-@case(130, needs_room=True)
-def half_of_a_handover_is_opened_in_silence(rig: Rig) -> Seen:
-    """A removed node with the only backup is down for 65 s in its handover. In the control it is back after 20 s."""
-    space = _remove_the_last_node_after_its_backup(rig, 5, 3000, 8000)
-    *staying, gone = rig.nodes
-    gone.stop()
-    owners = rig.owners(space)
-    (other,) = (node for node in staying if node not in owners)
-    other.back_up()
-    rig.ready()
-    for node in rig.nodes:
-        node.wipe()
-    link = Link(kbit=8_000)
-    link.carry(gone, staying)
-    for node in rig.nodes:
-        if node in owners:
-            node.start()
-        else:
-            node.restore()
-            node.start("--recover")
-
-    def is_settled() -> bool:
-        status = rig.attempt("cluster", "status", rig.cluster).out
-        return "have left the map" in status and "none can be opened" not in status
-
-    def objects() -> int:
-        return max(int(node.space(space).get("objects", 0)) for node in owners)
-
-    until(is_settled, "the removed node calls", 60, 0.5)
-    need("still handing over" in rig.attempt("cluster", "open", rig.cluster).error, "the handover is under way")
-    gone.kill()
-    time.sleep(20 if rig.is_control else 65)
-    link.shape(0)
-    if rig.is_control:
-        gone.start()
-    is_open = any(rig.attempt("cluster", "open", rig.cluster).code == 0 for _ in range(4))
-    if not rig.is_control:
-        gone.start()
-    is_short = waited(lambda: objects() == 3000, 20, 0.5) == NEVER
-    return is_open and is_short, f"the cluster is open: {is_open}; objects of 3000: {objects()}"
-
-
-@case(40)
-def only_backup_of_a_removed_node_is_not_used(rig: Rig) -> Seen:
-    """The nodes of the map start empty. It is a race. In the control they too start with --recover."""
-    space = _remove_the_last_node_after_its_backup(rig, 4, 50, 100)
+@case(60, needs_room=True)
+def half_of_a_restore_is_opened_in_silence(rig: Rig) -> Seen:
+    """The restore from a removed node's folder is killed half way. In the control it runs to its end."""
+    space = _remove_the_last_node_after_its_backup(rig, 4, 3000, 8000)
     *staying, gone = rig.nodes
     for node in rig.nodes:
         node.wipe()
     gone.restore()
-    gone.start("--recover")
-    time.sleep(2)
+    link = Link(kbit=8_000)
+    for place, node in enumerate(staying[:-1]):
+        link.carry(node, staying[place + 1 :])
     for node in staying:
-        node.start(*["--recover"] * rig.is_control)
-    time.sleep(15)
-    for _ in range(3):
-        rig.attempt("cluster", "open", rig.cluster)
-        time.sleep(3)
-    objects = max(node.space(space).get("objects", 0) for node in staying)
-    return objects < 50, f"objects of 50: {objects}"
+        node.start()
+    rig.ready()
+    restore = ("cluster", "restore", rig.cluster, gone.data, "--yes")
+    if not rig.is_control:
+        need(rig.attempt(*restore, limit=4).code != 0, "the restore is under way")
+    link.shape(0)
+    if rig.is_control:
+        rig.instep(*restore)
+    is_open = any(rig.attempt("cluster", "open", rig.cluster).code == 0 for _ in range(4))
+    if not is_open:
+        rig.instep(*restore)
+        rig.open()
+    objects = max(int(node.space(space).get("objects", 0)) for node in staying)
+    return objects < 3000, f"the cluster opened at once: {is_open}; objects of 3000: {objects}"

@@ -81,7 +81,17 @@ def mixed_backups_lose_whole_spaces(rig: Rig) -> Seen:
         for node in added:
             node.start("--recover")
     rig.ready(60)
-    rig.open()
+    if rig.is_control:
+        rig.open()
+    else:
+        rig.attempt("cluster", "status", rig.cluster)
+        if "instep cluster restore" in rig.attempt("cluster", "open", rig.cluster).error:
+            first[1].stop()
+            rig.instep("cluster", "restore", rig.cluster, first[1].data, "--yes")
+            first[1].start()
+            rig.ready(60)
+            rig.attempt("cluster", "status", rig.cluster)
+            rig.instep("cluster", "open", rig.cluster, "--accept-loss")
     is_healthy = rig.is_healthy(30)
     # The tablet has only stubs of the logs, so a space that it brings back lacks them.
     tablet.start()

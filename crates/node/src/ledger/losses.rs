@@ -183,7 +183,7 @@ impl Losses {
     }
 
     /// Names a loss of all disks, if `me` is from after one and a node of this `ancestry` from before it, or the reverse.
-    fn loss_between(&self, me: NodeIndex, ancestry: Option<&BTreeSet<LossId>>) -> Option<LossId> {
+    pub fn loss_between(&self, me: NodeIndex, ancestry: Option<&BTreeSet<LossId>>) -> Option<LossId> {
         let (own, theirs) = self.ancestry(me).zip(ancestry)?;
         own.first().filter(|_| own.is_disjoint(theirs)).map(|start| start.beside(b"unnoticed"))
     }

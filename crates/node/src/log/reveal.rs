@@ -3,7 +3,7 @@
 use std::collections::vec_deque;
 
 use instep_feed::Recorder;
-use instep_model::{Change, SpaceId};
+use instep_model::SpaceId;
 use instep_store::{Logged, Offset, Prior, Result, SHARDS, Shard, Store, WARMED_TREES};
 
 use super::{INDEXED, Log, crew, replay::indexed_value, start_of, unsaved::Unsaved, weight};
@@ -24,11 +24,6 @@ type Chosen<'a> = (&'a Unsaved, usize);
 type Step<'a> = (&'a Logged, Option<&'a Prior>);
 
 impl Log {
-    /// Whether this change is logged, and has yet to be moved.
-    pub fn is_unsaved(&self, space: SpaceId, change: &Change) -> bool {
-        self.unsaved.get(&space).is_some_and(|unsaved| unsaved.has(&change.tree(), &change.id()))
-    }
-
     /// Moves changes into the index, each space as far as its `frontier`, and counts them: about `extra` more than
     /// have been logged since the last call, and never a part of a batch.
     /// All of the log before `tracked` has been through [`Log::track`]. Each space's changes are first `announced`, and

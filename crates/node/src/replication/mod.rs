@@ -279,10 +279,6 @@ impl Replication {
 
 /// Losses of data. [`LossWatch`] describes these.
 impl Replication {
-    pub fn losses(&self) -> &LossWatch {
-        &self.losses
-    }
-
     pub fn change_losses(
         &mut self,
         log: &Log,

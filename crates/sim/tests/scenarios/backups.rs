@@ -33,7 +33,7 @@ fn prune(dest: &SimDisk, day: u64) -> Pruned {
 }
 
 fn write_batch(world: &mut World, writer: Tablet, count: usize, bytes: usize) -> Vec<ChangeId> {
-    let writes = (0..count).map(|_| (Target::New("order".parse().unwrap()), Some(bytes))).collect();
+    let writes = (0..count).map(|_| (Target::Create("order".parse().unwrap()), Some(bytes))).collect();
     world.write_batch(writer, writes).unwrap().iter().map(|written| written.change).collect()
 }
 

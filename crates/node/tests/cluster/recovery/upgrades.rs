@@ -6,7 +6,7 @@ use instep_store::Store;
 use instep_wire::{BootId, Position};
 
 use super::{closures::with_two_in_one_zone, moved_spaces::with_moved_spaces};
-use crate::network::{Cluster, admin, info, seconds};
+use crate::network::{Cluster, info, seconds};
 
 /// A copy of a quiet node's folder with a ledger of format 3, on a steady map whose change was `complete` or not. Each
 /// node has had one boot, which all remember.
