@@ -24,6 +24,8 @@ Limit: three *block or file-system snapshots* rolled back without the flag are, 
 
 ## 2. Former owners hand over closed spaces
 
+This is how 0.8.0 did it. [Restoring from outside](backups.md#what-went-with-the-handover) has replaced it.
+
 A restored node still adopts a later map, since one restored node in a live cluster must. But it drops nothing while it has a loss or a closure stands. For each closed space that it holds and no longer owns, it sends
 its records and payloads to a present owner, which logs what is new. It is not ready, and `open` refuses, until the owner has said that they are saved. This runs only under a closure, so ordinary operation does not change.
 

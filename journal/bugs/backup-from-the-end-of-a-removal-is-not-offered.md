@@ -10,3 +10,5 @@ And a removed node on an empty folder was listed as a late backup, so that `open
 **Fix.** A node with a certain loss keeps that when it leaves, and one with no log offers nothing. `--recover` lets a node that has left start at its last address.
 
 **Test.** `a_backup_from_the_last_step…` and `a_former_node_on_an_empty_folder…` in `crates/node/tests/cluster/recovery/former_nodes.rs`, and `a_folder_from_after_a_nodes_removal…` in `crates/cli/tests/restoring`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

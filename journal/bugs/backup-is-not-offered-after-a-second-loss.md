@@ -9,3 +9,5 @@
 **Fix.** Any opening for which it has not handed over makes it [late](../late-backups.md), with a new loss. Once trusted, it tells the cluster of its closure, so that the next opening ends that too.
 
 **Test.** `a_backup_that_has_been_handed_over_is_offered_again…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

@@ -7,3 +7,5 @@
 **Fix.** The node goes by the cluster's stored receipt, as `open` does.
 
 **Test.** `a_finished_handover_counts_after…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

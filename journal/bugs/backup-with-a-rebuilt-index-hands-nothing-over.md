@@ -20,4 +20,6 @@
 **Tests.** `recovery::moved_spaces`, `upgrades::a_backup_brings_back…` and `former_nodes::the_folder_of_a_removed_node_is_handed_over…` in `crates/node/tests`.
 
 **Beside it.** The folder of a node that was removed under 0.7.0 never called, since it has no signed map with that node in it. It takes one from the cluster file that it ran with (`upgrades::a_node_that_was_removed…`), and refuses to start with a later one.
-That stays open, with a test that is expected to fail. Without a signed map, any key could pass for a removed node and hold up `cluster open`.
+That stayed open in 0.8.0. Without a signed map, any key could pass for a removed node and hold up `cluster open`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

@@ -9,3 +9,5 @@
 **Cost.** A round trip and an fsync for each 128 changes of such a space.
 
 **Test.** `a_damaged_backup_hands_over_a_history…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

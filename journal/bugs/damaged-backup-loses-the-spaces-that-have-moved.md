@@ -12,3 +12,5 @@ Logging them first would not do: nobody acknowledges a space that the node does 
 **Cost.** Under a closure, a node with such a log reads it once more before it is ready. A removed node keeps it.
 
 **Test.** `all_that_is_readable_of_a_damaged_backup…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

@@ -17,3 +17,5 @@
 **Cost.** If no backup has the parents, the count stays until the operator deletes the old log, even if devices have brought all of the history back.
 
 **Tests.** `former_nodes::damaged_backups_bring_all_of_a_history_back_if…` and `closures::a_node_in_the_map_keeps_its_damaged_log…` in `crates/node/tests`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

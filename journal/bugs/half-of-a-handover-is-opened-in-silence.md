@@ -19,3 +19,5 @@ A former node that turns up later is listed, and trusting it closes the cluster 
 A former node that has nothing new makes `open` refuse once all the same.
 
 **Test.** `recovery::former_nodes` in `crates/node/tests/cluster`, `removed_nodes_that_have_gone_away…` in `crates/cli/tests/restoring`, and `losses/half_of_a_handover_is_opened_in_silence` in `checks/bugs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

@@ -11,3 +11,5 @@
 **What failed.** At first a node compared only its own first start with the backup's memory. Nodes that were added later are not in that, so spaces of theirs came back open. They now compare the others' first starts too.
 
 **Test.** `the_late_backup_of_a_node_in_the_map…` and `a_backup_that_has_seen_the_opening…` in `crates/node/tests/cluster/recovery/closures.rs`; `a_late_backup_closes_only…` in `former_nodes.rs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

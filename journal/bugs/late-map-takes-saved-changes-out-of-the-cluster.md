@@ -15,3 +15,5 @@ Offering after any departure with no handover would not do: a node that was remo
 **Cost.** Up to 256 more ids in the ledger.
 
 **Tests.** `nodes_that_a_late_backups_map_leaves_out…`, `a_node_that_hears_of_a_late_backups_map_only…` and `a_node_that_was_removed_while_it_was_down…` in `crates/node/tests/cluster/recovery/former_nodes.rs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

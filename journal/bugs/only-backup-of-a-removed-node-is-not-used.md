@@ -10,3 +10,5 @@ This does not depend on when the former node calls. Believing that node's own lo
 **Cost.** A cluster that has changed its map, and is wiped to start afresh, needs `cluster open`.
 
 **Test.** `nodes_that_all_start_empty_on_a_later_map…` in `crates/node/tests/cluster/recovery/former_nodes.rs`, and `losses/only_backup_of_a_removed_node_is_not_used` in `checks/bugs`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

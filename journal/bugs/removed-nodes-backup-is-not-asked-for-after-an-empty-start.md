@@ -11,3 +11,5 @@
 **Cost.** One byte in each call.
 
 **Test.** `former_nodes::a_removed_nodes_backup_is_taken_in_by_nodes_that_have_all_started_empty…` in `crates/node/tests`.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

@@ -19,3 +19,5 @@ and `open` refuses once, so that the members are checked afterwards.
 
 **Test.** `the_backup_of_a_node_that_a_later_backups_map_has_removed…` in `crates/node/tests/cluster/recovery/former_nodes.rs`, and `the_backups_of_removed_nodes…` in `crates/cli/tests/restoring`.
 The first was expected to fail before. It now gives the old nodes the newest file, has large payloads, and has the operator trust one of them.
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

@@ -17,3 +17,5 @@
 **Test.** `damaged_backups_that_have_a_history_between_them…` in `crates/node/tests/cluster/recovery/former_nodes.rs`. Its first form passed without the fix, since both nodes repeated their one parcel in turn.
 
 What still lacks its parents after that is [kept for a later backup](damaged-log-is-given-up-before-a-later-backup.md).
+
+**Since 0.9.0** there is no handover. [`cluster restore`](../backups.md#what-went-with-the-handover) reads such a folder, and the tests do that.

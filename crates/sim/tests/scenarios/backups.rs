@@ -92,9 +92,9 @@ fn a_run_that_is_killed_at_any_write_leaves_whole_batches_and_the_next_goes_on_f
 #[test]
 fn a_backup_takes_a_payload_from_any_owner_and_from_a_later_run_if_none_answers_now() {
     let (mut world, _, [home, second, third], writer, dest) = site(Options::small(4));
-    world.leave_no_room_for_payloads(home);
-    world.reach_only(writer, second);
     fill(&mut world, writer, "order", 2, Some(300_000));
+    world.settle();
+    world.disk(home).shared().remove_dir("payloads").unwrap();
     let lose_the_holders = |world: &mut World| {
         world.crash(second, Crash::Kill);
         world.crash(third, Crash::Kill);
