@@ -16,8 +16,6 @@ const SPARE_SHARE: u64 = 64;
 
 /// A relay's copy has this many of each type's entries from before its start.
 pub(crate) const SPARE_ENTRIES: u64 = 16;
-/// A relay leaves a device to the owners if it lacks the content of more than this many changes for it.
-const FEW_PULLS: u64 = 1024;
 
 /// About the least that a change takes in a node's log.
 pub(crate) const SMALLEST_RECORD_BYTES: u64 = 256;
@@ -214,16 +212,6 @@ impl History {
     /// How many entries end at or before `offset`, counted from a start that stays when older ones come or go.
     pub fn serial(&self, offset: Offset) -> i64 {
         self.entries.after(offset)
-    }
-
-    /// The earliest cursor that it reaches.
-    pub fn begins(&self) -> Offset {
-        self.from
-    }
-
-    /// Whether a reader would be better off with a node that can build the history again.
-    pub fn falls_short(&self, Reach { cursor, content }: Reach) -> bool {
-        cursor < self.from || content && self.count(cursor, self.content_from) > FEW_PULLS
     }
 
     /// On a relay, notes that the entries up to `offset` have come without their changes.

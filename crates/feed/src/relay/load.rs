@@ -19,9 +19,8 @@ pub(crate) enum Duty {
     /// It is wanted as a relay, and is not known to have begun.
     #[default]
     Invited,
-    /// Its copy reaches back by so many changes. Until it `is_filled`, devices wait there.
+    /// Until its copy `is_filled`, devices wait there.
     Relay {
-        reach: u64,
         is_filled: bool,
     },
 }

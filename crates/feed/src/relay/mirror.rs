@@ -17,8 +17,7 @@ use instep_wire::{
 use super::{
     copy::Copy,
     load::Duty,
-    note::{Asked, Down, Note, Outbox, StreamId, Up, widen},
-    pool::Count,
+    note::{Asked, Count, Down, Note, Outbox, StreamId, Up, widen},
 };
 use crate::{seam::Standing, space::Space};
 
@@ -118,8 +117,6 @@ pub(crate) struct Mirror {
     /// The owners that it has followed since its last barrier passed.
     followed: BTreeSet<NodeIndex>,
     barriers: Barriers,
-    /// How many changes the owner is sending for a new copy.
-    backlog: Option<u64>,
     /// The most changes that an owner has said the space has had, while the copy is late.
     pub counted: Option<Count>,
     /// With what was asked, if that is a payload.
@@ -156,7 +153,6 @@ impl Mirror {
             rostered: BTreeMap::new(),
             followed: BTreeSet::new(),
             barriers: Barriers::default(),
-            backlog: None,
             counted: None,
             forwarded: BTreeMap::new(),
             held: Vec::new(),
@@ -176,12 +172,10 @@ impl Mirror {
         self.barriers.passed > 0
     }
 
-    pub fn duty(&self, space: &Space) -> Duty {
-        match self.backlog {
-            Some(reach) if !self.is_filled() => Duty::Relay { reach, is_filled: false },
-            Some(_) if !self.is_late() => Duty::Relay { reach: space.reach(), is_filled: true },
-            _ => Duty::Invited,
-        }
+    pub fn duty(&self) -> Duty {
+        let is_filled = self.is_filled();
+        let takes_devices = if is_filled { !self.is_late() } else { self.stream.is_some() };
+        if takes_devices { Duty::Relay { is_filled } } else { Duty::Invited }
     }
 
     /// Whether it is time to give the devices up.
@@ -407,9 +401,8 @@ impl Mirror {
 
     fn apply(&mut self, space: &mut Space, owner: NodeIndex, down: Down, outbox: &mut Outbox) -> Result<(), Malformed> {
         match down {
-            Down::Started { from, boots, backlog } => {
+            Down::Started { from, boots } => {
                 self.copy.begin(space, owner, from, boots);
-                self.backlog = Some(backlog);
                 self.followed.insert(owner);
                 let first = self.barriers.wanted.max(self.barriers.asked + 1);
                 self.barriers = Barriers { wanted: first, asked: first, first, asked_at: self.now, ..self.barriers };

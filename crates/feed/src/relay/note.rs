@@ -8,10 +8,13 @@ use instep_store::Offset;
 use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState};
 use serde::{Deserialize, Serialize};
 
-use super::{load::Load, pool::Count};
+use super::load::Load;
 
 /// Notes name at most so many types. Devices choose those names, before their roles are checked.
 const MOST_NAMED_TYPES: usize = 256;
+
+/// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
+pub(crate) type Count = i64;
 
 /// Notes on their way out, each with the node that it is for.
 pub(crate) type Outbox = VecDeque<(NodeIndex, SpaceId, Note)>;
@@ -97,8 +100,6 @@ pub(crate) enum Down {
         from: Offset,
         /// See [`crate::Source::boots`].
         boots: Vec<(BootId, Offset)>,
-        /// How many changes it has to send before its first cut.
-        backlog: u64,
     },
     /// The next bytes of the encoded members, for a new copy, and whether they are the last.
     Members(Bytes, bool),

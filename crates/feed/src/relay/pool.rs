@@ -42,9 +42,6 @@ pub(crate) fn has_time(busy_percent: u8, starved_percent: u8) -> bool {
     u64::from(busy_percent) < HOT_PERCENT && u64::from(starved_percent) < STARVED_PERCENT
 }
 
-/// A count of a space's changes, from any start. Unlike an offset, a difference of two means the same on every node.
-pub(crate) type Count = i64;
-
 /// A device that may be handed on.
 #[derive(Debug, Default, Clone, Copy)]
 pub(crate) struct Guest<'a> {
@@ -60,8 +57,6 @@ struct Member {
     load: Load,
     /// When it last reported, or when it should have had its invitation.
     heard_at: Now,
-    /// Where its copy begins, in this node's count.
-    begins: Count,
     /// About how many devices have been sent to it and not yet arrived.
     coming: u64,
     hot_since: Option<Now>,
@@ -151,23 +146,20 @@ impl Pool {
         self.serving().map(|(node, member)| (node, load(member))).collect()
     }
 
-    /// Takes a node's report, this node's own too, when the space has had `count` changes.
-    pub fn hear(&mut self, node: NodeIndex, load: Load, count: Count, now: Now) {
+    /// Takes a node's report, this node's own too.
+    pub fn hear(&mut self, node: NodeIndex, load: Load, now: Now) {
         let member = self.members.entry(node).or_default();
         let arrived = load.devices.saturating_sub(member.load.devices);
         member.coming = member.coming.saturating_sub(arrived.max(member.coming.div_ceil(8)));
-        if let Duty::Relay { reach, .. } = load.duty {
-            member.begins = count.saturating_sub_unsigned(reach);
-        }
         (member.load, member.heard_at) = (load, now);
         self.resting.remove(&node);
     }
 
     /// On a relay, takes an owner's view of the others.
-    pub fn hear_roster(&mut self, roster: &[(NodeIndex, Load)], count: Count, now: Now) {
+    pub fn hear_roster(&mut self, roster: &[(NodeIndex, Load)], now: Now) {
         let me = self.me;
         self.members.retain(|node, _| *node == me || roster.iter().any(|(listed, _)| listed == node));
-        roster.iter().filter(|(node, _)| *node != me).for_each(|(node, load)| self.hear(*node, *load, count, now));
+        roster.iter().filter(|(node, _)| *node != me).for_each(|(node, load)| self.hear(*node, *load, now));
         self.wanted = roster.iter().filter(|(_, load)| load.duty != Duty::Owner).map(|(node, _)| *node).collect();
         self.divide(now);
     }
@@ -288,11 +280,10 @@ impl Pool {
         self.spare() > 0 || self.members.get(&self.me).is_some_and(|own| !own.takes_devices())
     }
 
-    /// Takes a device off this node, and names the relay for it. That is the one with the least to do,
-    /// among those whose copy reaches back to the `count` of changes that the device has had.
+    /// Takes a device off this node, and names the relay for it. That is the one with the least to do.
     ///
     /// A node that `is_swamped` also uses relays that are still filling. Its link then has room for their copies.
-    pub fn hand(&mut self, guest: Guest<'_>, count: Count, is_swamped: bool, now: Now) -> Option<NodeIndex> {
+    pub fn hand(&mut self, guest: Guest<'_>, is_swamped: bool, now: Now) -> Option<NodeIndex> {
         if guest.is_far || self.kept.contains_key(&guest.device) || guest.failed_relays.len() >= FAILED_RELAYS {
             return None;
         }
@@ -303,7 +294,7 @@ impl Pool {
             let devices = it.load.devices.saturating_add(it.coming);
             let has_room = node != self.me && it.takes_devices() && devices < most && now < it.heard_at + DOUBT;
             let burden = devices.saturating_add(1).saturating_mul(100 + u64::from(it.load.busy_percent));
-            (has_room && it.begins <= count && (is_filled || is_swamped)).then_some((!is_filled, burden, node))
+            (has_room && (is_filled || is_swamped)).then_some((!is_filled, burden, node))
         });
         let (.., node) = open.min()?;
         // The others that have too many choose alike.
@@ -318,7 +309,7 @@ impl Pool {
 mod tests {
     use super::*;
 
-    const RELAY: Duty = Duty::Relay { reach: 100, is_filled: true };
+    const RELAY: Duty = Duty::Relay { is_filled: true };
 
     /// Three owners and six other nodes, each with its view, its devices and how busy it is.
     struct Cluster {
@@ -343,17 +334,17 @@ mod tests {
                     let (devices, busy_percent) = (self.devices[node as usize], self.busy_percent[node as usize]);
                     let duty = if node < 3 { Duty::Owner } else { RELAY };
                     let load = Load { duty, devices, bytes_per_s: devices * each, busy_percent, starved_percent: 0 };
-                    [0, 1, 2, node as usize].iter().for_each(|to| self.pools[*to].hear(node, load, 0, self.now));
+                    [0, 1, 2, node as usize].iter().for_each(|to| self.pools[*to].hear(node, load, self.now));
                 }
                 for pool in &mut self.pools[..3] {
                     pool.plan(&Config::default(), &[3, 4, 5, 6, 7, 8], Now::ZERO, self.now);
                     pool.wanted.contains(&4).then(|| pool.rest(4, self.now));
                 }
                 let roster = self.pools[0].roster(self.now);
-                self.pools[3..].iter_mut().for_each(|pool| pool.hear_roster(&roster, 0, self.now));
+                self.pools[3..].iter_mut().for_each(|pool| pool.hear_roster(&roster, self.now));
                 for (node, pool) in self.pools.iter_mut().enumerate() {
                     for _ in 0..pool.spare() {
-                        let Some(to) = pool.hand(Guest::default(), 0, false, self.now) else { break };
+                        let Some(to) = pool.hand(Guest::default(), false, self.now) else { break };
                         (self.devices[node], moves) = (self.devices[node] - 1, moves + 1);
                         self.devices[to as usize] += 1;
                     }
@@ -394,20 +385,17 @@ mod tests {
     fn a_device_goes_only_where_it_can_be_served() {
         let (mut pool, now, device) = (Pool::new(0), Duration::from_secs(1), Guest::default());
         let load = |duty, devices| Load { duty, devices, ..Load::default() };
-        pool.hear(0, load(Duty::Owner, 1000), 500, now);
-        pool.hear(3, load(RELAY, 0), 500, now);
-        pool.hear(4, load(Duty::Relay { reach: 300, is_filled: false }, 0), 500, now);
+        pool.hear(0, load(Duty::Owner, 1000), now);
+        pool.hear(3, load(RELAY, 0), now);
+        pool.hear(4, load(Duty::Relay { is_filled: false }, 0), now);
         pool.plan(&Config::default(), &[3, 4], Now::ZERO, now);
-        let hands = [(400, false), (399, false), (399, true), (199, true)];
-        assert_eq!(
-            hands.map(|(count, swamped)| pool.hand(device, count, swamped, now)),
-            [Some(3), None, Some(4), None]
-        );
-        assert_eq!(pool.hand(Guest { failed_relays: &[3], ..device }, 500, true, now), Some(4));
-        assert_eq!(pool.hand(Guest { failed_relays: &[9; FAILED_RELAYS], ..device }, 500, true, now), None);
+        assert_eq!([false, true].map(|is_swamped| pool.hand(device, is_swamped, now)), [Some(3), Some(3)]);
+        assert_eq!(pool.hand(Guest { failed_relays: &[3], ..device }, false, now), None);
+        assert_eq!(pool.hand(Guest { failed_relays: &[3], ..device }, true, now), Some(4));
+        assert_eq!(pool.hand(Guest { failed_relays: &[9; FAILED_RELAYS], ..device }, true, now), None);
         pool.doubt(3, now);
-        assert_eq!(pool.hand(device, 500, false, now), None);
+        assert_eq!(pool.hand(device, false, now), None);
         pool.keep(device.device, now);
-        assert_eq!(pool.hand(device, 500, true, now), None);
+        assert_eq!(pool.hand(device, true, now), None);
     }
 }

@@ -141,8 +141,7 @@ impl Supply {
             }
         };
         self.cursors = space.types.iter().map(|history| Ok((cursor(history)?, false))).collect::<Result<_, End>>()?;
-        let backlog = space.types.iter().map(|history| history.count(begins, Offset::MAX)).sum();
-        self.made.push_back(Down::Started { from: from.unwrap_or(0), boots: source.boots(), backlog });
+        self.made.push_back(Down::Started { from: from.unwrap_or(0), boots: source.boots() });
         if from.is_none() {
             let mut members: Bytes = instep_wire::encode(&source.members(space.id, None).ok_or(End::Unavailable)?);
             while !members.is_empty() {

@@ -131,14 +131,12 @@ impl Session {
             let oldest = cursor.content.as_ref().filter(|_| content).unwrap_or(&cursor.heads);
             reaches.push((place, origin.locate(space, oldest).map(|cursor| Reach { cursor, content })));
         }
-        if let Some(why) = origin.relays.get(self.space).map(Mirror::to_owner) {
-            let falls_short = |(place, reach): &(usize, Option<Reach>)| {
-                reach.is_none_or(|reach| space.types[*place].falls_short(reach))
-            };
-            if reaches.iter().any(falls_short) {
-                origin.relays.send_back(self.space, self.device);
-                return Err(why);
-            }
+        // Only an owner can place a device by its samples.
+        if let Some(why) = origin.relays.get(self.space).map(Mirror::to_owner)
+            && reaches.iter().any(|(_, reach)| reach.is_none())
+        {
+            origin.relays.send_back(self.space, self.device);
+            return Err(why);
         }
         let unplaced = reaches.iter().filter(|(_, reach)| reach.is_none()).map(|(place, _)| &space.types[*place].ty);
         let is_large = |ty: &&TypeName| origin.is_worth_sampling(self.space, ty, config);

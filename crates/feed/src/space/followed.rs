@@ -100,20 +100,8 @@ impl Space {
         self.types.iter().map(|history| history.serial(offset)).sum()
     }
 
-    /// [`Space::count_to`] for a reader. One from before the histories lacks some more than they can count.
-    pub fn count_for(&self, reached: Offset) -> i64 {
-        let is_before = self.types.iter().any(|history| reached < history.begins());
-        self.count_to(reached) - if is_before { 1024 } else { 0 }
-    }
-
     pub fn count(&self) -> i64 {
         self.count_to(Offset::MAX)
-    }
-
-    /// By how many changes all its histories reach back.
-    pub fn reach(&self) -> u64 {
-        let begins = self.types.iter().map(History::begins).max().unwrap_or(0);
-        self.count().abs_diff(self.count_to(begins))
     }
 
     pub fn note_followed(&mut self, now: Now) {

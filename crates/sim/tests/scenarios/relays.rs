@@ -5,6 +5,7 @@ mod crowds;
 mod far_devices;
 mod lagging;
 mod links;
+mod old_cursors;
 mod returns;
 mod serving;
 mod spreading;

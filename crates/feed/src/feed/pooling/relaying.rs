@@ -37,7 +37,6 @@ impl Feed {
             self.relays.mirrors.insert(space, Mirror::new(space, Members::new(space, self.map.admin), now));
         }
         let copy = self.spaces.follow_copy(space, now);
-        let count = copy.count();
         self.relays.carry(space, selected);
         self.relays.mirrors.entry(space).and_modify(|it| it.note_roster(copy, owner, &mut self.relays.outbox, now));
         if self.relays.get(space).is_some_and(|mirror| mirror.is_held_up(owner)) {
@@ -46,7 +45,7 @@ impl Feed {
         let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
         // An owner that has just started knows less than the others.
         if roster.iter().any(|(node, load)| *node == source.me() && *load != Load::default()) {
-            pool.hear_roster(roster, count, now);
+            pool.hear_roster(roster, now);
         }
     }
 

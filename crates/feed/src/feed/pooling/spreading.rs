@@ -119,9 +119,9 @@ impl Feed {
             return;
         }
         // It keeps the space's history even with no device, since any relay may turn to it.
-        let count = self.spaces.follow(|space| source.last_changes(space), space, self.now).count();
+        self.spaces.follow(|space| source.last_changes(space), space, self.now);
         let pool = self.relays.pools.entry(space).or_insert_with(|| Pool::new(source.me()));
-        pool.hear(node, load, count, self.now);
+        pool.hear(node, load, self.now);
         widen(&mut pool.selected, selected);
     }
 
@@ -149,13 +149,13 @@ impl Feed {
     fn report(&mut self, me: NodeIndex, id: SpaceId, devices: u64) {
         let (now, relays) = (self.now, &mut self.relays);
         let Some(pool) = relays.pools.get_mut(&id) else { return };
-        let (space, mirror) = (self.spaces.peek(id), relays.mirrors.get(&id));
-        let duty = mirror.map_or(Duty::Owner, |mirror| space.map_or(Duty::Invited, |space| mirror.duty(space)));
+        let mirror = relays.mirrors.get(&id);
+        let duty = mirror.map_or(Duty::Owner, Mirror::duty);
         let busy_percent =
             if mirror.is_some_and(Mirror::is_late) { 100 } else { relays.strain.percent().max(pool.own_late_percent) };
         let starved_percent = relays.starvation.percent();
         let load = Load { duty, devices, bytes_per_s: pool.own_bytes_per_s, busy_percent, starved_percent };
-        pool.hear(me, load, 0, now);
+        pool.hear(me, load, now);
         let ranking = self.map.ranking(&id);
         let (owners, others) = ranking.split_at(OWNERS.min(ranking.len()));
         if mirror.is_none() {
@@ -184,8 +184,9 @@ impl Feed {
             let must = is_swamped || pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
             let spare = pool.spare() as usize;
             let movable = self.device_sessions(id).filter(|it| it.may_move(must, now)).filter_map(|it| {
-                let count = space.count_for(it.session.reached(space)?);
-                Some((it.conn, it.channel, pool.hand(it.session.guest(), count, is_swamped, now)?))
+                // Only a device that holds its cursors can go on elsewhere.
+                it.session.reached(space)?;
+                Some((it.conn, it.channel, pool.hand(it.session.guest(), is_swamped, now)?))
             });
             handed.extend(movable.take(spare));
         }
@@ -206,8 +207,7 @@ impl Feed {
         for waiter in waiters {
             let session = self.connections.get(&waiter.conn).and_then(|it| it.sessions.get(&waiter.channel));
             let Some(guest) = session.map(Session::guest) else { continue };
-            let count = self.spaces.peek(id).zip(waiter.reached).map(|(space, reached)| space.count_for(reached));
-            match count.and_then(|count| pool.hand(guest, count, true, self.now)) {
+            match waiter.reached.and_then(|_| pool.hand(guest, true, self.now)) {
                 None if room == 0 && !pool.line.starts_one(self.config.crowd_starts) => {
                     pool.line.waiters.push_back(waiter)
                 }
@@ -283,8 +283,7 @@ impl Feed {
         // With no cursors it is new, and has to list the index.
         let reached = cursors.iter().map(reached).min().flatten();
         let Some(pool) = self.relays.pools.get_mut(&id) else { return Welcome::Serve };
-        let count = space.zip(reached).map(|(space, reached)| space.count_for(reached));
-        if let Some(relay) = count.and_then(|count| pool.hand(guest, count, is_swamped, self.now)) {
+        if let Some(relay) = reached.and_then(|_| pool.hand(guest, is_swamped, self.now)) {
             return Welcome::Redirect(relay);
         }
         let is_crowded = pool.own().duty == Duty::Owner && pool.spare() > 0 && !pool.wanted().is_empty();

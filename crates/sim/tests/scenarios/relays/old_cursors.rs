@@ -1,0 +1,97 @@
+//! Devices whose cursors are older than any node's history, which relays serve from runs that they fetch.
+
+use instep_node::{FeedConfig, StoredRuns};
+use instep_sim::{Crash, Tablet, ms, secs};
+
+use super::HotSpace;
+use crate::{link, old_content::forgetful};
+
+/// The first readers stay, and keep the space hot.
+const STAYING: usize = 12;
+const RETURNING: usize = 18;
+/// The orders that the others miss fill about so many runs.
+const BLOCKS: u64 = 25;
+
+struct Shift {
+    hot: HotSpace,
+    returning: Vec<Tablet>,
+    /// Their comparisons and pulls when they left.
+    requests: usize,
+}
+
+impl Shift {
+    fn away() -> Self {
+        let feed = FeedConfig { serve_bytes_per_s: 3000, history_bytes: 20_000, ..forgetful() };
+        let mut hot = HotSpace::quiet(6, STAYING + RETURNING, feed);
+        hot.write_for(10);
+        let returning = hot.readers[STAYING..].to_vec();
+        for reader in &returning {
+            hot.world.sync(*reader);
+        }
+        hot.world.run_for(secs(2));
+        for reader in &returning {
+            hot.world.isolate(*reader);
+            hot.world.drop_connections(*reader, None);
+        }
+        for _ in 0..40 {
+            for object in &hot.objects {
+                hot.world.edit(hot.writer, *object);
+            }
+            hot.world.run_for(ms(250));
+        }
+        hot.write_for(3);
+        let mut shift = Self { hot, returning, requests: 0 };
+        shift.requests = shift.requests();
+        shift
+    }
+
+    fn requests(&self) -> usize {
+        self.returning.iter().map(|reader| self.hot.world.traffic(*reader)).map(|it| it.comparisons + it.pulls).sum()
+    }
+
+    fn sum(&self, count: impl Fn(StoredRuns) -> u64) -> u64 {
+        let world = &self.hot.world;
+        let up = world.nodes().iter().filter(|node| world.is_up(**node));
+        up.map(|node| count(world.node(*node).feed_stats().totals.stored)).sum()
+    }
+
+    fn finish_by_the_feed_alone(&mut self) {
+        for reader in &self.returning {
+            self.hot.world.sync(*reader);
+            self.hot.world.check_content(*reader);
+        }
+        assert_eq!(self.requests(), self.requests);
+    }
+}
+
+#[test]
+fn relays_serve_a_shift_from_runs_that_each_owner_makes_once() {
+    let mut shift = Shift::away();
+    let made = shift.sum(|runs| runs.made);
+    shift.hot.bring_readers_back();
+    shift.hot.write_for(1);
+    shift.finish_by_the_feed_alone();
+    let relayed = shift.hot.relayed().into_iter().filter(|(reader, _)| shift.returning.contains(reader));
+    assert!(relayed.count() >= RETURNING / 3 && shift.sum(|runs| runs.fetched) >= 2 * BLOCKS);
+    assert!(shift.sum(|runs| runs.made) - made <= 3 * 2 * BLOCKS, "{}", shift.sum(|runs| runs.made) - made);
+}
+
+#[test]
+fn a_relay_whose_owner_dies_with_its_runs_unmade_gets_them_from_the_next() {
+    for dying in 0..3 {
+        let mut shift = Shift::away();
+        let owner = shift.hot.world.owners(shift.hot.space)[dying];
+        for reader in &shift.returning {
+            shift.hot.world.set_link(*reader, link(0.3, 20));
+        }
+        shift.hot.bring_readers_back();
+        shift.hot.write_for(1);
+        shift.hot.world.hold_jobs(owner, Some("make a run from the store"));
+        shift.hot.write_for(1);
+        shift.hot.world.crash(owner, Crash::Kill);
+        let died_at = shift.hot.world.now();
+        shift.hot.write_for(3);
+        shift.finish_by_the_feed_alone();
+        assert!(shift.hot.world.now() < died_at + secs(15), "{:?}", shift.hot.world.now() - died_at);
+    }
+}
