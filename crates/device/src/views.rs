@@ -43,6 +43,8 @@ pub struct Status {
     pub index_complete: bool,
     /// The device has never reached the space, and has lost nothing: it holds all of its own writes, and no others.
     pub only_own_writes: bool,
+    /// The space has been deleted. It never syncs or takes a write again, and can be read until the device leaves it.
+    pub deleted: bool,
     /// The selection.
     pub types: Selection,
     /// Objects that are here in full.
@@ -86,6 +88,7 @@ impl Status {
             in_step: status.in_step,
             index_complete: status.index_complete,
             only_own_writes: status.only_own_writes,
+            deleted: status.deleted,
             types: status.selection,
             present: status.counts.present,
             pending: status.counts.pending,

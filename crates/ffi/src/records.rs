@@ -423,6 +423,8 @@ pub struct Status {
     pub in_step: bool,
     /// Every object of the space is in the index.
     pub index_complete: bool,
+    /// The space has been deleted. It never syncs or takes a write again, and can be read until the device leaves it.
+    pub deleted: bool,
     /// The selected types, or null for all.
     pub types: Option<Vec<String>>,
     /// Objects that are here in full.
@@ -458,6 +460,7 @@ impl From<device::Status> for Status {
             connected: status.connected,
             in_step: status.in_step,
             index_complete: status.index_complete,
+            deleted: status.deleted,
             types: match status.types {
                 Selection::All => None,
                 Selection::Only(types) => Some(types.iter().map(ToString::to_string).collect()),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Body, Change, Deletion, DeviceId, Extension, Kind, Payload, Retention, Root, SpaceId, TreeId, TypeName,
-    limits::INLINE_PAYLOAD_BYTES,
+    codec::Reader, limits::INLINE_PAYLOAD_BYTES,
 };
 
 /// The room for an edit's groups, so that it stays inline.
@@ -284,6 +284,13 @@ impl Members {
     /// Whether the cluster's admin has deleted the space. Its members stay, and its name is never used again.
     pub fn is_deleted(&self) -> bool {
         self.is_deleted
+    }
+
+    /// The change with this encoded `body`, if it deletes the space and the cluster's admin has signed it.
+    pub fn checked_deletion(&self, body: &[u8]) -> Option<Change> {
+        let change = Change::new(self.tree(), Body::decode(&mut Reader::new(body)).ok()?).ok()?;
+        let deletion = Deletion::of(self.space, &TypeName::members(), change.tree(), &change);
+        (deletion == Some(Deletion::Space) && change.is_signed()).then_some(change)
     }
 
     /// The retention of a type, or of the type that `ty` is a period of.

@@ -210,7 +210,11 @@ impl Source for Served<'_> {
     }
 
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
-        Ok(self.membership(space)?.saved.role(device))
+        let Membership { saved, deletion, .. } = self.membership(space)?;
+        match (saved.role(device), deletion) {
+            (Some(_), Some(deletion)) => Err(End::deleted_by(deletion)),
+            (role, _) => Ok(role),
+        }
     }
 
     fn set_stranger(&mut self, conn: ConnId, is_stranger: bool) {

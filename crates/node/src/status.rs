@@ -1,6 +1,8 @@
 //! What a node says about itself, and what an operator can ask of it.
 
-use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId};
+use std::collections::BTreeMap;
+
+use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -225,6 +227,10 @@ pub struct SpaceStatus {
     pub lost_mark: u64,
     /// Whether two of its owners have lost data together, so that it admits no device until it is opened.
     pub closed: bool,
+    /// Whether it has been deleted. Only its members are left then.
+    pub deleted: bool,
+    /// About how much of this node's disk each type's changes and large payloads took a few seconds ago.
+    pub bytes_by_type: BTreeMap<TypeName, u64>,
 }
 
 instep_wire::extensible!(SpaceStatus);

@@ -193,6 +193,17 @@ impl Files {
         self.reserve.release(&*self.disk);
     }
 
+    /// The same for a disk that is known to be full.
+    pub fn give_up_reserve(&self) {
+        self.reserve.remove(&*self.disk);
+    }
+
+    /// Makes the reserve, if that is missing and leaves enough room. It is slow.
+    pub fn keep_reserve(&self) {
+        // Nothing depends on it.
+        _ = self.reserve.ensure(&*self.disk);
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -373,7 +384,7 @@ impl Files {
     }
 
     /// The types of a space that have a folder.
-    pub(crate) fn types(&self, space: SpaceId) -> io::Result<Vec<TypeName>> {
+    pub fn types(&self, space: SpaceId) -> io::Result<Vec<TypeName>> {
         let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
         Ok(self.disk.list(&format!("payloads/{space}"))?.into_iter().filter_map(type_of).collect())
     }

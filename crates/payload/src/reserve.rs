@@ -2,7 +2,7 @@
 //!
 //! Payloads leave a disk its headroom. But many quotas show only when a write fails, and payloads that each fit would
 //! use one up to its last byte. So none is published unless a file of no meaning is there too, and that file is removed
-//! when the log finds no room.
+//! when the log finds no room. On a disk that another program has filled, it leaves room to revoke and to delete.
 
 use std::{
     io,
@@ -67,7 +67,7 @@ impl Reserve {
         }
     }
 
-    fn remove(&self, disk: &dyn Disk) {
+    pub fn remove(&self, disk: &dyn Disk) {
         // If this fails, the next failed write brings another try.
         _ = disk.remove(PATH);
         self.is_there.store(false, Ordering::SeqCst);

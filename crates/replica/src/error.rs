@@ -20,6 +20,9 @@ pub enum Error {
     /// The membership that the device holds does not let it write.
     #[error("this device is not permitted to write in the space")]
     NotPermitted,
+    /// A write to a space that the cluster's admin has deleted.
+    #[error("the space has been deleted: what this device holds can still be read, until it leaves the space")]
+    SpaceDeleted,
     /// The content is not here, or not yet.
     #[error("{0}")]
     NotHeld(&'static str),
@@ -71,7 +74,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::TypeNotSelected(_) => "type_not_selected",
-            Self::NotPermitted => "not_permitted",
+            Self::NotPermitted | Self::SpaceDeleted => "not_permitted",
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
             Self::Deleted(_) => "deleted",

@@ -63,6 +63,8 @@ pub(crate) enum Table {
     ProvenEra = b't',
     /// No name; the space's own. It shows that the space has been reached, whatever damage takes from the index.
     Names = b'n',
+    /// No name; the encoded body of the change that has deleted the space.
+    Deletion = b'D',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -75,7 +77,7 @@ pub(crate) struct Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 22] = [
+    pub const OF_A_SPACE: [Self; 23] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -97,6 +99,7 @@ impl Table {
         Self::Outdated,
         Self::ProvenEra,
         Self::Names,
+        Self::Deletion,
         Self::Born,
     ];
 

@@ -261,6 +261,8 @@ pub struct Status {
     pub index_complete: bool,
     /// The device has never reached the space, and has lost nothing: it holds all of its own writes, and no others.
     pub only_own_writes: bool,
+    /// The space has been deleted. It never syncs or takes a write again, and can be read until the device leaves it.
+    pub deleted: bool,
     /// The selected types.
     pub selection: Selection,
     /// Objects by state.

@@ -17,6 +17,38 @@ pub struct Subject<'a> {
     pub tree: TreeId,
     /// Whether it is the tree's purge, which outlives the rest.
     pub is_purge: bool,
+    /// Where its record ends in the node's log, or [`Subject::NOT_LOGGED`].
+    pub end: u64,
+}
+
+impl<'a> Subject<'a> {
+    /// The end of a change that would come after all that is in the log.
+    pub const NOT_LOGGED: u64 = u64::MAX;
+
+    /// Stands for every change of a type that ends by `end`. No purge covers it.
+    pub fn whole_type(ty: &'a TypeName, end: u64) -> Self {
+        Self { ty, tree: TreeId::default(), is_purge: true, end }
+    }
+}
+
+/// A node's own word that a space has moved away from it.
+///
+/// If the space comes back, its other owners say what it has. So the deletions before a departure cover nothing after it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Departure {
+    /// Where the log ended then.
+    pub offset: u64,
+    /// Whether the space's records before that are dead. They are not while they may be its last copy.
+    pub frees: bool,
+}
+
+/// Why records are dead.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Cause {
+    /// An admin has deleted them, everywhere.
+    Signed(Deletion),
+    /// This node no longer keeps them.
+    Departure(Departure),
 }
 
 /// Where a saved deletion is in a node's log and in its index.
@@ -31,30 +63,52 @@ pub struct Listing {
 }
 
 /// The saved deletions of one space. They only grow.
+///
+/// One may be in the log twice, if the space has left and come back. So each key ends with where the record does.
 #[derive(Debug, Clone, Default)]
 pub struct Deletions {
-    space: Option<Listing>,
+    space: BTreeMap<u64, Listing>,
     /// By the type's plain name, and then by time.
-    cutoffs: BTreeMap<TypeName, BTreeMap<u64, Listing>>,
-    purges: BTreeMap<TreeId, Listing>,
+    cutoffs: BTreeMap<TypeName, BTreeMap<(u64, u64), Listing>>,
+    purges: BTreeMap<(TreeId, u64), Listing>,
+    departures: BTreeMap<Departure, Listing>,
 }
 
 impl Deletions {
     /// Takes in a deletion that is saved and indexed. A repeat changes nothing.
-    pub fn add(&mut self, deletion: Deletion, listing: Listing) {
-        match deletion {
-            Deletion::Purge(tree) => self.purges.entry(tree).or_insert(listing),
-            Deletion::Cutoff { ty, end_ms } => self.cutoffs.entry(ty).or_default().entry(end_ms).or_insert(listing),
-            Deletion::Space => self.space.get_or_insert(listing),
+    pub fn add(&mut self, cause: Cause, listing: Listing) {
+        match cause {
+            Cause::Signed(Deletion::Purge(tree)) => self.purges.entry((tree, listing.end)).or_insert(listing),
+            Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
+                self.cutoffs.entry(ty).or_default().entry((end_ms, listing.end)).or_insert(listing)
+            }
+            Cause::Signed(Deletion::Space) => self.space.entry(listing.end).or_insert(listing),
+            Cause::Departure(departure) => self.departures.entry(departure).or_insert(listing),
         };
     }
 
+    /// The last time that the space has moved away.
+    pub fn departure(&self) -> Option<Departure> {
+        self.departures.keys().next_back().copied()
+    }
+
+    /// Whether the space itself has been deleted, since it last moved away.
+    pub fn is_space_deleted(&self) -> bool {
+        self.space.keys().next_back().copied() > self.departure().map(|departure| departure.offset)
+    }
+
     fn covering(&self, change: Subject<'_>) -> impl Iterator<Item = &Listing> {
-        let of_type = self.cutoffs.get(&change.ty.plain());
-        let cutoffs = of_type.map(|cutoffs| cutoffs.range(change.ty.period_end_ms()..).map(|(_, listing)| listing));
-        let purge = self.purges.get(&change.tree).filter(|_| !change.is_purge);
-        let is_deletable = !change.ty.is_members();
-        self.space.iter().chain(cutoffs.into_iter().flatten()).chain(purge).filter(move |_| is_deletable)
+        let Subject { ty, tree, is_purge, end } = change;
+        let cutoffs = self.cutoffs.get(&ty.plain()).map(|cutoffs| cutoffs.range((ty.period_end_ms(), 0)..));
+        let cutoffs = cutoffs.into_iter().flatten().map(|(_, listing)| listing);
+        let purges = self.purges.range((tree, 0)..=(tree, u64::MAX)).filter(move |_| !is_purge);
+        let signed = self.space.values().chain(cutoffs).chain(purges.map(|(_, listing)| listing));
+
+        let came_back_after = self.departures.keys().map(|it| it.offset).rfind(|offset| *offset < end).unwrap_or(0);
+        let is_deletable = !ty.is_members();
+        let departures = self.departures.iter().filter(move |(it, _)| it.frees && end <= it.offset);
+        (departures.map(|(_, listing)| listing))
+            .chain(signed.filter(move |listing| is_deletable && listing.end > came_back_after))
     }
 
     /// Whether a deletion covers the change. A replica then counts it as held, wherever it comes from.
@@ -82,9 +136,24 @@ impl Reliance {
 
     /// Whether somebody who has all of the log's deletions that end by `known_to` may do without those records.
     ///
-    /// A stream asks before it passes them, since its follower would then report a position without either the change or
-    /// its deletion. A start asks for each pack, with the log's length, since the log's end may have been lost.
+    /// A start asks for each pack, with the log's length, since the log's end may have been lost. A stream meets it by
+    /// sending every listed deletion first, or its follower would report a position without either a change or its deletion.
     pub fn is_met(self, known_to: u64) -> bool {
         self.0 <= known_to
     }
+}
+
+#[test]
+fn a_departure_covers_what_lies_before_it_and_ends_the_reach_of_earlier_deletions() {
+    let (photo, members) = (TypeName::new("photo").unwrap(), TypeName::members());
+    let listing = |end| Listing { start: end - 1, end, commit: 0 };
+    let dead = |deletions: &Deletions, ty| [5, 30].map(|end| deletions.is_dead(Subject::whole_type(ty, end)));
+    let mut deletions = Deletions::default();
+    deletions.add(Cause::Signed(Deletion::Space), listing(10));
+    assert_eq!([dead(&deletions, &photo), dead(&deletions, &members)], [[true, true], [false, false]]);
+    deletions.add(Cause::Departure(Departure { offset: 20, frees: false }), listing(21));
+    assert_eq!([dead(&deletions, &photo), dead(&deletions, &members)], [[true, false], [false, false]]);
+    deletions.add(Cause::Signed(Deletion::Space), listing(40));
+    deletions.add(Cause::Departure(Departure { offset: 20, frees: true }), listing(41));
+    assert_eq!([dead(&deletions, &photo), dead(&deletions, &members)], [[true, true], [true, false]]);
 }

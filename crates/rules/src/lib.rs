@@ -18,7 +18,7 @@ mod release;
 mod sides;
 mod voting;
 
-pub use deletions::{Deletions, Listing, Reliance, Subject};
+pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 pub use holding::{Finding, Holders, Holding, Search};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use refusal::OpenOffers;

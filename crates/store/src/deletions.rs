@@ -13,7 +13,7 @@ use instep_model::{
     Body, Change, Deletion, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
-use instep_rules::{Deletions, Listing, Reliance, Subject};
+use instep_rules::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 
 use crate::{
     DurableLog, Entry, Error, Logged, Offset, Result, Store, Stub, Tip,
@@ -26,6 +26,7 @@ use crate::{
 const PURGE: u8 = 0;
 const CUTOFF: u8 = 1;
 const SPACE: u8 = 2;
+const DEPARTURE: u8 = 3;
 
 /// A saved deletion in a node's log.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,50 +34,74 @@ pub struct Listed {
     /// Its space.
     pub space: SpaceId,
     /// What it deletes there.
-    pub deletion: Deletion,
+    pub cause: Cause,
     /// Where its record is.
     pub record: Range<Offset>,
 }
 
+fn encode_cause(space: SpaceId, cause: &Cause) -> Vec<u8> {
+    let mut out = Vec::new();
+    match cause {
+        Cause::Signed(Deletion::Purge(tree)) => out.extend([PURGE].iter().chain(&space.0).chain(&tree.0)),
+        Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
+            out.push(CUTOFF);
+            put_type(&mut out, space, ty);
+            put_varint(&mut out, *end_ms);
+        }
+        Cause::Signed(Deletion::Space) => out.extend([SPACE].iter().chain(&space.0)),
+        Cause::Departure(Departure { offset, frees }) => {
+            out.extend([DEPARTURE].iter().chain(&space.0));
+            put_varint(&mut out, *offset);
+            out.push(u8::from(*frees));
+        }
+    }
+    out
+}
+
+fn decode_cause(input: &mut Reader<'_>) -> Result<(SpaceId, Cause), Malformed> {
+    Ok(match input.byte()? {
+        PURGE => (SpaceId(input.array()?), Cause::Signed(Deletion::Purge(TreeId(input.array()?)))),
+        CUTOFF => {
+            let (space, ty) = read_type(input)?;
+            (space, Cause::Signed(Deletion::Cutoff { ty, end_ms: input.varint()? }))
+        }
+        SPACE => (SpaceId(input.array()?), Cause::Signed(Deletion::Space)),
+        DEPARTURE => {
+            let space = SpaceId(input.array()?);
+            (space, Cause::Departure(Departure { offset: input.varint()?, frees: input.byte()? == 1 }))
+        }
+        _ => return Err(Malformed("unknown kind of deletion")),
+    })
+}
+
 impl Listed {
     /// The deletion that a logged change makes, if any.
-    fn of(logged: &Logged, body: &Body) -> Option<Self> {
+    pub(crate) fn of(logged: &Logged, body: &Body) -> Option<Self> {
         let deletion = Deletion::of(logged.space, &logged.ty, logged.tree, body)?;
-        Some(Self { space: logged.space, deletion, record: logged.tip.last?..logged.end })
+        Some(Self { space: logged.space, cause: Cause::Signed(deletion), record: logged.tip.last?..logged.end })
+    }
+
+    /// The departure that a note in the log tells of, if any.
+    pub fn of_note(note: &[u8], record: Range<Offset>) -> Option<Self> {
+        let (space, cause) = decode_cause(&mut Reader::new(note)).ok()?;
+        matches!(cause, Cause::Departure(_)).then_some(Self { space, cause, record })
     }
 
     fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::new();
-        match &self.deletion {
-            Deletion::Purge(tree) => out.extend([PURGE].iter().chain(&self.space.0).chain(&tree.0)),
-            Deletion::Cutoff { ty, end_ms } => {
-                out.push(CUTOFF);
-                put_type(&mut out, self.space, ty);
-                put_varint(&mut out, *end_ms);
-            }
-            Deletion::Space => out.extend([SPACE].iter().chain(&self.space.0)),
-        }
+        let mut out = encode_cause(self.space, &self.cause);
         put_varint(&mut out, self.record.start);
         out
     }
 
     fn decode(end: Offset, value: &[u8]) -> Result<Self, Malformed> {
         let input = &mut Reader::new(value);
-        let (space, deletion) = match input.byte()? {
-            PURGE => (SpaceId(input.array()?), Deletion::Purge(TreeId(input.array()?))),
-            CUTOFF => {
-                let (space, ty) = read_type(input)?;
-                (space, Deletion::Cutoff { ty, end_ms: input.varint()? })
-            }
-            SPACE => (SpaceId(input.array()?), Deletion::Space),
-            _ => return Err(Malformed("unknown kind of deletion")),
-        };
-        Ok(Self { space, deletion, record: input.varint()?..end })
+        let (space, cause) = decode_cause(input)?;
+        Ok(Self { space, cause, record: input.varint()?..end })
     }
 
     fn add_to(&self, spaces: &mut BySpace, commit: u64) {
         let listing = Listing { start: self.record.start, end: self.record.end, commit };
-        spaces.entry(self.space).or_default().add(self.deletion.clone(), listing);
+        spaces.entry(self.space).or_default().add(self.cause.clone(), listing);
     }
 }
 
@@ -87,6 +112,9 @@ type BySpace = HashMap<SpaceId, Deletions>;
 pub struct DeletionList {
     /// `None` while there are none, so that most nodes take no lock.
     committed: Option<Arc<RwLock<BySpace>>>,
+    /// The same in the order in which they were listed, and the marks of their commits.
+    in_order: Arc<Vec<Listed>>,
+    marks: Arc<Vec<u64>>,
     /// Those of the commit that is being made, as they came and by space.
     uncommitted: Vec<Listed>,
     uncommitted_by_space: BySpace,
@@ -111,7 +139,7 @@ impl DeletionList {
     }
 
     /// Adds a deletion to the next commit.
-    fn put(&mut self, index: &mut Index, listed: Listed) {
+    pub fn put(&mut self, index: &mut Index, listed: Listed) {
         index.put(TableId::Meta, &Section::Deletion.key(listed.record.end), Some(&listed.encode()));
         listed.add_to(&mut self.uncommitted_by_space, u64::MAX);
         self.uncommitted.push(listed);
@@ -124,6 +152,8 @@ impl DeletionList {
             for listed in &self.uncommitted {
                 listed.add_to(&mut spaces, mark);
             }
+            Arc::make_mut(&mut self.in_order).append(&mut self.uncommitted);
+            Arc::make_mut(&mut self.marks).push(mark);
         }
         self.rollback();
     }
@@ -166,6 +196,18 @@ impl Omissions {
     pub fn of(&self, logged: &Logged) -> Option<Listing> {
         self.ask(logged.space, |deletions| deletions.omission(subject(logged), self.durable))?
     }
+
+    /// A deletion under which the last records of a type before `end` are all omitted.
+    pub fn of_type(&self, space: SpaceId, ty: &TypeName, end: Offset) -> Option<Listing> {
+        self.ask(space, |deletions| deletions.omission(Subject::whole_type(ty, end), self.durable))?
+    }
+}
+
+impl DurableLog {
+    /// [`Store::is_type_dead`], by the deletions that were durably indexed. Only those let anything be removed.
+    pub fn is_type_dead(&self, space: SpaceId, ty: &TypeName) -> bool {
+        self.omissions.of_type(space, ty, Subject::NOT_LOGGED).is_some()
+    }
 }
 
 /// What `read` gives, or `None` if that is damage however often it is tried.
@@ -173,25 +215,45 @@ fn patiently<T>(read: impl Fn() -> Result<T>) -> Result<Option<T>> {
     (0..LOOKS).map(|_| read()).find(|outcome| !matches!(outcome, Err(Error::Damaged(_)))).transpose()
 }
 
-/// The deletion whose record is at `start`, or `None` for a purge that is omitted under a later deletion.
+/// The deletion whose record is at `start`, or `None` if that is omitted under a later one.
 fn read_deletion(log: &DurableLog, start: Offset) -> Result<Option<Listed>> {
-    match log.read(start).next().transpose()?.map(|record| record.entry) {
-        Some(Entry::Dead { .. }) => Ok(None),
-        Some(Entry::Change(logged, body)) if let Some(listed) = Listed::of(&logged, &body) => Ok(Some(listed)),
-        _ => Err(Error::Damaged("the log has lost a deletion")),
-    }
+    const LOST: Error = Error::Damaged("the log has lost a deletion");
+    let record = log.read(start).next().ok_or(LOST)??;
+    let listed = match record.entry {
+        Entry::Dead { .. } => return Ok(None),
+        Entry::Change(logged, body) => Listed::of(&logged, &body),
+        Entry::Note(note) => Listed::of_note(&note, start..record.end),
+        Entry::Damaged => None,
+    };
+    listed.ok_or(LOST).map(Some)
 }
 
 fn subject(logged: &Logged) -> Subject<'_> {
     let is_purge = logged.is_extension && logged.id == logged.tree.erased_head();
-    Subject { ty: &logged.ty, tree: logged.tree, is_purge }
+    Subject { ty: &logged.ty, tree: logged.tree, is_purge, end: logged.end }
 }
 
 impl Store {
     /// Whether a deletion in the index covers a change to a tree of `ty`. Such a change counts as held.
     #[inline]
     pub fn is_dead(&self, space: SpaceId, ty: &TypeName, change: &Change) -> bool {
-        self.side.deletions.is_dead(space, Subject { ty, tree: change.tree(), is_purge: change.is_purge() })
+        let subject = Subject { ty, tree: change.tree(), is_purge: change.is_purge(), end: Subject::NOT_LOGGED };
+        self.side.deletions.is_dead(space, subject)
+    }
+
+    /// Whether one covers all the content of a tree, and so its large payloads.
+    pub fn is_tree_dead(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> bool {
+        self.side.deletions.is_dead(space, Subject { ty, tree, is_purge: false, end: Subject::NOT_LOGGED })
+    }
+
+    /// Whether one has deleted the space.
+    pub fn is_deleted(&self, space: SpaceId) -> bool {
+        self.omissions().ask(space, Deletions::is_space_deleted).unwrap_or(false)
+    }
+
+    /// Whether one covers all of a type.
+    pub fn is_type_dead(&self, space: SpaceId, ty: &TypeName) -> bool {
+        self.side.deletions.is_dead(space, Subject::whole_type(ty, Subject::NOT_LOGGED))
     }
 
     #[inline]
@@ -199,9 +261,33 @@ impl Store {
         self.side.deletions.is_dead(logged.space, subject(logged))
     }
 
-    /// The deletions in the index whose records end after `offset`, in the log's order.
-    pub fn deletions_after(&self, offset: Offset) -> impl Iterator<Item = Result<Listed>> {
-        read_list(&self.index, offset)
+    /// The deletions in the index. New ones come last, until it is built again. That need not be the log's order, since
+    /// each space is saved at its own pace.
+    pub fn deletions(&self) -> &[Listed] {
+        &self.side.deletions.in_order
+    }
+
+    /// A number that changes whenever further deletions have been durably indexed, or `None` while none has.
+    pub fn deletions_mark(&self) -> Option<u64> {
+        self.side.deletions.marks.iter().copied().rfind(|mark| *mark <= self.synced())
+    }
+
+    /// The last time that a space has moved away, by the index.
+    pub fn departure(&self, space: SpaceId) -> Option<Departure> {
+        self.omissions().ask(space, Deletions::departure)?
+    }
+
+    /// Logs that a space has moved away. [List](Store::list_departure) that once it is durable.
+    pub fn log_departure(&mut self, space: SpaceId, departure: Departure) -> Result<Listed> {
+        let (start, cause) = (self.log_end(), Cause::Departure(departure));
+        let end = self.log_note(&encode_cause(space, &cause))?;
+        Ok(Listed { space, cause, record: start..end })
+    }
+
+    /// Adds a departure to the next commit. The index must lead to none of the records that it frees.
+    pub fn list_departure(&mut self, listed: Listed) {
+        assert!(listed.record.end <= self.log_synced(), "a pack may come to rely on its record");
+        self.side.deletions.put(&mut self.index, listed);
     }
 
     pub(crate) fn omissions(&self) -> Omissions {

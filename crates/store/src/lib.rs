@@ -9,6 +9,7 @@
 //! changes. The other modules each add one family of operations to one or both. `docs/disk-format.md` has the bytes.
 
 mod by_offset;
+mod census;
 mod content;
 mod copy;
 mod deletions;
@@ -43,6 +44,7 @@ mod verify;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use by_offset::Bounds;
+pub use census::{Counted, Usage};
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };

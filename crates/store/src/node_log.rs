@@ -2,7 +2,10 @@
 
 mod accord;
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use instep_disk::Job;
 use instep_model::{Change, Heads, Kind, Payload, Root, SpaceId, TreeId, TypeName};
@@ -10,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Entry, Error, Layout, Logged, Offset, Record, Result, StoreOf, StoredChange, Stub, Ties, Tip,
+    census::Census,
     copy::DRAFTS,
     deletions::{DeletionList, Omissions},
     folder::Folder,
@@ -38,6 +42,7 @@ pub type Store = StoreOf<NodeLog>;
 pub struct NodeLog {
     pub(crate) log: Log<NodeFiles>,
     pub(crate) deletions: DeletionList,
+    pub(crate) census: Arc<Mutex<Census>>,
     /// Whether a pack omits records under a deletion that the log has lost.
     pub(crate) has_lost_a_deletion: bool,
     /// Whether an earlier version has repaired a history in it.
@@ -59,7 +64,7 @@ pub struct NodeLog {
 #[derive(Debug)]
 pub struct DurableLog {
     pub(crate) log: Log<NodeFiles>,
-    omissions: Omissions,
+    pub(crate) omissions: Omissions,
 }
 
 impl DurableLog {
@@ -135,6 +140,7 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
         NodeLog {
             log,
             deletions,
+            census: Arc::default(),
             has_lost_a_deletion: false,
             has_repairs,
             marked,
@@ -208,7 +214,8 @@ impl Keeper for NodeLog {
 impl NodeLog {
     /// A copy for reading the histories of durable changes.
     pub(crate) fn durable_part(&self) -> Self {
-        Self { log: self.log.durable_part(), deletions: self.deletions.clone(), syncing: None, error: None, ..*self }
+        let (deletions, census) = (self.deletions.clone(), self.census.clone());
+        Self { log: self.log.durable_part(), deletions, census, syncing: None, error: None, ..*self }
     }
 
     fn collect(&mut self) {
@@ -308,9 +315,15 @@ impl Store {
     /// Call it between batches.
     #[inline]
     fn close_full_segment(&mut self) {
-        let (files, folder) = (self.side.log.segments(), &self.index.folder);
-        if self.log_end() - files.last_start() >= folder.segment_bytes && !folder.is_marked_earlier {
-            files.begin_segment(self.log_end());
+        if self.log_end() - self.closed_log_end() >= self.index.folder.segment_bytes {
+            self.close_segment();
+        }
+    }
+
+    /// Has the next record begin a new segment, so that all before it can be packed. Call it between batches.
+    pub fn close_segment(&mut self) {
+        if self.log_end() > self.closed_log_end() && !self.index.folder.is_marked_earlier {
+            self.side.log.segments().begin_segment(self.log_end());
         }
     }
 

@@ -7,7 +7,9 @@ use instep_rules::{Listing, Reliance};
 
 use crate::{
     DurableLog, Error, Offset, Result, Store, Ties,
+    census::Census,
     folder::Folder,
+    locked,
     log::{Contents, HEADER_BYTES, Holder, NodeFiles, Pack, PackName, PackWriter, STRIPE_BYTES, Unpacked},
     record::COPY,
     scan::{Scanned, State},
@@ -101,8 +103,8 @@ fn read(
     Ok(None)
 }
 
-/// Reads the log again, and fails unless the pack has exactly its live records and sound parity.
-fn verify(log: &DurableLog, pack: &Pack) -> Result<Option<Range<Offset>>> {
+/// Reads a `part` of the log again, and fails unless the pack has exactly its live records and sound parity.
+fn verify(log: &DurableLog, pack: &Pack, part: &Range<Offset>) -> Result<Option<Range<Offset>>> {
     const MISMATCH: Error = Error::Invalid("a new pack does not read back as it was written");
     let range = &pack.name.range;
     let (mut next, mut record) = (range.start, Vec::new());
@@ -117,7 +119,7 @@ fn verify(log: &DurableLog, pack: &Pack) -> Result<Option<Range<Offset>>> {
         }
         Ok::<_, Error>(None)
     };
-    let damage = read(log, range, |step| match step {
+    let damage = read(log, part, |step| match step {
         Step::Live(offset, body) => {
             let is_same = next_record(&mut record)? == Some(offset) && record[HEADER_BYTES..] == *body;
             if is_same { Ok(()) } else { Err(MISMATCH) }
@@ -128,26 +130,54 @@ fn verify(log: &DurableLog, pack: &Pack) -> Result<Option<Range<Offset>>> {
     if is_whole { Ok(damage) } else { Err(MISMATCH) }
 }
 
-/// Where the oldest file starts that is due. Segments within the newest `recent_bytes` wait, up to half of the free space.
-fn first_due(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> Option<Offset> {
-    let (files, log_end) = (log.log.segments(), log.log.end());
-    let room = folder.disk.room();
-    let piece_bytes = piece_bytes(folder, room);
-    let recent_bytes = recent_bytes.min(room.free_bytes / 2);
-    let is_due = |(holder, range): &(Holder, Range<Offset>)| match holder {
+/// Tells whether a segment is old enough to be packed. Those within the newest `recent_bytes` wait, up to half of the free space.
+pub(crate) fn is_aged(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> impl Fn(&Range<Offset>) -> bool + use<> {
+    let (log_end, segment_bytes) = (log.log.end(), folder.segment_bytes);
+    let recent_bytes = recent_bytes.min(folder.disk.room().free_bytes / 2);
+    move |range| {
         // A long file is packed from its end, so its start decides.
-        Holder::Raw(_) => {
-            let aged = range.end.min(range.start + folder.segment_bytes);
-            range.end <= log_end && aged.saturating_add(recent_bytes) <= log_end
-        }
+        let aged = range.end.min(range.start + segment_bytes);
+        range.end <= log_end && aged.saturating_add(recent_bytes) <= log_end
+    }
+}
+
+/// Where the oldest file starts that is due for its age or its size.
+fn first_due(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> Option<Offset> {
+    let (files, piece_bytes) = (log.log.segments(), piece_bytes(folder, folder.disk.room()));
+    let is_aged = is_aged(log, folder, recent_bytes);
+    let is_due = |(holder, range): &(Holder, Range<Offset>)| match holder {
+        Holder::Raw(_) => is_aged(range),
         Holder::Pack(pack) => small_neighbour(files, pack, piece_bytes).is_some(),
         Holder::Plain => false,
     };
-    files.holders().find(is_due).map(|(_, range)| range.start).filter(|_| !folder.is_marked_earlier)
+    files.holders().find(is_due).map(|(_, range)| range.start)
+}
+
+/// The deletions that cover a pack, if its footer shows that they cover all of it. It need not be read then.
+fn covering_all(log: &DurableLog, pack: &Pack) -> Result<Option<Vec<Listing>>> {
+    let (bytes_by_type, range) = (pack.contents()?.bytes_by_type, &pack.name.range);
+    let typed_bytes = bytes_by_type.values().try_fold(0u64, |sum, bytes| sum.checked_add(*bytes));
+    let covering = bytes_by_type.keys().map(|(space, ty)| log.omissions.of_type(*space, ty, range.end));
+    Ok(covering.collect::<Option<_>>().filter(|_| typed_bytes == pack.live_bytes()))
+}
+
+/// Whether a pack of `range` leaves room for the log's own writes, which go on meanwhile.
+fn fits(log: &DurableLog, range: &Range<Offset>, room: Room) -> Result<bool> {
+    if room.free_bytes >= 2 * (range.end - range.start) {
+        return Ok(true);
+    }
+    let mut live_bytes = 0;
+    read(log, range, |step| {
+        if let Step::Live(_, body) = step {
+            live_bytes += (HEADER_BYTES + body.len()) as u64;
+        }
+        Ok(())
+    })?;
+    Ok(room.free_bytes >= 2 * live_bytes)
 }
 
 /// Packs the closed file that has `offset`, or the end of it if it is long. A pack is written again, with a small neighbour.
-fn pack(log: &DurableLog, folder: &Folder, offset: Offset) -> Result<Packed> {
+fn pack(log: &DurableLog, folder: &Folder, census: &mut Census, offset: Offset) -> Result<Packed> {
     let (files, room) = (log.log.segments(), folder.disk.room());
     let piece_bytes = piece_bytes(folder, room);
     let (range, replaced) = match files.holder_at(offset) {
@@ -162,15 +192,22 @@ fn pack(log: &DurableLog, folder: &Folder, offset: Offset) -> Result<Packed> {
         (Holder::Plain, end) => return Ok(Packed::Damaged(offset..end)),
         (Holder::Raw(_), _) => return Err(Error::Invalid("only a closed and durable segment can be packed")),
     };
-    // The log's own writes go on meanwhile.
-    if replaced.is_empty() && room.free_bytes < 2 * (range.end - range.start) {
+    if replaced.is_empty() && !fits(log, &range, room)? {
         return Err(Error::Full);
     }
     let generation = replaced.iter().map(|pack| pack.name.generation + 1).max().unwrap_or(0);
     let extent = files.extent_from(range.start).filter(|extent| extent.start <= range.start);
     let name = PackName { range: range.clone(), generation, reliance: Reliance::default(), extent };
     let mut writer = PackWriter::new(files, name, folder.pack_block_bytes)?;
-    let damage = read(log, &range, |step| match step {
+    let mut unread = range.clone();
+    for earlier in &replaced {
+        let Ok(Some(deletions)) = covering_all(log, earlier) else { break };
+        for deletion in deletions {
+            writer.rely_on(deletion);
+        }
+        unread.start = earlier.name.range.end;
+    }
+    let damage = read(log, &unread, |step| match step {
         Step::Live(offset, body) => writer.push(offset, body),
         Step::Dead(under) => {
             under.inspect(|deletion| writer.rely_on(*deletion));
@@ -184,30 +221,38 @@ fn pack(log: &DurableLog, folder: &Folder, offset: Offset) -> Result<Packed> {
         writer.rely_as(earlier)?;
     }
     let written = writer.finish()?;
-    if let Some(damage) = verify(log, &written.pack)? {
+    if let Some(damage) = verify(log, &written.pack, &unread)? {
         return Ok(Packed::Damaged(damage));
     }
-    files.replace_with(written.keep()?)?;
+    let pack = written.keep()?;
+    census.note_packed(log, &pack);
+    files.replace_with(pack)?;
     Ok(Packed::Range(range))
 }
 
 impl Store {
-    /// A job that makes one pack, if any file is due: a closed one that is not within the newest `recent_bytes` of the log,
-    /// or two small packs. It omits dead records.
+    /// A job that makes one pack, if any closed file is due: one in which the [census](Store::census_job) or a sweep has
+    /// found dead records, one that is not within the newest `recent_bytes` of the log, or two small packs.
     ///
     /// Only one job that packs or [sweeps](Store::sweep_job) may be out at a time. Reads and appends go on.
     pub fn pack_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Packed>>) {
-        let (log, folder) = (self.durable_log(), self.index.folder.clone());
-        Job::new(PACK_JOB, move || match first_due(&log, &folder, recent_bytes) {
-            Some(offset) => pack(&log, &folder, offset),
-            None => Ok(Packed::Nothing),
+        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        Job::new(PACK_JOB, move || {
+            let census = &mut *locked(&census);
+            let due = census.deadest(&log).or_else(|| first_due(&log, &folder, recent_bytes));
+            let Some(offset) = due.filter(|_| !folder.is_marked_earlier) else { return Ok(Packed::Nothing) };
+            let outcome = pack(&log, &folder, census, offset);
+            if !matches!(outcome, Ok(Packed::Range(_))) {
+                census.put_off(offset);
+            }
+            outcome
         })
     }
 
-    /// The same for the closed file that has `offset`, due or not. So a pack loses the records that have died since it was made.
+    /// The same for the closed file that has `offset`, due or not.
     pub fn repack_job(&self, offset: Offset) -> (Job, Ticket<Result<Packed>>) {
-        let (log, folder) = (self.durable_log(), self.index.folder.clone());
-        Job::new(PACK_JOB, move || pack(&log, &folder, offset))
+        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        Job::new(PACK_JOB, move || pack(&log, &folder, &mut locked(&census), offset))
     }
 
     /// Where the log's closed files end.
@@ -239,7 +284,7 @@ fn a_pack_that_differs_from_the_log_in_any_way_fails_its_check() {
         for (offset, body) in records {
             writer.push(*offset, body).unwrap();
         }
-        verify(&log, &writer.finish().unwrap().pack).is_ok_and(|damage| damage.is_none())
+        verify(&log, &writer.finish().unwrap().pack, &(0..end)).is_ok_and(|damage| damage.is_none())
     };
     assert!(passes(&[(0, b"\0one"), (second, b"\0two")]));
     assert!(!passes(&[(0, b"\0one"), (second, b"\0twp")]));

@@ -7,6 +7,7 @@ use instep_disk::{Job, Ticket};
 use crate::{
     DurableLog, Error, Offset, Result, Store,
     copy::has_large_payload,
+    locked,
     log::{Framed, Holder, NodeFiles, Pack, Raw, STRIPE_BYTES},
     scan::{Scanned, State},
 };
@@ -27,6 +28,8 @@ pub struct Swept {
     pub damaged: Vec<Range<Offset>>,
     /// The live records that have large payloads.
     pub payloads: Vec<Offset>,
+    /// Where the files start in which it has found dead records. They are now due to be [packed](Store::pack_job).
+    pub files_with_dead: Vec<Offset>,
     /// Whether it came to the end of what was durable.
     pub is_at_end: bool,
     /// Why it could not write the parity. All else is true all the same, except `covered`.
@@ -39,6 +42,8 @@ struct Sweep<'a> {
     /// It renews the parity if it is told how far that is durable.
     durable: Option<Offset>,
     swept: Swept,
+    /// Whether the present file has a dead record.
+    has_dead: bool,
 }
 
 impl Sweep<'_> {
@@ -52,10 +57,13 @@ impl Sweep<'_> {
         while self.swept.next < range.end.min(log_end) {
             let (holder, file_end) = self.files().holder_at(self.swept.next);
             let part = self.swept.next..range.end.min(file_end);
-            match holder {
-                Holder::Raw(raw) => self.sweep_raw(&raw, part, file_end)?,
-                Holder::Pack(pack) => self.sweep_pack(&pack, part)?,
+            match &holder {
+                Holder::Raw(raw) => self.sweep_raw(raw, part, file_end)?,
+                Holder::Pack(pack) => self.sweep_pack(pack, part)?,
                 Holder::Plain => self.read(part, |_| {})?,
+            }
+            if std::mem::take(&mut self.has_dead) {
+                self.swept.files_with_dead.extend(holder.start());
             }
             if self.swept.next >= file_end {
                 self.swept.resume = self.swept.next;
@@ -74,7 +82,7 @@ impl Sweep<'_> {
         {
             match state {
                 State::Live { body, .. } => swept.payloads.extend(has_large_payload(body).then_some(frame.offset)),
-                State::Dead { .. } => {}
+                State::Dead { under, .. } => self.has_dead |= under.is_some(),
                 State::Damaged => swept.damaged.push(frame.offset..frame.end),
             }
             each(&frame);
@@ -164,10 +172,16 @@ impl Store {
     /// A job for the durable records that start in `range`. If it `covers`, it renews the parity of each
     /// stripe that it reads from the start. Only one such job, or one that [packs](Store::pack_job), may be out at a time.
     pub fn sweep_job(&self, range: Range<Offset>, covers: bool) -> Option<(Job, Ticket<Result<Swept>>)> {
-        let (log, folder) = (self.durable_log(), self.index.folder.clone());
+        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
         let durable = covers.then(|| self.noted_parity().unwrap_or(0));
         Some(Job::new("sweep the log", move || {
-            (Sweep { log: &log, durable, swept: Swept::default() }.run(range), drop(folder)).0
+            // It keeps the folder locked.
+            let _folder = folder;
+            let swept = Sweep { log: &log, durable, swept: Swept::default(), has_dead: false }.run(range)?;
+            for start in &swept.files_with_dead {
+                locked(&census).note_dead_record(*start);
+            }
+            Ok(swept)
         }))
     }
 

@@ -4,7 +4,9 @@
 //! older than those in an earlier one, on this connection or any before, and the device simply overwrites.
 
 use bytes::Bytes;
-use instep_model::{ChangeId, ClusterMap, Digest, Heads, Members, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName};
+use instep_model::{
+    Change, ChangeId, ClusterMap, Digest, Heads, Members, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{BatchName, Channel, Cursor, Goal, PayloadMessage, RequestId};
@@ -290,6 +292,22 @@ pub enum End {
     Closed,
     /// The space has too many devices for its home. From now on, go by your own order of its owners.
     Spread,
+    /// The space has been deleted, by the change with this body. Said only to members.
+    Deleted(Bytes),
+}
+
+impl End {
+    /// [`End::Deleted`] by this change.
+    pub fn deleted_by(deletion: &Change) -> Self {
+        let mut body = Vec::new();
+        deletion.encode(&mut body);
+        Self::Deleted(body.into())
+    }
+
+    /// Whether no other node would serve the device either.
+    pub fn is_denial(&self) -> bool {
+        matches!(self, Self::NotAMember | Self::Deleted(_))
+    }
 }
 
 crate::extensible!(End, unknown = End::Unavailable);
@@ -320,7 +338,7 @@ pub enum Verdict {
 impl Verdict {
     /// Whether a node gives it only to an offer that it has not logged. `Unavailable` can follow logging.
     pub fn rules_out_logging(self) -> bool {
-        matches!(self, Self::Refused(_) | Self::Outdated(_) | Self::ParentMissing)
+        matches!(self, Self::Refused(_) | Self::Outdated(_) | Self::ParentMissing | Self::Gone)
     }
 }
 

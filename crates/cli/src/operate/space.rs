@@ -1,4 +1,4 @@
-//! `instep space`: creating spaces, and enrolling devices in them.
+//! `instep space`: creating and deleting spaces, and enrolling devices in them.
 
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use indicatif::HumanBytes;
 use instep_api::Code;
 use instep_backup::Intent;
 use instep_model::{DeviceId, Members, OWNERS, Role, SECRET_MARK, SpaceId};
@@ -17,7 +18,7 @@ use super::journal::JournalFolder;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
 use crate::exit::{bad_input, failure};
-use crate::output::{Format, note, plain};
+use crate::output::{Format, count, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
 const DEVICES_NAMED: usize = 10;
@@ -61,8 +62,25 @@ pub enum Command {
         #[command(flatten)]
         access: Access,
     },
-    /// List the cluster's spaces; takes the cluster's admin key
+    /// Delete a space for good, and free its room on the nodes; takes the cluster's admin key
+    #[command(
+        after_help = "Its name can never be used again. Its devices stop syncing, and their unsaved writes are refused.\n\n\
+                      Example:\n  instep space delete north --cluster cluster.toml --admin admin.key"
+    )]
+    Delete {
+        /// The space's name, id or id prefix
+        space: String,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        access: Access,
+    },
+    /// List the cluster's spaces, with the room that each takes on a node; takes the cluster's admin key
     List {
+        /// List the deleted spaces instead
+        #[arg(long)]
+        deleted: bool,
         #[command(flatten)]
         access: Access,
         #[command(flatten)]
@@ -84,7 +102,7 @@ pub struct Access {
     /// The cluster file
     #[arg(long, value_name = "FILE", env = "INSTEP_CLUSTER")]
     cluster: PathBuf,
-    /// The cluster's admin key file or, except to create, that of a device with the admin role
+    /// The cluster's admin key file or, except to create and delete, that of a device with the admin role
     #[arg(long, value_name = "KEY", env = "INSTEP_ADMIN")]
     admin: PathBuf,
     /// Give up after this many seconds without progress
@@ -132,7 +150,8 @@ pub async fn run(command: Command) -> Result<()> {
             set_role(&access, whom, Some(role), reinstate).await
         }
         Command::Revoke { whom, access } => set_role(&access, whom, None, false).await,
-        Command::List { access, format } => list_spaces(&access, format).await,
+        Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
+        Command::List { deleted, access, format } => list_spaces(&access, deleted, format).await,
         Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }
 }
@@ -267,7 +286,41 @@ async fn is_closed(client: &Client, space: SpaceId) -> bool {
     client.id() == client.map().admin && Survey::take(client, Depth::Nodes).await.closure().closes(&space)
 }
 
-async fn list_spaces(access: &Access, format: Format) -> Result<()> {
+async fn delete_space(access: &Access, given: &str, yes: bool) -> Result<()> {
+    let client = access.client()?;
+    read_admin_key(&access.admin, &client.map()).context("only the cluster's admin deletes spaces")?;
+    let space = space_id(&client, given).await?;
+    let members = match client.members_among(space, &[]).await {
+        Err(ClientError::Deleted(_)) => None,
+        members => Some(members.map_err(in_space(given))?),
+    };
+    let name = members.as_ref().and_then(Members::name).unwrap_or(given);
+    if members.is_none() {
+        note("it had been deleted already");
+    } else if !yes {
+        confirm_deletion(&client, space, name).await?;
+    }
+    let deletion = client.delete_space(space).await.map_err(in_space(given))?;
+    access.journal(&client).record(space, name, Intent::DeleteSpace, vec![deletion])?;
+    note(format_args!("deleted: {space}; its owners free its room in the background"));
+    Ok(())
+}
+
+/// Fails unless the operator types the space's name.
+async fn confirm_deletion(client: &Client, space: SpaceId, name: &str) -> Result<()> {
+    let summary = Survey::take(client, Depth::Spaces).await.spaces().into_iter().find(|summary| summary.id == space);
+    if let Some(SpaceSummary { objects, bytes, devices, .. }) = summary {
+        let (objects, devices) = (count(objects, "object"), count(devices, "connected device"));
+        note(format_args!("space {name:?} has {objects} ({} on each owner) and {devices}", HumanBytes(bytes)));
+    }
+    note("deleting it cannot be undone, and its name can never be used again; type that name to go on:");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == name, bad_input("nothing was deleted: type the space's name, or give --yes"));
+    Ok(())
+}
+
+async fn list_spaces(access: &Access, deleted: bool, format: Format) -> Result<()> {
     let client = access.client()?;
     read_admin_key(&access.admin, &client.map())?;
     let survey = Survey::take(&client, Depth::Spaces).await;
@@ -277,11 +330,13 @@ async fn list_spaces(access: &Access, format: Format) -> Result<()> {
         note(format_args!("{silent} nodes do not answer, so spaces may be missing from this list"));
     }
     let mut spaces = survey.spaces();
+    spaces.retain(|space| space.deleted == deleted);
     spaces.sort_by(|a, b| a.name.cmp(&b.name));
     let mut table = tabwriter::TabWriter::new(Vec::new());
-    write!(table, "ID\tOBJECTS\tDEVICES\tOWNERS\tNAME")?;
-    for SpaceSummary { id, name, objects, devices, owners, .. } in &spaces {
-        write!(table, "\n{id}\t{objects}\t{devices}\t{owners:?}\t{}", plain(name.as_deref().unwrap_or("-")))?;
+    write!(table, "ID\tOBJECTS\tDEVICES\tOWNERS\tSIZE\tNAME")?;
+    for SpaceSummary { id, name, objects, bytes, devices, owners, .. } in &spaces {
+        let (size, name) = (HumanBytes(*bytes), plain(name.as_deref().unwrap_or("-")));
+        write!(table, "\n{id}\t{objects}\t{devices}\t{owners:?}\t{size}\t{name}")?;
     }
     format.print(&spaces, String::from_utf8(table.into_inner()?)?)
 }

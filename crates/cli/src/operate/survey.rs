@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId, TypeName};
 use instep_net::{Client, Stopwatch, read_key};
 use instep_node::{AdminReply, AdminRequest, Closure, Lack, SpaceStatus, Status};
 use instep_wire::{ToDevice, ToNode};
@@ -68,6 +68,12 @@ pub struct SpaceSummary {
     pub id: SpaceId,
     pub name: Option<String>,
     pub objects: u64,
+    /// About how much of a disk it takes, on the owner where that is most.
+    pub bytes: u64,
+    pub bytes_by_type: BTreeMap<TypeName, u64>,
+    /// Only its members are left.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub deleted: bool,
     /// Those connected to its owners.
     pub devices: u64,
     pub owners: [NodeIndex; OWNERS],
@@ -206,6 +212,9 @@ impl Survey {
                         id,
                         name: None,
                         objects: 0,
+                        bytes: 0,
+                        bytes_by_type: BTreeMap::new(),
+                        deleted: false,
                         devices: 0,
                         owners,
                         missing_on: owners.into(),
@@ -218,6 +227,12 @@ impl Survey {
                 });
                 summary.name = summary.name.take().or_else(|| space.name.clone());
                 summary.objects = summary.objects.max(space.objects);
+                let bytes = space.bytes_by_type.values().sum();
+                if bytes > summary.bytes {
+                    summary.bytes = bytes;
+                    summary.bytes_by_type.clone_from(&space.bytes_by_type);
+                }
+                summary.deleted |= space.deleted;
                 summary.devices += space.devices;
                 summary.closed |= space.closed && !status.removed;
                 if summary.owners.contains(&status.index) {

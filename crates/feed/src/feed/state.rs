@@ -246,7 +246,7 @@ impl Feed {
         if matches!(why, End::Redirect(_)) {
             connection.tell_map(&self.map);
         }
-        let is_refused = why == End::NotAMember;
+        let is_refused = why.is_denial();
         connection.note_end(channel, &why);
         connection.push(&ToDevice::Ended { channel, why });
         connection.remove_session(&mut self.rings, &mut self.desk, channel);

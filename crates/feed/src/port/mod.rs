@@ -355,7 +355,7 @@ impl Port {
             ToDevice::Verdicts { .. }
                 | ToDevice::Located { .. }
                 | ToDevice::Sounding(_)
-                | ToDevice::Ended { why: instep_wire::End::NotAMember, .. }
+                | ToDevice::Ended { why: instep_wire::End::NotAMember | instep_wire::End::Deleted(_), .. }
                 | ToDevice::Map(_)
                 | ToDevice::Payload(PayloadMessage::Want { .. })
         );

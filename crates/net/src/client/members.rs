@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use instep_model::limits::PARENTS;
 use instep_model::{
-    Change, ChangeId, DeviceId, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId, TypeName,
+    Change, ChangeId, DeviceId, Extension, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId,
+    TypeName,
 };
 use instep_wire::limits::ASKED_MEMBERS;
 use instep_wire::{BatchReader, Channel, End, Fetch, Malformed, Record, ToDevice, ToNode};
@@ -48,6 +49,21 @@ impl Client {
         let change = self.sign_edit(&root, Heads::one(root.id().as_change()), time_ms, edit)?;
         self.offer(space, &[Record { ty: root.ty, nonce: Some(root.nonce), change }]).await?;
         Ok(space)
+    }
+
+    /// Deletes a space for good, with the cluster's admin key. Returns the change that does so, once that is saved.
+    /// A repeat changes nothing.
+    pub async fn delete_space(&self, space: SpaceId) -> Result<ChangeId, ClientError> {
+        let heads = match self.membership(space, &[]).await {
+            Err(ClientError::Deleted(id)) => return Ok(id),
+            membership => membership?.1,
+        };
+        let (root, parents) = (Root::members(space, self.map().admin), heads.iter().copied().take(PARENTS).collect());
+        let change =
+            Change::sign(&self.key, root.id(), parents, clock_ms(), Kind::Extension, Extension::DeleteSpace.payload())?;
+        let id = change.id();
+        self.offer(space, &[Record { ty: root.ty, nonce: None, change }]).await?;
+        Ok(id)
     }
 
     /// The members of a space, with every edit that was saved before the call.
@@ -134,6 +150,13 @@ impl Client {
     }
 }
 
+fn deleted(members: &Members, body: &[u8]) -> ClientError {
+    match members.checked_deletion(body) {
+        Some(deletion) => ClientError::Deleted(deletion.id()),
+        None => Malformed("a deletion that the cluster's admin has not signed").into(),
+    }
+}
+
 /// The time of day, as changes have it.
 pub fn clock_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
@@ -158,6 +181,7 @@ async fn ask_about(
             ToDevice::Started { .. } => {}
             ToDevice::Ended { why: End::NotAMember, .. } => return Err(ClientError::NoSuchSpace),
             ToDevice::Ended { why: End::Closed, .. } => return Err(ClientError::Closed),
+            ToDevice::Ended { why: End::Deleted(body), .. } => return Err(deleted(&members, &body)),
             ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
             ToDevice::Members { members: more, .. } if more.name().is_none() => return Err(ClientError::NoSuchSpace),
             ToDevice::Members { members: more, heads } => {
@@ -188,6 +212,7 @@ async fn pull_membership(
             ToDevice::Started { .. } => {}
             ToDevice::Ended { why: End::NotAMember, .. } => break,
             ToDevice::Ended { why: End::Closed, .. } => return Err(ClientError::Closed),
+            ToDevice::Ended { why: End::Deleted(body), .. } => return Err(deleted(&members, &body)),
             ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
             ToDevice::Later { after_ms, .. } => {
                 tokio::time::sleep(STEP.min(Duration::from_millis(after_ms.into()))).await

@@ -44,9 +44,15 @@ pub enum ClientError {
     /// There is no such space, or this key is not a member of it.
     #[error("the space does not exist, or this key is not a member of it")]
     NoSuchSpace,
+    /// The space has been deleted, by this change.
+    #[error("the space has been deleted, and its name cannot be used again")]
+    Deleted(ChangeId),
     /// A grant names devices that have been revoked, so it has changed nothing.
     #[error("{} of the devices have been revoked, which only a reinstatement undoes", .0.len())]
     Revoked(Vec<DeviceId>),
+    /// A deletion covers this change.
+    #[error("a deletion covers the change {0}")]
+    Gone(ChangeId),
     /// The request does not fit in a change.
     #[error(transparent)]
     Invalid(#[from] InvalidChange),
@@ -166,7 +172,10 @@ impl<'a> Attempts<'a> {
 
     /// Returns an error if no other attempt should follow.
     async fn failed(&mut self, node: NodeInfo, error: ClientError) -> Result<(), ClientError> {
-        if matches!(error, ClientError::Refused(..) | ClientError::NoSuchSpace) {
+        if matches!(
+            error,
+            ClientError::Refused(..) | ClientError::NoSuchSpace | ClientError::Deleted(_) | ClientError::Gone(_)
+        ) {
             return Err(error);
         }
         self.failures.retain(|(earlier, _)| earlier.index != node.index);

@@ -89,12 +89,11 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                         match verdict {
                             Verdict::Saved => drop(self.unsaved.remove(&id)),
                             Verdict::Refused(why) => return Err(ClientError::Refused(id, why)),
+                            Verdict::Gone => return Err(ClientError::Gone(id)),
                             Verdict::ParentMissing => drop(setback.get_or_insert(ClientError::ParentMissing(id))),
-                            Verdict::Unavailable
-                            | Verdict::Gone
-                            | Verdict::Crowded
-                            | Verdict::NoRoom
-                            | Verdict::Outdated(_) => setback = Some(ClientError::Unavailable),
+                            Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom | Verdict::Outdated(_) => {
+                                setback = Some(ClientError::Unavailable)
+                            }
                         }
                     }
                 }

@@ -52,12 +52,11 @@ impl Answers {
     fn count(&mut self, verdict: Verdict, changes: u32) {
         let counter = match verdict {
             Verdict::Saved => &mut self.saved,
-            Verdict::Refused(_) => &mut self.refused,
+            Verdict::Refused(_) | Verdict::Gone => &mut self.refused,
             Verdict::ParentMissing
             | Verdict::Unavailable
             | Verdict::Crowded
             | Verdict::NoRoom
-            | Verdict::Gone
             | Verdict::Outdated(_) => &mut self.deferred,
         };
         *counter += u64::from(changes);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
+use instep_model::{Deletion, Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     ledger::Ledger,
-    log::{BATCH_BYTES, Log, News, Plan, foresight::Foresight},
+    log::{BATCH_BYTES, Log, News, Plan, foresight::Foresight, is_essential},
     losses::returning,
     payloads::Payloads,
     ready::Ready,
@@ -30,9 +30,10 @@ enum Outcome<'a> {
     Now(Verdict),
 }
 
-/// Whether the record is an extension or in a period. Devices do not act on deletions, so none may be logged.
-fn is_unsupported(record: &Record) -> bool {
-    record.change.kind == Kind::Extension || record.ty.period_end_ms() > 0
+/// Whether the record is in a period, or any extension but the deletion of its space. Devices do not act on those.
+fn is_unsupported(space: SpaceId, Record { ty, change, .. }: &Record) -> bool {
+    let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
+    change.kind == Kind::Extension && !deletes_space() || ty.period_end_ms() > 0
 }
 
 /// Batches that have had their round, or one whose large payloads have their second copies.
@@ -56,6 +57,7 @@ struct Terms<'a> {
     most_types: usize,
     /// Whether `cluster restore` offers it, in a closed space.
     is_restore: bool,
+    lacks_room: bool,
 }
 
 impl Intake {
@@ -81,12 +83,16 @@ impl Intake {
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let brings_back = is_restore || standing.is_some_and(Standing::brings_back);
         let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
-        let terms = Terms { conn, cleared, outdated, most_types, is_restore };
+        let terms = Terms { conn, cleared, outdated, most_types, is_restore, lacks_room: cleared.lacks_room(log, ledger, now) };
         for batch in offered.batches() {
             log.warm(space, done, offered.records[done..].iter());
             let plan = log.plan(space, batch, foresight.from(done));
             done += batch.len();
-            let outcome = plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now));
+            // The log counts a dead change as held, but its author must not be told that it is saved.
+            let outcome = match !is_restore && batch.iter().any(|record| log.store.is_dead(space, &record.ty, &record.change)) {
+                true => Ok(Outcome::Now(Verdict::Gone)),
+                false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
+            };
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
@@ -152,7 +158,7 @@ impl Intake {
         plan: Plan<'a>,
         now: Now,
     ) -> Result<Outcome<'a>> {
-        let Terms { conn, cleared, outdated, most_types, is_restore } = terms;
+        let Terms { conn, cleared, outdated, most_types, is_restore, lacks_room } = terms;
         let space = cleared.space();
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
@@ -189,8 +195,11 @@ impl Intake {
         if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
             return refuse(Refusal::Invalid);
         }
-        if records().any(is_unsupported) {
+        if records().any(|record| is_unsupported(space, record)) {
             return refuse(Refusal::Invalid);
+        }
+        if members.is_deleted() && !is_restore && !records().all(|record| record.ty.is_members()) {
+            return Ok(Outcome::Then(Verdict::Gone));
         }
         // Only once it is saved can no other owner refuse what is offered under the new standing.
         if let Some(verdict) = outdated {
@@ -213,7 +222,7 @@ impl Intake {
         if !log.has_room_for(space, types, most_types) {
             return refuse(Refusal::TooManyTypes);
         }
-        if self.paused {
+        if self.paused || lacks_room && !records().all(is_essential) {
             return Ok(Outcome::Now(Verdict::Unavailable));
         } else if cleared.is_crowded(log, ledger, now) {
             return Ok(Outcome::Now(Verdict::Crowded));

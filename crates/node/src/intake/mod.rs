@@ -50,8 +50,9 @@ use crate::{
     driver::Remote,
     ledger::Ledger,
     log::{
-        Log,
+        Fullness, Log,
         foresight::{Foresight, TURNS_AHEAD},
+        is_essential,
     },
     payloads::Payloads,
     protocol::{
@@ -230,7 +231,7 @@ impl Intake {
         payloads: &mut Payloads,
         Turn { allowance, now }: Turn,
     ) {
-        let is_backlogged = log.store.is_backlogged();
+        let (is_backlogged, is_full) = (log.store.is_backlogged(), log.fullness >= Fullness::Full);
         let passed_round = |space: &SpaceId| {
             let place = ledger.place(*space);
             if is_backlogged { 0 } else { replication.passed_round(ledger, &place) }
@@ -251,7 +252,10 @@ impl Intake {
             while budget > 0
                 && let Some(Waiting { conn, standing, offered, foresight, cost, round, .. }) =
                     queue.pop_front_if(|it| {
-                        it.round <= passed || self.has_waited_in_vain(ledger, replication, space, it.since, now)
+                        let does_not_fit = is_full && !it.offered.records.iter().any(is_essential);
+                        it.round <= passed
+                            || does_not_fit
+                            || self.has_waited_in_vain(ledger, replication, space, it.since, now)
                     })
             {
                 budget = budget.saturating_sub(offered.records.len());

@@ -11,6 +11,7 @@ use instep_wire::{BootId, ConnId, Now, Position, Record, limits};
 
 use super::{
     Backfill, Rhythm,
+    backfill::BACKFILLED,
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
     stopwatch::Stopwatch,
@@ -82,6 +83,8 @@ pub(crate) struct Link {
     answered: bool,
     /// Whether the last one showed that the stream lacks nothing.
     is_whole: bool,
+    /// These go ahead of the inbox.
+    deletions: VecDeque<(SpaceId, Record)>,
     inbox: VecDeque<Arrival>,
     inbox_bytes: usize,
     inbox_changes: usize,
@@ -188,6 +191,7 @@ impl Follower {
             boot: None,
             answered: false,
             is_whole: false,
+            deletions: VecDeque::new(),
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             inbox_changes: 0,
@@ -287,6 +291,11 @@ impl Follower {
                 link.inbox.push_back(Arrival::Ship(Ship { runs: runs.collect(), upto, log_end: Some(log_end) }));
                 self.peer_end = log_end;
             }
+            Message::Deletions(batches) => {
+                for (batch, records) in batches.iter().zip(records) {
+                    link.deletions.extend(records.into_iter().map(|record| (batch.space, record)));
+                }
+            }
             Message::Pong(pong) => {
                 let pong = *pong;
                 link.inbox.pop_back_if(|last| matches!(last, Arrival::Pong(_)));
@@ -349,7 +358,9 @@ impl Follower {
         let Portion { changes: mut budget, covered } = portion;
         let Some(link) = self.link.as_mut().filter(|link| link.retry_at <= now) else { return };
         let Some(boot) = link.boot else { return };
+        link.log_deletions(log, ledger, done, now);
         while link.stall.is_none()
+            && link.deletions.is_empty()
             && let Some(arrival) = link.inbox.pop_front()
         {
             let Ship { mut runs, upto, log_end } = match arrival {
@@ -447,6 +458,24 @@ impl Follower {
 }
 
 impl Link {
+    /// Logs the deletions that have overtaken the stream. One that lacks earlier edits of the members stalls, and so fetches those.
+    fn log_deletions(&mut self, log: &mut Log, ledger: &Ledger, done: &mut Absorbed, now: Now) {
+        while self.stall.is_none()
+            && let Some((space, record)) = self.deletions.pop_front()
+        {
+            if !ledger.place(space).is_holder(ledger.me()) {
+                continue;
+            }
+            // No position in the peer's log stands for it yet.
+            match self.pass(log, space, (&record, None), BACKFILLED, done) {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(_) => self.retry_at = now + RETRY,
+            }
+            return self.deletions.push_front((space, record));
+        }
+    }
+
     /// Logs the new changes of a run, and returns whether it got through all of them.
     fn log_run(
         &mut self,

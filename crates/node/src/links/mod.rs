@@ -8,6 +8,7 @@ mod follower;
 mod handshake;
 mod marks;
 mod need;
+mod overtaking;
 mod parts;
 mod read_back;
 mod rhythm;

@@ -110,10 +110,7 @@ fn frame(
                 Entry::Change(logged, body) if is_needed(&logged) => {
                     batches.push(&logged, &record_of(&logged, body)?, logged.tag == BACKFILLED.0);
                 }
-                // The follower has the deletions that this stream has passed, and no others.
-                Entry::Dead { reliance, .. } if !reliance.is_met(end) => {
-                    return Err(Error::Invalid("a peer lacks a deletion, and cannot read past what that covers"));
-                }
+                // The deletions go ahead of every part.
                 Entry::Change(..) | Entry::Note(_) | Entry::Dead { .. } => {}
                 Entry::Damaged => return Err(Error::Damaged("a record fails its checksum")),
             }
@@ -168,15 +165,6 @@ impl Batches {
         };
         self.runs.into_iter().map(batch).collect()
     }
-}
-
-#[test]
-fn a_stream_passes_dead_records_only_after_their_deletion() {
-    let passes = |deletion_end| {
-        let entry = Entry::Dead { reliance: instep_rules::Reliance(deletion_end), is_in_batch: false };
-        frame([Ok(Record { offset: 10, end: 20, entry })].into_iter(), 10..20, 30, |_| true).is_ok()
-    };
-    assert_eq!([10, 30].map(passes), [true, false]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use instep_wire::{ConnId, Now, Position};
 use super::{
     Follower, HEARTBEAT, LULL, LaneOf, Rhythm, Trust,
     need::Need,
+    overtaking::Overtaking,
     parts::Parts,
     read_back::{JOB_BYTES, Part, ReadBack},
     rhythm::{LAZY_TICK, TICK, floor},
@@ -89,6 +90,7 @@ pub(crate) struct Shipper {
     absorbed: Vec<Position>,
     /// The log from `next` on, where memory does not have it.
     read_back: ReadBack,
+    overtaking: Overtaking,
     /// What the stream has passed since `told`.
     load: Load,
     /// A paced stream goes no further before this time.
@@ -137,6 +139,7 @@ impl Shipper {
             pongs: VecDeque::new(),
             absorbed: Vec::new(),
             read_back: ReadBack::default(),
+            overtaking: Overtaking::default(),
             load: Load::default(),
             paced_until: now,
         }
@@ -150,6 +153,7 @@ impl Shipper {
         let start = cursor.max(first_needed.unwrap_or(log.end()));
         self.next = start;
         self.told = start;
+        self.overtaking.start = start;
         let witnessed = ledger.witnessed.get(&self.need.follower).copied();
         ready.send(self.conn, &Message::Welcome { boot: ledger.boot(), start, witnessed });
     }
@@ -207,7 +211,8 @@ impl Shipper {
 
     /// The records that a failed read was of.
     pub fn next_to_read(&self) -> Range<Offset> {
-        self.next..self.next + JOB_BYTES
+        let start = self.overtaking.unread.unwrap_or(self.next);
+        start..start + JOB_BYTES
     }
 
     fn has_room(&self) -> bool {
@@ -237,7 +242,11 @@ impl Shipper {
         let mut hurry = haste.hurry;
         let limit = self.limit(log);
         let mut may_read = !(self.need.lane == Lane::Copy && ready.busy && now < self.shipped_at + YIELD);
-        while self.has_room() && self.paced_until <= now {
+        // A copy takes all that comes as saved.
+        let may_overtake = self.need.lane != Lane::Copy || !self.is_held_back;
+        let has_deletions =
+            may_overtake && self.overtaking.send(log, ledger, ready, &self.need, self.conn, self.acked)?;
+        while has_deletions && self.has_room() && self.paced_until <= now {
             if let Some(part) = self.read_back.take()? {
                 self.ship_part(log, ledger, ready, part, now);
                 // A follower that has been behind is waiting for the rest.

@@ -6,7 +6,9 @@
 mod batch;
 mod crew;
 pub(crate) mod damage;
+mod departures;
 pub(crate) mod foresight;
+mod fullness;
 mod lately;
 pub(crate) mod replay;
 mod reveal;
@@ -19,10 +21,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
 use foresight::{Foresight, Scouts};
+pub(crate) use fullness::{Fullness, is_essential};
 use instep_disk::Job;
 use instep_model::{Body, Change, ChangeId, DeviceId, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_store::{
-    self as store, Fit, Foreseen, Installed, Installing, Logged, Offset, Prior, Result, Store, Ties, Tip, WARMED_TREES,
+    self as store, Fit, Foreseen, Installed, Installing, Listed, Logged, Offset, Prior, Result, Store, Ties, Tip,
+    WARMED_TREES,
 };
 use instep_wire::{BootId, Now, PayloadKey, Position, Record};
 use lately::Lately;
@@ -94,6 +98,17 @@ pub(crate) struct Membership {
     pub saved: Members,
     /// By all that is logged. It decides who writes.
     pub logged: Members,
+    /// The saved change that has deleted the space, if any.
+    pub deletion: Option<Change>,
+}
+
+impl Membership {
+    fn apply_saved(&mut self, change: &Change) {
+        self.saved.apply(change);
+        if self.saved.is_deleted() {
+            self.deletion.get_or_insert_with(|| change.clone());
+        }
+    }
 }
 
 /// What has been logged from other logs, for the rest of the turn to act on.
@@ -130,6 +145,9 @@ pub(crate) struct Log {
     pub spliced: Vec<Spliced>,
     /// With more than this unsaved, nothing is taken in that no peer is acknowledging.
     pub most_unsaved_bytes: u64,
+    pub fullness: Fullness,
+    /// They are logged, and wait for their fsync.
+    unlisted_departures: Vec<Listed>,
     pub arrivals: Arrivals,
     scouts: Scouts,
     second_look: SecondLook,
@@ -172,6 +190,8 @@ impl Log {
             most_tail_bytes: most_tail_bytes.unwrap_or(TAIL_BYTES),
             tear: None,
             most_unsaved_bytes,
+            fullness: Fullness::Roomy,
+            unlisted_departures: Vec::new(),
             arrivals: Arrivals::default(),
             scouts: Scouts::default(),
             second_look: SecondLook::default(),
@@ -309,6 +329,9 @@ impl Log {
         via: Option<BootId>,
         ties: Ties,
     ) -> Result<()> {
+        if self.fullness == Fullness::Brimful && !ties.to_previous && !is_essential(record) {
+            return Err(store::Error::Full);
+        }
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
         let logged =
             self.store.log_tied_change(space, &record.ty, root.as_ref(), basis.tip(), &record.change, (tag, ties))?;
@@ -449,13 +472,14 @@ impl Log {
     /// The space's members.
     pub fn members(&mut self, space: SpaceId) -> Result<&Membership> {
         if !self.members.contains_key(&space) {
-            let mut saved = Members::new(space, self.admin);
-            self.read_saved_edits(space, |change| saved.apply(change))?;
-            let mut logged = saved.clone();
+            let none = Members::new(space, self.admin);
+            let mut members = Membership { saved: none.clone(), logged: none, deletion: None };
+            self.read_saved_edits(space, |change| members.apply_saved(change))?;
+            members.logged = members.saved.clone();
             for change in self.unsaved_edits(space) {
-                logged.apply(change);
+                members.logged.apply(change);
             }
-            self.members.insert(space, Membership { saved, logged });
+            self.members.insert(space, members);
         }
         let members = &self.members[&space];
         if members.logged.needs_upgrade() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use instep_model::{Change, SpaceId};
-use instep_store::{Entry, Logged, Offset, Record, Result, Tip};
+use instep_store::{Entry, Listed, Logged, Offset, Record, Result, Tip};
 
 use super::{INDEXED, Log, record_of, second_look::LOOKS_AT_START, start_of};
 use crate::driver::Error;
@@ -96,7 +96,7 @@ impl Log {
         }
         let Some(last) = records.last() else { return Ok(false) };
         replay.next = last.end;
-        for Record { end, entry, .. } in records {
+        for Record { offset, end, entry } in records {
             match entry {
                 Entry::Damaged => return Err(Error::Damaged),
                 Entry::Change(mut logged, body) if live(logged.space, end) && !self.is_indexed(&logged)? => {
@@ -104,6 +104,9 @@ impl Log {
                     let change = record_of(&logged, body).map_err(|_| Error::Damaged)?.change;
                     self.complete(&mut logged, &change)?;
                     self.track(logged, &change);
+                }
+                Entry::Note(note) if let Some(listed) = Listed::of_note(&note, offset..end) => {
+                    self.replay_departure(listed)?;
                 }
                 _ => {}
             }

@@ -7,6 +7,7 @@
 
 mod absentees;
 mod appeals;
+mod dead;
 mod failures;
 mod lacks;
 mod orphans;
@@ -25,6 +26,7 @@ use std::{
 };
 
 use appeals::Appeals;
+use dead::Removal;
 use failures::Failures;
 use instep_model::{DeviceId, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
@@ -86,6 +88,7 @@ pub(crate) struct Payloads {
     pub fetcher: Fetcher,
     pub orphans: Orphans,
     pub failures: Failures,
+    removal: Removal,
     roll: Roll,
     patrol: Patrol,
     stocktaking: Option<Stocktaking>,
@@ -160,6 +163,7 @@ impl Payloads {
         Self {
             fetcher: Fetcher::new(files.clone()),
             files: files.clone(),
+            removal: Removal::default(),
             roll: Roll::open(log),
             patrol: Patrol::new(files, config.scrub_trees_per_s),
             stocktaking: Some(Stocktaking::begin(ledger)),
@@ -449,7 +453,10 @@ impl Payloads {
             self.roll.doubt_all();
         }
         for (key, start) in self.roll.advance(log, ledger, ready, &self.files) {
-            self.need(ledger, replication, key, start, now);
+            // A job may have looked for it since its deletion.
+            if !log.store.is_tree_dead(key.space, &key.ty, key.tree) {
+                self.need(ledger, replication, key, start, now);
+            }
         }
         if let Some(it) = self.stocktaking.take_if(|_| self.roll.unknown_from().is_none()) {
             it.end(ready);
@@ -485,11 +492,15 @@ impl Payloads {
         replication: &Replication,
         now: Now,
     ) {
+        self.remove_dead(log, ledger, ready, now);
+        self.roll.go_on_pruning(log, ledger);
         let has_room = |missing: &BTreeMap<_, _>| missing.len() < MISSING;
         for (key, start) in
             self.patrol.advance(log, ledger, ready, &self.roll, |key| self.missing.contains_key(key), now)
         {
-            self.look_for(ledger, ready, &key, start);
+            if !log.store.is_tree_dead(key.space, &key.ty, key.tree) {
+                self.look_for(ledger, ready, &key, start);
+            }
         }
         let is_room_needed = self.make_room(log, ledger, ready, replication, now);
         if is_room_needed {

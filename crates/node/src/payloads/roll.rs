@@ -37,7 +37,7 @@ struct Call {
     look: Option<Look>,
 }
 
-/// Consecutive entries, without those of spaces that the node has given up, and where to go on.
+/// Some consecutive entries, and where to go on.
 #[derive(Default)]
 pub(super) struct Page {
     pub entries: Vec<Named>,
@@ -82,6 +82,8 @@ pub(super) struct Roll {
     unscanned: Option<Offset>,
     /// Further records that have yet to be read, in order.
     queued: VecDeque<Offset>,
+    /// From where the entries of dead records have yet to be taken out.
+    unpruned: Option<Offset>,
 }
 
 fn entry_key(start: Offset) -> Vec<u8> {
@@ -92,11 +94,22 @@ fn stored_end(store: &Store) -> Result<Offset> {
     Ok(store.meta(END)?.and_then(|bytes| bytes.try_into().ok()).map_or(0, Offset::from_le_bytes))
 }
 
+fn read_page(store: &Store, from: Offset, count: usize) -> Option<Page> {
+    let named = |(name, value): (Vec<u8>, Vec<u8>)| {
+        Some((decode(&value).ok()?, Offset::from_be_bytes(name.strip_prefix(ENTRY)?.try_into().ok()?)))
+    };
+    let entries = store.scan_meta(ENTRY, &entry_key(from)).take(count).map(|entry| named(entry.ok()?));
+    let entries: Vec<Named> = entries.collect::<Option<_>>()?;
+    let next = entries.last().filter(|_| entries.len() == count).map(|(_, start)| start + 1);
+    Some(Page { entries, next })
+}
+
 impl Roll {
     pub fn open(log: &Log) -> Self {
         let end = stored_end(&log.store).unwrap_or(0);
         let (unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued) = Default::default();
-        let mut roll = Self { end, unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued };
+        let mut roll =
+            Self { end, unwritten, skipped_from, write_at, call, is_called_again, unscanned, queued, unpruned: None };
         roll.doubt_all();
         roll
     }
@@ -194,18 +207,34 @@ impl Roll {
         Vec::new()
     }
 
-    /// Reads up to `count` entries `from` an offset on, unless the roll is damaged or has been made again.
+    /// Reads the live ones among `count` entries `from` an offset on, unless the roll is damaged or has been made again.
     pub fn page(&self, log: &Log, ledger: &Ledger, from: Offset, count: usize) -> Option<Page> {
-        let named = |(name, value): (Vec<u8>, Vec<u8>)| {
-            Some((decode(&value).ok()?, Offset::from_be_bytes(name.strip_prefix(ENTRY)?.try_into().ok()?)))
-        };
-        let (count, store) = (count.min(ENTRIES), &log.store);
-        let entries = store.scan_meta(ENTRY, &entry_key(from)).take(count).map(|entry| named(entry.ok()?));
-        let mut entries: Vec<Named> =
-            entries.collect::<Option<_>>().filter(|_| stored_end(store).ok() == Some(self.end))?;
-        let next = entries.last().filter(|_| entries.len() == count).map(|(_, start)| start + 1);
-        entries.retain(|(key, start)| ledger.is_live(key.space, start + 1));
-        Some(Page { entries, next })
+        let store = &log.store;
+        let mut page =
+            read_page(store, from, count.min(ENTRIES)).filter(|_| stored_end(store).ok() == Some(self.end))?;
+        page.entries.retain(|(key, start)| {
+            ledger.is_live(key.space, start + 1) && !store.is_tree_dead(key.space, &key.ty, key.tree)
+        });
+        Some(page)
+    }
+
+    /// Has the entries of dead records taken out.
+    pub fn prune(&mut self) {
+        self.unpruned = Some(0);
+    }
+
+    /// Does that for the next page. What a failure leaves is tried again after the next start.
+    pub fn go_on_pruning(&mut self, log: &mut Log, ledger: &Ledger) {
+        let store = &mut log.store;
+        let Some(mut page) = self.unpruned.take().and_then(|from| read_page(store, from, ENTRIES)) else { return };
+        page.entries.retain(|(key, start)| {
+            ledger.is_dropped(key.space, start + 1) || store.is_tree_dead(key.space, &key.ty, key.tree)
+        });
+        let removed = page.entries.iter().try_for_each(|(_, start)| store.remove_meta(&entry_key(*start)));
+        match removed.and_then(|()| store.commit()) {
+            Ok(()) => self.unpruned = page.next,
+            Err(_) => store.rollback(),
+        }
     }
 
     /// Extends the roll over what is durable of the log, if it is time. All of that must have been [noted](Roll::note).

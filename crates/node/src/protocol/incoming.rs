@@ -143,7 +143,7 @@ fn decode_from_node(frame: Bytes) -> Result<Frame, Malformed> {
     let message = frame.strip_prefix(&[MARK]).ok_or(Malformed("not a frame of the nodes' protocol"))?;
     let Some(message) = instep_wire::read(message)? else { return Ok(Frame::Heartbeat) };
     let batches: &[Batch] = match &message {
-        Message::Ship { batches, .. } => batches,
+        Message::Ship { batches, .. } | Message::Deletions(batches) => batches,
         Message::History { batch, .. } => batch.as_slice(),
         _ => &[],
     };

@@ -96,6 +96,8 @@ pub(crate) enum Message {
     Twin { boot: BootId, is_at_address: bool },
     /// Shipper, before any `Pong`: the last boots of each node that another has followed.
     Barred(Vec<(NodeIndex, BootId)>),
+    /// Shipper: saved deletions that the follower has not acknowledged, ahead of their turn. It omits what those cover.
+    Deletions(Vec<Batch>),
 }
 
 impl Message {
@@ -157,7 +159,7 @@ pub(crate) struct Pong {
     pub after: Stamp,
     /// On [`Lane::Copy`]: how far the stream covers the other owners' logs.
     pub covers: Box<[Position]>,
-    /// The shipper's disk refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
+    /// The shipper's disk is full, or refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
     pub cannot_write: bool,
 }
 

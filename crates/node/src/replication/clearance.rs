@@ -44,6 +44,11 @@ impl<'a> Clearance<'a> {
         self.replication.is_crowded(log, ledger, self.space, now)
     }
 
+    /// [`Replication::lacks_room`].
+    pub fn lacks_room(self, log: &Log, ledger: &Ledger, now: Now) -> bool {
+        self.replication.lacks_room(log, ledger, self.space, now)
+    }
+
     pub fn store(self, log: &Log) -> &Store {
         &log.store
     }

@@ -8,7 +8,7 @@ use super::Replication;
 use crate::{
     ledger::Ledger,
     links::{Follower, Shipper},
-    log::Log,
+    log::{Fullness, Log},
     map::Placement,
     protocol::Round,
 };
@@ -59,6 +59,15 @@ impl Replication {
     pub fn is_crowded(&self, log: &Log, ledger: &Ledger, space: SpaceId, now: Now) -> bool {
         let can_save = || self.sinks(ledger.me(), &ledger.place(space)).any(|it| it.is_acknowledging(now));
         log.has_too_much_unsaved() && (log.unsaved_bytes() > log.most_unsaved_bytes / 2 * 3 || !can_save())
+    }
+
+    /// Whether fewer than two of the owners in reach have room for ordinary changes. What could not be saved would hold up
+    /// any deletion behind it.
+    pub fn lacks_room(&self, log: &Log, ledger: &Ledger, space: SpaceId, now: Now) -> bool {
+        let place = ledger.place(space);
+        let heard = self.voters(ledger.me(), &place).filter(|voter| voter.is_lively(now));
+        let cannot_write = heard.filter_map(|voter| Some(voter.pong.as_ref()?.cannot_write));
+        log.fullness >= Fullness::Full || cannot_write.min() == Some(true)
     }
 
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.

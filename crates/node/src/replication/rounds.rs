@@ -10,7 +10,7 @@ use crate::{
     groups::Salvaged,
     ledger::Ledger,
     links::{Follower, LAZY_TICK, TICK, floor},
-    log::Log,
+    log::{Fullness, Log},
     map::{Lane, LaneOf, Placement},
     protocol::{Pong, Round},
     ready::Ready,
@@ -120,7 +120,7 @@ impl Replication {
             Lane::Kept | Lane::Moving => Box::default(),
         };
         let (standing, stamp) = self.groups.standing_for(lane.0);
-        let cannot_write = self.disk_failing_since().is_some();
+        let cannot_write = self.disk_failing_since().is_some() || log.fullness >= Fullness::Full;
         let pong = Pong { number, standing, after: stamp, covers, cannot_write };
         self.links.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }

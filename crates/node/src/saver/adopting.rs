@@ -86,7 +86,7 @@ impl Saver {
         self.payloads.enter_stage(&self.ledger, self.now);
     }
 
-    /// Frees a space's index entries and large payloads. Its records stay in the log, dead.
+    /// Frees a space's index entries and large payloads. Its records go once [its departure](crate::log::Log::note_departures) is listed.
     fn drop_space(&mut self, space: SpaceId) {
         if self.ready.fatal.is_some() {
             return;

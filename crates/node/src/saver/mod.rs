@@ -39,6 +39,7 @@ use crate::{
         Birthmark, Persister,
         disk_watch::{DiskWatch, Health},
         opening::{self, Opened},
+        room_watch::RoomWatch,
     },
     intake::Intake,
     ledger::{Closure, Ledger},
@@ -85,6 +86,7 @@ pub struct Saver {
     map_change: MapChange,
     timers: Timers,
     disk_watch: DiskWatch,
+    room_watch: RoomWatch,
     /// The connections that others have opened, unless they have turned out to be followers'.
     devices: BTreeMap<ConnId, DeviceId>,
     /// Those of them whose devices have been refused as no members. They give way when the node is full.
@@ -119,6 +121,7 @@ impl Saver {
             salvage: Salvage::new(&log, &mut ready, now)?,
             enforced: Closure::default(),
             giving: Giving::new(files.clone(), config.copy_bytes_per_s),
+            room_watch: RoomWatch::new(disk.clone(), files.clone(), &log, now),
             taking: Taking::new(disk.clone(), files),
             scrub: Scrub::new(&config, &log, now),
             audit: Audit::default(),

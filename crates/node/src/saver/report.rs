@@ -11,10 +11,13 @@ use instep_store::Shown;
 use super::Saver;
 use crate::{
     durability::disk_watch::Health,
+    log::Fullness,
     map::{Lane, Placement},
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
     transition,
 };
+
+const NEARLY_FULL: &str = "the last of its room is kept for revoking devices and deleting spaces";
 
 /// Both sides of a node at one moment.
 #[derive(Clone, Copy)]
@@ -100,7 +103,7 @@ impl Report<'_> {
         // A node that has reported itself recovered is not found recovering again after a restart.
         let durable = if ready.is_held() { self.saver.persister.durable() } else { ledger };
         let is_lossy = ledger.lossy || durable.lossy;
-        let answers = &self.saver.intake.answers;
+        let (answers, is_full) = (&self.saver.intake.answers, log.fullness >= Fullness::Full);
         let owes_only_votes = !ledger.layout.is_sealed()
             && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
         Status {
@@ -110,14 +113,15 @@ impl Report<'_> {
                 && (ledger.losses.own.is_some() || durable.losses.own.is_none())
                 && serves_all
                 && hears_voter
-                && !self.saver.intake.paused,
+                && !self.saver.intake.paused
+                && !is_full,
             recovering: !ledger.owed.is_empty() || is_lossy || log.is_in_doubt(),
             awaited: self.saver.replication.groups().standing().awaited.clone(),
             waits: waits.into_iter().map(for_room).collect(),
             only_holders: self.saver.payloads.only_holders(log, ledger, replication, now).into_iter().collect(),
             can_restart_without,
-            storage_full: self.saver.timers.is_disk_failing(),
-            storage_error: self.saver.timers.disk_error().map(Into::into),
+            storage_full: self.saver.timers.is_disk_failing() || is_full,
+            storage_error: self.saver.timers.disk_error().or(is_full.then_some(NEARLY_FULL)).map(Into::into),
             payload_error: self.saver.payloads.failures.first().map(Into::into),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,
             map: ledger.layout.map.clone(),
@@ -185,6 +189,8 @@ impl Report<'_> {
         let place = ledger.place(space);
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
         let (lost_payloads, lost_mark) = (self.saver.payloads.lost_count(space), self.saver.payloads.lost_mark(space));
+        let bytes_by_type = self.saver.scrub.usage().get(&space).cloned().unwrap_or_default();
+        let deleted = log.store.is_deleted(space);
         if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
             let name = log.has_saved(space).then(|| log.name(space)).flatten();
             return Some(SpaceStatus {
@@ -198,6 +204,8 @@ impl Report<'_> {
                 lost_payloads,
                 lost_mark,
                 closed: ledger.is_closed(space),
+                deleted,
+                bytes_by_type,
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -212,6 +220,8 @@ impl Report<'_> {
             lack: self.lack(&place),
             lost_payloads,
             lost_mark,
+            deleted,
+            bytes_by_type,
         })
     }
 

@@ -21,7 +21,7 @@ use crate::{
     },
     groups::Backlog,
     links::{HEARTBEAT, LINKS_UP},
-    log::Revealed,
+    log::{Fullness, Revealed},
     map::Lane,
     payloads::Claims,
     protocol::Message,
@@ -204,6 +204,7 @@ impl Saver {
             None => {}
         }
         self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
+        self.ready.start_all(self.room_watch.advance(log, self.timers.is_disk_failing(), now));
         self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
     }
 
@@ -243,6 +244,7 @@ impl Saver {
             shown.insert(space);
             self.giving.note(changes);
         };
+        let deletions = log.store.deletions().len();
         let revealed = log.reveal(frontier, (end, 2 * allowance), announced, &mut self.serving.recorder);
         match revealed {
             Ok(Revealed { count, more }) => {
@@ -250,6 +252,10 @@ impl Saver {
                 self.ready.busy |= more;
                 self.timers.index_trouble = None;
                 self.audit.note_changed(shown);
+                let deleted_in = BTreeSet::from_iter(self.log.store.deletions()[deletions..].iter().map(|it| it.space));
+                if !deleted_in.is_empty() {
+                    self.end_sessions(deleted_in);
+                }
             }
             Err(error) => {
                 self.timers.disk_error = error.to_string();
@@ -309,6 +315,9 @@ impl Saver {
                 }
                 Fetch::Job(job) => ready.start(job),
                 Fetch::Fetched(key) => {
+                    if log.store.is_tree_dead(key.space, &key.ty, key.tree) {
+                        payloads.note_dead_arrival();
+                    }
                     payloads.fetched(ledger, ready, replication, &key);
                     intake.fetched(ledger, ready, replication, &key, now);
                 }
@@ -342,7 +351,12 @@ impl Saver {
             log.set_apart_by.is_some_and(|latest| now >= latest || replication.may_stop(ledger, now));
         intake.outdate_uploads(log);
         intake.keep_time(ledger, ready, replication, &self.payloads, now);
-        replication.note_disk(timers.is_disk_failing(), now);
+        replication.note_disk(timers.is_disk_failing() || log.fullness == Fullness::Brimful, now);
+        if !ready.is_held()
+            && let Err(error) = log.note_departures(ledger)
+        {
+            tracing::debug!(%error, "the room of spaces that have moved away has to wait");
+        }
         if timers.is_disk_failing() {
             self.payloads.fetcher.clear_remains();
             self.payloads.files.release_reserve();

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use instep_disk::{Job, Ticket};
 use instep_model::chunk_count;
-use instep_store::Offset;
+use instep_store::{Offset, Usage};
 use instep_wire::{Now, PayloadKey};
 use sweep::Sweeps;
 
@@ -55,6 +55,11 @@ impl Scrub {
             next_chunk: 0,
             checking: None,
         }
+    }
+
+    /// The room that each type took a few seconds ago.
+    pub fn usage(&self) -> &Usage {
+        self.sweeps.usage()
     }
 
     /// Checks more, if it is time. What it finds comes out of the store and the payload files as damage.

@@ -1,9 +1,9 @@
-//! Having the store rewrite the closed files of the log as packs, one job at a time.
+//! Having the store count what the files of the log hold, and rewrite those that are old or partly dead, one job at a time.
 
 use std::time::Duration;
 
 use instep_disk::Ticket;
-use instep_store::{Offset, Packed, Result};
+use instep_store::{Counted, Offset, Packed, Result, Usage};
 use instep_wire::Now;
 
 use crate::{
@@ -16,14 +16,29 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(100);
 /// The pause after a job that has found nothing due, unless a segment closes, and after one that has failed.
 const REST: Duration = Duration::from_secs(30);
+/// How often a growing log is counted.
+const COUNT_EVERY: Duration = Duration::from_secs(3);
+
+enum Running {
+    Count(Ticket<Result<Option<Counted>>>),
+    Pack(Ticket<Result<Packed>>),
+}
 
 pub(super) struct Packing {
     unpacked_bytes: Option<u64>,
-    job: Option<Ticket<Result<Packed>>>,
-    next_at: Now,
+    job: Option<Running>,
+    pack_at: Now,
     /// Where the closed files ended when the last job began. It is `None` while a failure has to be waited out.
     closed_end: Option<Offset>,
     has_complained: bool,
+    /// When to take a census, if anything has changed since the last.
+    count_at: Option<Now>,
+    /// The log's durable length and the store's mark of its deletions, when the last began.
+    counted_to: Offset,
+    counted_deletions: Option<u64>,
+    /// No pack is made in the middle of one, which would count it twice.
+    is_counting: bool,
+    pub usage: Usage,
 }
 
 impl Packing {
@@ -31,9 +46,14 @@ impl Packing {
         Self {
             unpacked_bytes: config.unpacked_bytes,
             job: None,
-            next_at: now + PAUSE,
-            closed_end: None,
+            pack_at: now + PAUSE,
+            closed_end: Some(0),
             has_complained: false,
+            count_at: Some(now + PAUSE),
+            counted_to: 0,
+            counted_deletions: None,
+            is_counting: false,
+            usage: Usage::new(),
         }
     }
 
@@ -41,44 +61,95 @@ impl Packing {
         self.job.is_some()
     }
 
+    /// Has a census taken by `latest`.
+    pub fn count_by(&mut self, latest: Now) {
+        self.count_at = Some(self.count_at.map_or(latest, |at| at.min(latest)));
+    }
+
     /// When the next job is due, unless none is called for.
     pub fn due_at(&self, log: &Log) -> Option<Now> {
-        (self.unpacked_bytes.is_some() && log.store.closed_log_end() > 0 && !log.is_in_doubt()).then_some(self.next_at)
+        let pack_at = (log.store.closed_log_end() > 0 && !self.is_counting).then_some(self.pack_at);
+        pack_at.into_iter().chain(self.count_at).min().filter(|_| self.unpacked_bytes.is_some() && !log.is_in_doubt())
     }
 
-    pub fn begin(&mut self, log: &Log, ready: &mut Ready) {
+    pub fn begin(&mut self, log: &Log, ready: &mut Ready, now: Now) {
         let Some(unpacked_bytes) = self.unpacked_bytes else { return };
-        let (job, ticket) = log.store.pack_job(unpacked_bytes);
-        self.job = Some(ticket);
-        self.closed_end = Some(log.store.closed_log_end());
-        ready.start(job);
+        if self.count_at.take_if(|at| *at <= now).is_some() {
+            let (job, ticket) = log.store.census_job(unpacked_bytes);
+            self.job = Some(Running::Count(ticket));
+            self.counted_to = log.synced();
+            self.counted_deletions = log.store.deletions_mark();
+            ready.start(job);
+        } else {
+            let (job, ticket) = log.store.pack_job(unpacked_bytes);
+            self.job = Some(Running::Pack(ticket));
+            self.closed_end = Some(log.store.closed_log_end().min(log.synced()));
+            ready.start(job);
+        }
     }
 
-    /// Takes in the last job, and whether a segment has closed since.
+    /// Takes in the last job, and what has changed in the log since.
     pub fn collect(&mut self, log: &mut Log, now: Now) {
-        if let Some(outcome) = self.job.as_ref().and_then(Ticket::take) {
-            self.job = None;
-            self.next_at = now + REST;
-            match outcome {
-                Ok(Packed::Nothing) => {}
-                Ok(Packed::Range(_)) => {
-                    self.next_at = now + PAUSE;
-                    self.has_complained = false;
+        match &self.job {
+            Some(Running::Count(ticket)) if let Some(outcome) = ticket.take() => self.counted(log, outcome, now),
+            Some(Running::Pack(ticket)) if let Some(outcome) = ticket.take() => self.packed(log, outcome, now),
+            Some(_) | None => {}
+        }
+        if self.closed_end.is_some_and(|end| end != log.store.closed_log_end().min(log.synced())) {
+            self.pack_at = self.pack_at.min(now + PAUSE);
+        }
+        if self.counted_deletions != log.store.deletions_mark() {
+            self.count_by(now);
+        } else if self.counted_to != log.synced() {
+            self.count_by(now + COUNT_EVERY);
+        }
+    }
+
+    fn counted(&mut self, log: &mut Log, outcome: Result<Option<Counted>>, now: Now) {
+        self.job = None;
+        self.is_counting = matches!(outcome, Ok(None));
+        match outcome {
+            Ok(None) => self.count_by(now + PAUSE),
+            Ok(Some(Counted { usage, has_new_due_files, is_last_segment_due })) => {
+                self.usage = usage;
+                if is_last_segment_due {
+                    log.store.close_segment();
                 }
-                Ok(Packed::Damaged(range)) => {
-                    log.suspect(range, Urgency::CanWait);
-                    self.closed_end = None;
-                }
-                Err(error) => {
-                    if !std::mem::replace(&mut self.has_complained, true) {
-                        tracing::warn!(%error, "cannot pack the log; trying again every 30 s");
-                    }
-                    self.closed_end = None;
+                if has_new_due_files {
+                    self.pack_at = self.pack_at.min(now + PAUSE);
                 }
             }
+            Err(error) => {
+                self.complain(&error);
+                self.count_by(now + REST);
+            }
         }
-        if self.closed_end.is_some_and(|end| end != log.store.closed_log_end()) {
-            self.next_at = self.next_at.min(now + PAUSE);
+    }
+
+    fn packed(&mut self, log: &mut Log, outcome: Result<Packed>, now: Now) {
+        self.job = None;
+        self.pack_at = now + REST;
+        match outcome {
+            Ok(Packed::Nothing) => {}
+            Ok(Packed::Range(_)) => {
+                self.pack_at = now + PAUSE;
+                self.has_complained = false;
+                self.count_by(now + COUNT_EVERY);
+            }
+            Ok(Packed::Damaged(range)) => {
+                log.suspect(range, Urgency::CanWait);
+                self.closed_end = None;
+            }
+            Err(error) => {
+                self.complain(&error);
+                self.closed_end = None;
+            }
+        }
+    }
+
+    fn complain(&mut self, error: &instep_store::Error) {
+        if !std::mem::replace(&mut self.has_complained, true) {
+            tracing::warn!(%error, "cannot pack the log; trying again every 30 s");
         }
     }
 }

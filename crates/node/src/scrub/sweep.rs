@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_disk::Ticket;
-use instep_store::{Offset, Result, Swept};
+use instep_store::{Offset, Result, Swept, Usage};
 use instep_wire::Now;
 
 use super::packing::Packing;
@@ -68,6 +68,10 @@ impl Sweeps {
         }
     }
 
+    pub fn usage(&self) -> &Usage {
+        &self.packing.usage
+    }
+
     /// Takes in the last job, and starts the next if it is due. The scrub goes on only if it `may_scrub`.
     /// Returns the records with large payloads that the scrub has come to.
     pub fn step(&mut self, log: &mut Log, ready: &mut Ready, may_scrub: bool, now: Now) -> Vec<Offset> {
@@ -78,6 +82,9 @@ impl Sweeps {
             let failure = match outcome {
                 Ok(mut swept) => {
                     let failure = swept.parity_error.take().map(Into::into);
+                    if !swept.files_with_dead.is_empty() {
+                        self.packing.count_by(now);
+                    }
                     if is_scrub {
                         payloads = self.scrubbed(log, swept, now);
                     } else if failure.is_none() {
@@ -118,7 +125,7 @@ impl Sweeps {
         // Whichever has waited longer goes first.
         let sweep_at = cover_after.map(|_| self.cover_at).into_iter().chain(scrub_cycle.map(|_| self.scrub_at)).min();
         if self.packing.due_at(log).is_some_and(|pack_at| pack_at <= sweep_at.unwrap_or(now)) {
-            return self.packing.begin(log, ready);
+            return self.packing.begin(log, ready, now);
         }
         let (range, is_scrub) = match (cover_after, scrub_cycle) {
             (Some(after), _) if scrub_cycle.is_none() || self.cover_at <= self.scrub_at => {

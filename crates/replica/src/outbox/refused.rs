@@ -42,9 +42,10 @@ pub(crate) enum Reason {
     /// For good: no retry offers it.
     Foreign = 9,
     InDoubt = 10,
+    SpaceDeleted = 11,
 }
 
-const REASONS: [(Reason, &str); 11] = [
+const REASONS: [(Reason, &str); 12] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
@@ -56,6 +57,7 @@ const REASONS: [(Reason, &str); 11] = [
     (Reason::BatchDamaged, "damage on this device has taken other changes of its batch"),
     (Reason::Foreign, "it was written in this folder with another device's key, and only that device can offer it"),
     (Reason::InDoubt, "damage on this device has left it unknown whether it was refused or discarded before"),
+    (Reason::SpaceDeleted, "its space has been deleted"),
 ];
 
 /// What the application is told of a refusal.

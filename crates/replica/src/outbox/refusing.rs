@@ -87,11 +87,14 @@ impl Local {
     }
 
     /// Refuses other keys' writes, those that damage may have brought back, and what it has left of batches, since the
-    /// cluster must not save a part of one. It also goes on with earlier refusals.
+    /// cluster must not save a part of one. In a deleted space it refuses all. It also goes on with earlier refusals.
     pub(super) fn refuse_unfit(&mut self, core: &mut Core) -> Result<()> {
         // The end of the store's job brings the next turn.
         if self.is_refusing() && !core.is_backlogged() {
             self.move_doomed(core)?;
+        }
+        if self.trees.members().is_deleted() && !self.is_refusing() && !self.outbox.unsaved.is_empty() {
+            self.refuse(core, Vec::from_iter(self.outbox.unsaved.iter().copied()), Reason::SpaceDeleted)?;
         }
         if self.outbox.broken.is_empty() && self.outbox.foreign.is_empty() && self.outbox.doubted.is_empty() {
             return Ok(());

@@ -288,6 +288,8 @@ impl Local {
     pub(super) fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
         if ty.is_members() {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
+        } else if self.trees.members().is_deleted() {
+            Err(Error::SpaceDeleted)
         } else if !self.trees.selects(ty) {
             Err(Error::TypeNotSelected(ty.clone()))
         } else if self.trees.members().name().is_some()

@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{Selection, SpaceId, TreeId};
 use instep_store::Damage;
-use instep_wire::{ConnId, End, Now, PayloadKey, ToDevice};
+use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
 use self::untold::Untold;
 use crate::{
@@ -336,10 +336,8 @@ impl Space {
         self.monitor.hear(&message, bytes);
         let is_first = self.stream.following().is_none() && self.stream.inbox().is_none_or(Inbox::is_empty);
         match message {
-            ToDevice::Ended { why, .. }
-                if is_first || why == End::NotAMember && core.room.level() == Level::Nothing =>
-            {
-                self.guarded(core, |space, core| space.stream.ended(core, &space.local, why));
+            ToDevice::Ended { why, .. } if is_first || why.is_denial() && core.room.level() == Level::Nothing => {
+                self.guarded(core, |space, core| space.stream.ended(core, &mut space.local, why));
                 receipt.needs_turn = true;
             }
             ToDevice::Located { places, .. } => {

@@ -109,7 +109,7 @@ impl Space {
 
     /// Offers a frame of what is durable and not yet on its way, unless earlier verdicts have yet to be acted on.
     pub(super) fn offer(&mut self, core: &mut Core) -> Result<()> {
-        if self.local.act_on_verdicts(core)? {
+        if self.local.act_on_verdicts(core)? && !self.local.trees().members().is_deleted() {
             let facts = self.upload_facts(core);
             let (uploader, mut io, outbox) = self.uploading(core);
             uploader.offer(&mut io, outbox, facts)?;

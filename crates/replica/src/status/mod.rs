@@ -156,6 +156,7 @@ impl Monitor {
         Ok(Status {
             name: trees.name().map(str::to_owned),
             role: trees.members().role(&core.config.key.id()).filter(|_| !stream.is_shut_out()),
+            deleted: trees.members().is_deleted(),
             digest: local.digest(core)?,
             in_step,
             index_complete,

@@ -187,6 +187,9 @@ impl Stream {
 impl Stream {
     /// Dials, subscribes, and moves on to another node when this one fails. A `sync` may wait for it, if it `is_awaited`.
     pub fn keep_session(&mut self, core: &mut Core, local: &Local, is_awaited: bool) {
+        if local.trees().members().is_deleted() {
+            return self.stop_for_good(core);
+        }
         if self.admission.gives_up_on_owners(&mut core.clock) {
             self.notices.push_back(Notice::Denied { is_final: false });
         }
@@ -302,7 +305,7 @@ impl Stream {
     }
 
     /// Takes in that the node has ended the subscription.
-    pub fn ended(&mut self, core: &mut Core, local: &Local, why: End) -> Result<()> {
+    pub fn ended(&mut self, core: &mut Core, local: &mut Local, why: End) -> Result<()> {
         let Some(conn) = self.conn() else { return Ok(()) };
         match why {
             End::Unavailable => self.fail_session(core, "the node cannot serve the space"),
@@ -321,8 +324,21 @@ impl Stream {
                 None => {}
             },
             End::NotAMember => self.denied(core, local, conn)?,
+            End::Deleted(body) => match local.change_trees(core, |trees, core| trees.take_deletion(core, &body))? {
+                true => self.stop_for_good(core),
+                false => self.fail_session(core, "it tells of a deletion that the cluster's admin has not signed"),
+            },
         }
         Ok(())
+    }
+
+    /// Nothing undoes a deletion, so no node is asked again.
+    fn stop_for_good(&mut self, core: &mut Core) {
+        self.end_session(core);
+        if !self.is_denied() {
+            self.admission.deny(core, false);
+        }
+        self.notices.push_back(Notice::Denied { is_final: true });
     }
 
     fn denied(&mut self, core: &mut Core, local: &Local, conn: ConnId) -> Result<()> {

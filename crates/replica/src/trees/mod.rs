@@ -97,6 +97,11 @@ impl Trees {
         }
         self.trust.load(store, space)?;
         self.stored_name = undamaged(Table::Names.get(store, space, &[]).and_then(|name| meta::decode(&name)))?;
+        let deletion: Option<Vec<u8>> =
+            undamaged(Table::Deletion.get(store, space, &[]).and_then(|it| meta::decode(&it)))?;
+        if let Some(deletion) = deletion.and_then(|body| self.members.checked_deletion(&body)) {
+            self.members.apply(&deletion);
+        }
         self.remains = Remains::load(store, space)?;
         self.pins.load(store, space)?;
         let members = TypeName::members();
@@ -181,10 +186,20 @@ impl Trees {
         self.members.name().or(self.stored_name.as_deref())
     }
 
+    /// Takes a node's word that the space has been deleted, and says whether the cluster's admin has signed that.
+    pub fn take_deletion(&mut self, core: &mut Core, body: &[u8]) -> Result<bool> {
+        let Some(deletion) = self.members.checked_deletion(body) else { return Ok(false) };
+        self.members.apply(&deletion);
+        // If this does not fit, the cluster says it again after the next opening.
+        Table::Deletion.put(&mut core.store, self.space, &[], &body)?;
+        Ok(true)
+    }
+
     /// A node tells a stranger nothing about a space, but only a member can have been given its name.
     pub fn why_denied(&self) -> String {
         match self.members.name() {
-            Some(_) => "this device is not a member any more: it has been revoked, unless the space was deleted".into(),
+            _ if self.members.is_deleted() => Error::SpaceDeleted.to_string(),
+            Some(_) => "this device is not a member any more: it has been revoked".into(),
             None => "this device is not a member of the space, or there is no such space".into(),
         }
     }

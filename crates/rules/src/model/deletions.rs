@@ -8,7 +8,7 @@ use instep_model::{Deletion, TreeId, TypeName};
 use stateright::{Checker, Model, Property};
 
 use super::{explore::first_failure, steps::only_if};
-use crate::{Deletions, Listing, Reliance, Subject};
+use crate::{Cause, Deletions, Listing, Reliance, Subject};
 
 /// Each record takes one byte of the log.
 const RECORDS: usize = 5;
@@ -128,9 +128,10 @@ impl Rule {
         };
         let mut deletions = Deletions::default();
         if index.is_listed {
-            deletions.add(deletion, LISTING);
+            deletions.add(Cause::Signed(deletion), LISTING);
         }
-        question(&deletions, Subject { ty: &ty, tree, is_purge: record == DELETION && self.kind == Kind::Purge })
+        let is_purge = record == DELETION && self.kind == Kind::Purge;
+        question(&deletions, Subject { ty: &ty, tree, is_purge, end: record as u64 + 1 })
     }
 
     fn omission(&self, world: &World, record: usize) -> Option<Reliance> {

@@ -13,7 +13,7 @@ use instep_disk::{Job, Ticket};
 use instep_model::{Prefix, SpaceId, TreeId, TypeName, codec::put_varint};
 
 use super::{
-    CHANGED, Item, Mark, SHOWN, SUMMARY,
+    CHANGED, DELETED, Item, Mark, SHOWN, SUMMARY,
     reading::{Pieces, Reading},
 };
 use crate::{Entry, Error, Logged, Offset, Result, Store, record::put_type};
@@ -51,6 +51,10 @@ pub struct Export {
     scanned: Offset,
     /// The types whose summaries are to be sent, each with its entries that have changed.
     changed: BTreeMap<SpaceId, BTreeMap<TypeName, BTreeMap<TreeId, Item>>>,
+    /// The types that the importer has been told of.
+    types: BTreeMap<SpaceId, BTreeSet<TypeName>>,
+    /// Whether a deletion may have entered the index since the start.
+    has_new_deletions: bool,
     /// The spaces that the current round has yet to send.
     round: BTreeSet<SpaceId>,
     /// The spaces whose last round has been sent, each with the offset that it had reached.
@@ -145,6 +149,8 @@ impl Export {
             listed,
             scanned: 0,
             changed,
+            types: BTreeMap::new(),
+            has_new_deletions: false,
             round,
             cuts,
             jobs,
@@ -183,6 +189,7 @@ impl Export {
     /// Takes note of a change that enters the index. If its commit then fails, give the export up.
     pub fn note(&mut self, logged: &Logged) {
         let Some(last) = logged.tip.last.filter(|_| self.is_following(logged.space)) else { return };
+        self.has_new_deletions |= logged.is_extension;
         let entries = self.changed.entry(logged.space).or_default().entry(logged.ty.clone()).or_default();
         let root = logged.root.as_ref().map(|root| (root.author, root.nonce));
         let item = Item { id: logged.tree, heads: logged.tip.heads.clone(), last, root };
@@ -213,6 +220,11 @@ impl Export {
         while let Some(outcome) = self.jobs.front().and_then(|(job, _)| job.take()) {
             self.jobs.pop_front();
             self.collect(outcome)?;
+        }
+        if let Some(&first) = self.listed.front().filter(|_| self.has_new_deletions) {
+            // Only a scan omits dead records, and mends their batches.
+            self.scanned = first;
+            self.listed.clear();
         }
         let reached = self.spaces.iter().copied().map(&visible).fold(store.log_synced(), Offset::min);
         while let Some(next) = self.next_stage(reached, pace) {
@@ -301,7 +313,16 @@ impl Export {
             && self.index.bytes < ROUND_BYTES
             && let Some(space) = self.round.pop_first()
         {
-            for (ty, entries) in self.changed.remove(&space).unwrap_or_default() {
+            let (mut changed, types) =
+                (self.changed.remove(&space).unwrap_or_default(), self.types.entry(space).or_default());
+            types.extend(changed.keys().cloned());
+            for ty in types.extract_if(.., |ty| store.is_type_dead(space, ty)) {
+                changed.remove(&ty);
+                let out = pieces.out(&[]);
+                out.push(DELETED);
+                put_type(out, space, &ty);
+            }
+            for (ty, entries) in changed {
                 pieces.put_entries(CHANGED, (space, &ty), entries.into_values().map(Ok))?;
                 let out = pieces.out(&[]);
                 out.push(SUMMARY);

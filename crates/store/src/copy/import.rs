@@ -23,7 +23,7 @@ use super::{
     varint_bytes,
 };
 use crate::{
-    Error, Offset, Result, Store,
+    Entry, Error, Listed, Offset, Result, Store,
     folder::Folder,
     index::TableId,
     log::{HEADER_BYTES, put_record},
@@ -54,6 +54,10 @@ pub struct Import {
     next_from: Offset,
     /// The records that have large payloads.
     pub(super) payloads: Vec<Offset>,
+    /// The deletions among the records.
+    pub(super) deletions: Vec<Listed>,
+    /// The spaces in which types have been deleted meanwhile.
+    pub(super) with_remains: BTreeSet<SpaceId>,
     /// See [`super::Installed::landmarks`].
     pub(super) landmarks: Vec<(Offset, Offset)>,
 }
@@ -141,6 +145,8 @@ impl Store {
             long: LongHistories::default(),
             next_from: 0,
             payloads: Vec::new(),
+            deletions: Vec::new(),
+            with_remains: BTreeSet::new(),
             landmarks: Vec::new(),
         })
     }
@@ -176,6 +182,10 @@ impl Import {
                     }
                 }
                 Part::Summary { space, ty, .. } => _ = self.staged_mut(space, ty)?,
+                Part::Deleted { space, ty } => {
+                    self.types.entry(space).and_modify(|types| _ = types.remove(&ty));
+                    self.with_remains.insert(space);
+                }
                 Part::Shown(_) => {}
             }
         }
@@ -202,7 +212,7 @@ impl Import {
 
     /// Gives a record the next place in the file, and returns its link.
     fn place(&mut self, (label, address, change): Sent<'_>) -> Result<u64> {
-        let Label { from, previous, starts_batch, has_large_payload, .. } = label;
+        let Label { from, previous, starts_batch, is_extension, has_large_payload, .. } = label;
         if plausible(from)? < self.next_from {
             return Err(Error::Invalid("a copy's records are out of order"));
         }
@@ -219,6 +229,12 @@ impl Import {
         }
         self.long.add(&self.folder, created, last, change)?;
         self.payloads.extend(has_large_payload.then_some(last));
+        if is_extension {
+            let unlinked = [address, &[0], change].concat();
+            if let Entry::Change(logged, body) = Entry::decode(&unlinked, 0, last, self.records.len)? {
+                self.deletions.extend(Listed::of(&logged, &body));
+            }
+        }
         let is_far = last >= self.landmarks.last().map_or(0, |(_, before)| *before) + LANDMARK_BYTES;
         self.landmarks.extend((is_far && starts_batch).then_some((from, last)));
         Ok(link)

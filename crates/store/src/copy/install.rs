@@ -7,7 +7,7 @@ use instep_model::{SpaceId, TreeId, TypeName};
 
 use super::{Import, Item, histories::Moved, import::Staged};
 use crate::{
-    Error, Offset, Result, Store, Stub, Summary, Tip,
+    Error, Listed, Offset, Result, Store, Stub, Summary, Tip,
     index::{TableId, TypeState},
     stub::tree_key,
     table::{Run, RunWriter},
@@ -120,7 +120,9 @@ impl Import {
             all_trees += trees;
             types.push(written);
         }
-        if all_trees == self.histories.count() { Ok(types) } else { Err(MISMATCH) }
+        let has_deletion = |space: &SpaceId| self.deletions.iter().any(|listed| listed.space == *space);
+        let may_have_remains = !self.with_remains.is_empty() && self.with_remains.iter().all(has_deletion);
+        if all_trees == self.histories.count() || may_have_remains { Ok(types) } else { Err(MISMATCH) }
     }
 
     fn write_roots(&self, first_number: u64, run: &mut RunWriter) -> Result<()> {
@@ -214,6 +216,10 @@ impl Store {
             (state.content.start, state.content.end) = (extent.start, extent.end);
             self.index.add_ingested_type(number, state);
             self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));
+        }
+        for listed in &import.deletions {
+            let record = extent.start + listed.record.start..extent.start + listed.record.end;
+            self.side.deletions.put(&mut self.index, Listed { record, ..listed.clone() });
         }
         self.commit()?;
         let payloads = import.payloads.iter().map(|offset| extent.start + offset).collect();

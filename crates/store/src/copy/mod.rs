@@ -6,6 +6,7 @@
 //!
 //! The exporter passes over whatever it cannot read. The importer accepts the copy only if the records are exactly the
 //! histories that the entries name, and if the entries add up to the exporter's sums: see [`Tally`].
+//! Only the types that are deleted meanwhile may leave records over. The deletion comes with the copy, and covers those.
 
 mod draft;
 mod export;
@@ -47,6 +48,8 @@ const SUMMARY: u8 = 3;
 const SHOWN: u8 = 4;
 /// A type, and the ids of some trees whose histories are long. They come before any record.
 const LONG: u8 = 5;
+/// A type that has been deleted meanwhile. Its entries no longer count, and its records are left over.
+const DELETED: u8 = 6;
 
 /// One item of a piece.
 enum Part<'a> {
@@ -54,6 +57,7 @@ enum Part<'a> {
     Changed { space: SpaceId, ty: TypeName, items: &'a [u8] },
     Summary { space: SpaceId, ty: TypeName, trees: u64, hash: SetHash },
     Long { space: SpaceId, ty: TypeName, ids: &'a [u8] },
+    Deleted { space: SpaceId, ty: TypeName },
     Shown(SpaceId),
     Records(&'a [u8]),
 }
@@ -77,6 +81,7 @@ impl<'a> Part<'a> {
             ENTRIES => Ok(Self::Entries { space, ty, items: counted(input)? }),
             CHANGED => Ok(Self::Changed { space, ty, items: counted(input)? }),
             LONG => Ok(Self::Long { space, ty, ids: counted(input)? }),
+            DELETED => Ok(Self::Deleted { space, ty }),
             SUMMARY => {
                 let trees = plausible(input.varint()?)?;
                 Ok(Self::Summary { space, ty, trees, hash: SetHash::from_bytes(&input.array()?) })
@@ -101,22 +106,31 @@ struct Label {
     address_bytes: usize,
     change_bytes: usize,
     starts_batch: bool,
+    is_extension: bool,
     has_large_payload: bool,
 }
 
 impl Label {
     fn encode(&self, out: &mut Vec<u8>) {
         let previous = self.previous.map_or(0, |previous| previous.saturating_add(1));
-        let address = (self.address_bytes as u64) << 1 | u64::from(self.starts_batch);
+        let address =
+            (self.address_bytes as u64) << 2 | u64::from(self.is_extension) << 1 | u64::from(self.starts_batch);
         let change = (self.change_bytes as u64) << 1 | u64::from(self.has_large_payload);
         [self.from, previous, address, change].into_iter().for_each(|number| put_varint(out, number));
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (from, previous) = (input.varint()?, input.varint()?.checked_sub(1));
-        let mut flagged = || input.varint().map(|number| ((number >> 1) as usize, number & 1 == 1));
-        let ((address_bytes, starts_batch), (change_bytes, has_large_payload)) = (flagged()?, flagged()?);
-        Ok(Self { from, previous, address_bytes, change_bytes, starts_batch, has_large_payload })
+        let (address, change) = (input.varint()?, input.varint()?);
+        Ok(Self {
+            from,
+            previous,
+            address_bytes: (address >> 2) as usize,
+            change_bytes: (change >> 1) as usize,
+            starts_batch: address & 1 != 0,
+            is_extension: address & 2 != 0,
+            has_large_payload: change & 1 != 0,
+        })
     }
 }
 

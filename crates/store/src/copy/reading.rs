@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use instep_model::{
-    Prefix, SpaceId, TypeName,
+    Body, Kind, Prefix, SpaceId, TypeName,
     codec::{Malformed, Reader, put_varint},
     limits,
 };
@@ -125,6 +125,7 @@ struct Parts<'a> {
     previous: Option<Offset>,
     change: &'a [u8],
     has_large_payload: bool,
+    is_extension: bool,
 }
 
 impl<'a> Parts<'a> {
@@ -140,7 +141,15 @@ impl<'a> Parts<'a> {
         let (_previous, link) = (linked.varint()?, Link::read(input, origin)?);
         let (_time, len_and_kind) = (input.varint()?, input.varint()?);
         let has_large_payload = len_and_kind >> 2 > limits::INLINE_PAYLOAD_BYTES as u64;
-        Ok(Some(Self { kind, address, previous: link.previous, change: linked.rest(), has_large_payload }))
+        let is_extension = Body::decode_kind(len_and_kind, input)?.0 == Kind::Extension;
+        Ok(Some(Self {
+            kind,
+            address,
+            previous: link.previous,
+            change: linked.rest(),
+            has_large_payload,
+            is_extension,
+        }))
     }
 }
 
@@ -226,6 +235,7 @@ impl Reading {
             address_bytes: 1 + varint_bytes(self.tag) + parts.address.len(),
             change_bytes: parts.change.len(),
             starts_batch: !ties.to_previous,
+            is_extension: parts.is_extension,
             has_large_payload: parts.has_large_payload,
         };
         label.encode(&mut pieces.labels);
@@ -235,7 +245,12 @@ impl Reading {
     pub fn read_listed(&self, log: &Log<NodeFiles>, offsets: &[Offset]) -> Result<Pieces> {
         let (mut pieces, log) = (Pieces::new(self.mark), log.view());
         for &offset in offsets {
-            let body = &log.record(offset)?[HEADER_BYTES..];
+            let record = match log.record(offset) {
+                // It has been deleted since it was listed.
+                Err(Error::Invalid(_)) => continue,
+                record => record?,
+            };
+            let body = &record[HEADER_BYTES..];
             self.put_record(&mut pieces, &BTreeMap::new(), (offset, log.origin(offset)), body, Ties::split(body[0]).1);
         }
         Ok(pieces)

@@ -91,6 +91,7 @@ impl Tally {
                     return Err(DISAGREES);
                 }
             }
+            Part::Deleted { space, ty } => _ = self.spaces.entry(*space).or_default().remove(ty),
             Part::Shown(space) => return Ok(Some(self.shown(*space))),
             Part::Long { .. } | Part::Records(_) => {}
         }

@@ -15,6 +15,17 @@ pub enum Holder {
     Pack(Arc<Pack>),
 }
 
+impl Holder {
+    /// Where its file starts.
+    pub fn start(&self) -> Option<Offset> {
+        match self {
+            Self::Plain => None,
+            Self::Raw(raw) => Some(raw.start),
+            Self::Pack(pack) => Some(pack.name.range.start),
+        }
+    }
+}
+
 /// Where the records at an offset are.
 #[derive(Debug, Clone)]
 pub struct Place {

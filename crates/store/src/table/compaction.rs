@@ -11,7 +11,8 @@ use instep_disk::{File, folder_of};
 
 use super::{
     Cursor, GrowingFile, Shape, Table,
-    run::{Run, RunFile},
+    key::Key,
+    run::{Run, RunFile, fence},
     shards::Shards,
     writer::RunWriter,
 };
@@ -147,6 +148,16 @@ fn write_spare(shape: &Shape, path: &str) -> Result<()> {
     Ok(copy().inspect_err(|_| drop(disk.remove(&draft)))?)
 }
 
+/// How many of a run's groups have only keys of types that are gone. The top index tells, which is in memory.
+fn dead_groups(run: &RunFile, live: &LiveTypes) -> u64 {
+    let number = |key: Key| key.first_chunk().copied().map(u64::from_be_bytes);
+    let is_dead = |at| {
+        let (first, last) = (number(fence(&run.top, at)?)?, number(run.group_end(at))?);
+        Some(first <= last && live.as_ref()?.range(first..=last).next().is_none())
+    };
+    (0..run.top.len()).filter(|at| is_dead(*at) == Some(true)).count() as u64
+}
+
 impl Table {
     /// The work of giving a run the spare that a full disk has left out, once that fits with room to spare. It gives the
     /// run to install. The folder is not synced.
@@ -222,7 +233,10 @@ impl Table {
             Some(live) => total(|run| run.entries) > DEVICE_ENTRIES_PER_LIVE * live,
             None => {
                 let outgrown = 2 * total(|run| run.bytes) > ENTRIES_PER_TWO_LIVE * runs.last()?.file.bytes;
-                (outgrown && runs.len() >= FEWEST_MERGED) || 4 * total(|run| run.removals) > total(|run| run.entries)
+                let dead_groups = runs.iter().map(|run| dead_groups(&run.file, &live)).sum::<u64>();
+                (outgrown && runs.len() >= FEWEST_MERGED)
+                    || 4 * total(|run| run.removals) > total(|run| run.entries)
+                    || 4 * dead_groups > total(|run| run.top.len() as u64)
             }
         };
         let count = if known_holes > 0 || self.is_worn() || (wasteful && runs.len() > 1) {

@@ -2,7 +2,8 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Change, Deletion, Extension, Heads, Kind, Root, TreeId, TypeName};
-use instep_store::{Entry, Logged, Store, Ties, Tip, verify};
+use instep_rules::Cause;
+use instep_store::{Entry, Listed, Logged, Store, Ties, Tip, verify};
 
 use crate::{
     copying::{assert_alike, copy},
@@ -103,7 +104,7 @@ fn a_record_is_omitted_only_once_its_deletion_is_durably_indexed() {
 
     store.index_change(&purge).unwrap();
     store.rollback();
-    assert_eq!((state(&store), store.deletions_after(0).count()), ((false, 2), 0));
+    assert_eq!((state(&store), store.deletions().len()), ((false, 2), 0));
     index(&mut store, std::slice::from_ref(&purge));
     let earlier_reader = store.durable_log();
     assert_eq!(state(&store), (true, 2));
@@ -115,8 +116,8 @@ fn a_record_is_omitted_only_once_its_deletion_is_durably_indexed() {
     disk.power_loss();
     let store = node(&disk, 1 << 20);
     assert_eq!(state(&store), (true, 1));
-    let listed: Vec<_> = store.deletions_after(0).map(|listed| listed.unwrap().deletion).collect();
-    assert_eq!((listed, store.deletions_after(purge.end).count()), (vec![Deletion::Purge(photo.id())], 0));
+    let (cause, record) = (Cause::Signed(Deletion::Purge(photo.id())), purge.tip.last.unwrap()..purge.end);
+    assert_eq!(store.deletions(), [Listed { space: SPACE, cause, record }]);
 }
 
 #[test]

@@ -8,11 +8,13 @@ use std::{
 use instep_model::{
     SpaceId, TypeName,
     codec::{Malformed, Reader, put_varint},
+    limits::INLINE_PAYLOAD_BYTES,
 };
 
 use crate::{
     Offset,
-    record::{put_type, read_type},
+    log::HEADER_BYTES,
+    record::{Address, Link, put_type, read_type},
 };
 
 /// Where each block starts, and last where they all end.
@@ -72,32 +74,59 @@ impl BlockIndex {
     }
 }
 
+type ByType = BTreeMap<(SpaceId, TypeName), u64>;
+
 /// What a pack holds.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Contents {
     /// The length that the records of each type have in the log. It tells how much of the pack a deletion has made dead.
-    pub bytes_by_type: BTreeMap<(SpaceId, TypeName), u64>,
+    pub bytes_by_type: ByType,
     /// Where the deletions start under which it omits records. An index that is built again begins with them.
     pub deletions: BTreeSet<Offset>,
+    /// The length of the large payloads that those records name.
+    pub payload_bytes_by_type: ByType,
+}
+
+fn put_by_type(out: &mut Vec<u8>, by_type: &ByType) {
+    put_varint(out, by_type.len() as u64);
+    for ((space, ty), bytes) in by_type {
+        put_type(out, *space, ty);
+        put_varint(out, *bytes);
+    }
+}
+
+fn read_by_type(input: &mut Reader<'_>) -> Result<ByType, Malformed> {
+    (0..input.count(1)?).map(|_| Ok((read_type(input)?, input.varint()?))).collect()
 }
 
 impl Contents {
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.bytes_by_type.len() as u64);
-        for ((space, ty), bytes) in &self.bytes_by_type {
-            put_type(out, *space, ty);
-            put_varint(out, *bytes);
+    /// Counts a record, and fails if it is no change.
+    pub(crate) fn count(&mut self, body: &[u8]) -> Result<(), Malformed> {
+        let input = &mut Reader::new(body);
+        let address = Address::read(input)?;
+        let key = (address.space, address.ty()?);
+        let (_link, _time, len_and_kind) = (Link::read(input, 0)?, input.varint()?, input.varint()?);
+        let payload_bytes = len_and_kind >> 2;
+        if payload_bytes > INLINE_PAYLOAD_BYTES as u64 {
+            let sum = self.payload_bytes_by_type.entry(key.clone()).or_default();
+            *sum = sum.saturating_add(payload_bytes);
         }
+        *self.bytes_by_type.entry(key).or_default() += (HEADER_BYTES + body.len()) as u64;
+        Ok(())
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        put_by_type(out, &self.bytes_by_type);
         put_varint(out, self.deletions.len() as u64);
         for start in &self.deletions {
             put_varint(out, *start);
         }
+        put_by_type(out, &self.payload_bytes_by_type);
     }
 
     pub(super) fn decode(input: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let bytes_by_type = (0..input.count(1)?).map(|_| Ok((read_type(input)?, input.varint()?)));
-        let bytes_by_type = bytes_by_type.collect::<Result<_, _>>()?;
+        let bytes_by_type = read_by_type(input)?;
         let deletions = (0..input.count(1)?).map(|_| input.varint()).collect::<Result<_, _>>()?;
-        Ok(Self { bytes_by_type, deletions })
+        Ok(Self { bytes_by_type, deletions, payload_bytes_by_type: read_by_type(input)? })
     }
 }

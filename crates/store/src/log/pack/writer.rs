@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use instep_disk::{File, PAGE_BYTES};
-use instep_model::codec::Reader;
 use instep_rules::{Listing, Reliance};
 
 use super::{CHECK_BYTES, Contents, Pack, Shelf, TRAILER_BYTES, block::BlockWriter, footer::BlockIndex};
@@ -14,7 +13,6 @@ use crate::{
         names::{DRAFT, PackName},
         parity,
     },
-    record::Address,
     table::seal,
 };
 
@@ -103,11 +101,9 @@ impl PackWriter {
             self.finish_block(self.block.end())?;
         }
         self.block.push(offset, body);
-        let bytes = (HEADER_BYTES + body.len()) as u64;
-        self.live_bytes += bytes;
-        if let Ok(address) = Address::read(&mut Reader::new(body)) {
-            *self.contents.bytes_by_type.entry((address.space, address.ty()?)).or_default() += bytes;
-        }
+        self.live_bytes += (HEADER_BYTES + body.len()) as u64;
+        // A note belongs to no type.
+        self.contents.count(body).ok();
         Ok(())
     }
 

@@ -1,0 +1,77 @@
+//! Knowing how full the disk is, and holding back some room against other programs that fill it.
+
+use std::{sync::Arc, time::Duration};
+
+use instep_disk::{Disk, Job, Room, Ticket};
+use instep_payload::Files;
+use instep_store::Offset;
+use instep_wire::Now;
+
+use crate::log::{Fullness, Log};
+
+/// The pause between looks while the log grows or the disk is full, and otherwise.
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
+const IDLE_PAUSE: Duration = Duration::from_secs(2);
+/// A disk with more free room than this needs no reserve yet.
+const AMPLE_BYTES: u64 = 8 << 30;
+
+#[derive(Clone, Copy)]
+struct Look {
+    room: Room,
+    /// How much of the log was on the disk by then.
+    synced: Offset,
+    at: Now,
+}
+
+pub(crate) struct RoomWatch {
+    disk: Arc<dyn Disk>,
+    files: Files,
+    last: Look,
+    job: Option<Ticket<Look>>,
+    /// A write has failed although the disk showed room. A new reserve would take what is left of that quota.
+    has_met_quota: bool,
+}
+
+impl RoomWatch {
+    pub fn new(disk: Arc<dyn Disk>, files: Files, log: &Log, now: Now) -> Self {
+        let last = Look { room: disk.room(), synced: log.synced(), at: now };
+        Self { disk, files, last, job: None, has_met_quota: false }
+    }
+
+    /// Tells the log how full the disk is, and gives the next job that looks, if that is due.
+    pub fn advance(&mut self, log: &mut Log, is_disk_failing: bool, now: Now) -> Option<Job> {
+        if let Some(look) = self.job.as_ref().and_then(Ticket::take) {
+            self.job = None;
+            self.last = look;
+        }
+        let Look { room, synced, at } = self.last;
+        let fullness = Fullness::of(Room { free_bytes: room.free_bytes.saturating_sub(log.end() - synced), ..room });
+        match (std::mem::replace(&mut log.fullness, fullness), fullness) {
+            (Fullness::Roomy, Fullness::Roomy) => {}
+            (Fullness::Roomy, _) => {
+                tracing::warn!("the disk is nearly full; taking only deletions and edits of members")
+            }
+            (_, Fullness::Roomy) => tracing::info!("the disk has room again"),
+            _ => {}
+        }
+        let is_roomy = fullness == Fullness::Roomy;
+        self.has_met_quota = is_roomy && (self.has_met_quota || is_disk_failing);
+        let pause = if is_roomy && log.end() == synced { IDLE_PAUSE } else { BUSY_PAUSE };
+        if self.job.is_some() || now < at + pause {
+            return None;
+        }
+        let (disk, files, synced, has_met_quota) =
+            (self.disk.clone(), self.files.clone(), log.synced(), self.has_met_quota);
+        let (job, ticket) = Job::new("look at the room", move || {
+            let room = disk.room();
+            if Fullness::of(room) == Fullness::Brimful {
+                files.give_up_reserve();
+            } else if room.free_bytes < AMPLE_BYTES && !has_met_quota {
+                files.keep_reserve();
+            }
+            Look { room, synced, at: now }
+        });
+        self.job = Some(ticket);
+        Some(job)
+    }
+}

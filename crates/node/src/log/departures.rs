@@ -1,0 +1,53 @@
+//! Noting in the log that spaces have moved away, so that packs may omit their records.
+//!
+//! The ledger decides that. But a ledger can be lost, and an index that is built again must know what the packs have left
+//! out. So each departure is logged, and listed as a deletion once that is durable. After a crash it is simply logged again.
+
+use instep_model::SpaceId;
+use instep_rules::{Cause, Departure};
+use instep_store::{Listed, Result};
+
+use super::Log;
+use crate::ledger::Ledger;
+
+impl Ledger {
+    /// Whether the node needs to keep nothing that it had of a space before it dropped it.
+    pub fn may_free(&self, space: SpaceId) -> bool {
+        !self.losses.may_hold_last_copies()
+            && !self.leftovers.contains_key(&space)
+            && !self.stranded.contains_key(&space)
+    }
+}
+
+impl Log {
+    /// Takes the next step for the spaces that the ledger has dropped. That has to be durable.
+    pub fn note_departures(&mut self, ledger: &Ledger) -> Result<()> {
+        if let Some(last) = self.unlisted_departures.last() {
+            if last.record.end <= self.synced() {
+                for listed in std::mem::take(&mut self.unlisted_departures) {
+                    self.store.list_departure(listed);
+                }
+                self.store.commit()?;
+            }
+            return Ok(());
+        }
+        for (&space, &offset) in ledger.dropped.iter().filter(|(_, offset)| **offset > 0) {
+            let departure = Departure { offset, frees: ledger.may_free(space) };
+            if self.store.departure(space) < Some(departure) {
+                self.unlisted_departures.push(self.store.log_departure(space, departure)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a departure that a replay has come to. It frees nothing yet: with a lost ledger, the index may have its records.
+    pub(super) fn replay_departure(&mut self, listed: Listed) -> Result<()> {
+        let Cause::Departure(logged) = listed.cause else { return Ok(()) };
+        let departure = Departure { frees: false, ..logged };
+        if self.store.departure(listed.space) < Some(departure) && listed.record.end <= self.synced() {
+            self.store.list_departure(Listed { cause: Cause::Departure(departure), ..listed });
+            self.store.commit()?;
+        }
+        Ok(())
+    }
+}

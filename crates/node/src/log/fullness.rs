@@ -1,0 +1,32 @@
+//! Keeping the last of a disk's room for what an operator needs in order to free it.
+
+use instep_disk::Room;
+use instep_model::Kind;
+use instep_wire::Record;
+
+/// How full the disk is. Large payloads stop first, at its [headroom](Room::headroom_bytes).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fullness {
+    #[default]
+    Roomy,
+    /// Half of the headroom is left. Devices get only essential changes logged.
+    Full,
+    /// A quarter is left, and the same goes for peers. They stop later than devices, since a deletion is saved only once a
+    /// co-owner has all that was logged before it.
+    Brimful,
+}
+
+impl Fullness {
+    pub fn of(room: Room) -> Self {
+        match room.free_bytes {
+            free if free < room.headroom_bytes() / 4 => Self::Brimful,
+            free if free < room.headroom_bytes() / 2 => Self::Full,
+            _ => Self::Roomy,
+        }
+    }
+}
+
+/// Whether a full disk takes the record: it edits a space's members, or may be a deletion.
+pub(crate) fn is_essential(record: &Record) -> bool {
+    record.ty.is_members() || record.change.kind == Kind::Extension
+}

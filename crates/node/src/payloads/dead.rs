@@ -1,0 +1,88 @@
+//! Removing the large payloads that deletions cover, and no longer missing them.
+//!
+//! Nothing of this is stored. Each start and each deletion has a job go through the folders of all spaces.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use instep_disk::{Job, Ticket};
+use instep_model::{SpaceId, TypeName};
+use instep_payload::{Files, Sweep};
+use instep_wire::Now;
+
+use super::Payloads;
+use crate::{ledger::Ledger, log::Log, ready::Ready};
+
+/// The pause before a further job. An upload that was under way may leave a file after the first.
+const PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Removal {
+    /// [`instep_store::Store::deletions_mark`] when the last job began.
+    deletions: Option<u64>,
+    /// It says whether it has found anything.
+    job: Option<Ticket<io::Result<bool>>>,
+    again_at: Option<Now>,
+}
+
+fn remove(files: &Files, sweep: &Sweep, is_dead: impl Fn(SpaceId, &TypeName) -> bool) -> io::Result<bool> {
+    let mut has_found_any = false;
+    for space in files.spaces()? {
+        let types = files.types(space)?;
+        let dead = Vec::from_iter(types.iter().filter(|ty| is_dead(space, ty)));
+        has_found_any |= !dead.is_empty();
+        if !dead.is_empty() && dead.len() == types.len() {
+            sweep.remove_space(space)?;
+            continue;
+        }
+        for ty in dead {
+            sweep.remove_type(space, ty, |_| false)?;
+        }
+    }
+    Ok(has_found_any)
+}
+
+impl Payloads {
+    /// Has the payloads looked through again, since a dead one has arrived.
+    pub fn note_dead_arrival(&mut self) {
+        self.removal.again_at = Some(Now::ZERO);
+    }
+
+    /// Takes the next step, on a beat.
+    pub(super) fn remove_dead(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
+        let removal = &mut self.removal;
+        if let Some(job) = &removal.job {
+            let Some(outcome) = job.take() else { return };
+            removal.job = None;
+            if outcome.inspect_err(|error| tracing::warn!(%error, "cannot remove dead payloads")).unwrap_or(true) {
+                removal.again_at.get_or_insert(now + PAUSE);
+            }
+        }
+        let deletions = log.store.deletions_mark();
+        if deletions == removal.deletions && removal.again_at.is_none_or(|at| now < at) {
+            return;
+        }
+        let has_left = |space: &SpaceId| {
+            !ledger.place(*space).is_holder(ledger.me()) && ledger.may_free(*space) && log.has_nothing_of(*space)
+        };
+        let left = BTreeSet::from_iter(ledger.dropped.keys().copied().filter(has_left));
+        // The sweep spares whatever is stored from now on, as when a space comes back.
+        let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
+        let (job, ticket) = Job::new("remove payloads", move || {
+            remove(&files, &sweep, |space, ty| left.contains(&space) || durable.is_type_dead(space, ty))
+        });
+        ready.start(job);
+        *removal = Removal { deletions, job: Some(ticket), again_at: None };
+        self.roll.prune();
+        // Those that wait their turn are passed over when their records are read.
+        self.untried.append(&mut self.stuck);
+        self.untried.append(&mut self.excused);
+        for (key, missing) in self.missing.extract_if(.., |key, _| log.store.is_tree_dead(key.space, &key.ty, key.tree))
+        {
+            for start in missing.starts {
+                self.lacks.remove(key.space, start);
+            }
+            self.witness.forget(&key);
+            self.put_aside.push(key);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Counting what the files of a node's log hold, in jobs. That gives the room that each type takes, and the files that
+//! deletions have made worth writing again.
+//!
+//! A pack's footer has its counts, and is read again after each deletion. A segment is read once, as it grows. Nothing here
+//! is stored, and nothing here decides what is dead: a job that packs asks again about all that it omits.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use instep_disk::{Job, Ticket};
+use instep_model::{SpaceId, TypeName};
+
+use crate::{
+    DurableLog, Error, Offset, Result, Store, locked,
+    log::{Contents, Holder, Pack},
+    packing::is_aged,
+    scan::Scanned,
+};
+
+/// A file is written again once this part of it is dead. That writes at most four bytes for each one that it frees.
+const DEAD_PERCENT: u64 = 20;
+/// How many footers one job reads, and how much of the segments.
+const JOB_FOOTERS: usize = 512;
+const JOB_BYTES: u64 = 64 << 20;
+
+/// About how much of a node's disk the live records and large payloads of each type take.
+pub type Usage = BTreeMap<SpaceId, BTreeMap<TypeName, u64>>;
+
+/// What a census has found.
+#[derive(Debug)]
+pub struct Counted {
+    /// It leaves out old segments that have yet to be packed.
+    pub usage: Usage,
+    /// Whether [`Store::pack_job`] has dead records to remove that the last census did not know of.
+    pub has_new_due_files: bool,
+    /// Whether some are in the last segment, which has to be [closed](Store::close_segment) first.
+    pub is_last_segment_due: bool,
+}
+
+/// Only jobs lock it, and only one of those is out at a time.
+#[derive(Debug, Default)]
+pub(crate) struct Census {
+    /// The last pass over the packs that has ended, and the one under way.
+    packs: Option<Pass>,
+    pass: Option<Pass>,
+    /// By where each starts.
+    segments: BTreeMap<Offset, Segment>,
+    due: Due,
+}
+
+/// The files that are to be written again.
+#[derive(Debug, Default)]
+struct Due {
+    /// Where each starts, with the percentage of it that is dead.
+    files: BTreeMap<Offset, u64>,
+    has_grown: bool,
+}
+
+impl Due {
+    fn insert(&mut self, start: Offset, percent: u64) {
+        if self.files.get(&start) < Some(&percent) {
+            self.files.insert(start, percent);
+            self.has_grown = true;
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Pass {
+    /// [`Store::deletions_mark`] when it began.
+    deletions: Option<u64>,
+    next: Offset,
+    usage: Usage,
+}
+
+#[derive(Debug)]
+struct Segment {
+    counted: Range<Offset>,
+    contents: Contents,
+}
+
+fn sum(contents: &Contents) -> u64 {
+    contents.bytes_by_type.values().fold(0, |sum, bytes| sum.saturating_add(*bytes))
+}
+
+fn scaled(bytes: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(bytes) * u128::from(part) / u128::from(whole.max(1))) as u64
+}
+
+/// Adds the live types of a file that ends at `end` to `usage`. Returns the percentage of the file that is dead.
+fn tally(log: &DurableLog, usage: &mut Usage, contents: &Contents, file_bytes: u64, end: Offset) -> u64 {
+    let (all_bytes, mut dead_bytes) = (sum(contents), 0u64);
+    for (key @ (space, ty), bytes) in &contents.bytes_by_type {
+        if log.omissions.of_type(*space, ty, end).is_some() {
+            dead_bytes = dead_bytes.saturating_add(*bytes);
+            continue;
+        }
+        let payload_bytes = contents.payload_bytes_by_type.get(key).copied().unwrap_or(0);
+        let used = usage.entry(*space).or_default().entry(ty.plain()).or_default();
+        *used = used.saturating_add(scaled(file_bytes, *bytes, all_bytes)).saturating_add(payload_bytes);
+    }
+    scaled(100, dead_bytes, all_bytes)
+}
+
+fn tally_pack(log: &DurableLog, usage: &mut Usage, pack: &Pack) -> Result<u64> {
+    Ok(tally(log, usage, &pack.contents()?, pack.file_bytes()?, pack.name.range.end))
+}
+
+impl Census {
+    /// Where the closed file starts that has most to gain.
+    pub fn deadest(&self, log: &DurableLog) -> Option<Offset> {
+        let is_closed = |start: Offset| log.log.segments().holder_at(start).1 <= log.log.end();
+        let closed = self.due.files.iter().rev().filter(|(start, _)| is_closed(**start));
+        closed.max_by_key(|(_, percent)| **percent).map(|(start, _)| *start)
+    }
+
+    /// Has the file at `start` written again, however little of it is dead.
+    pub fn note_dead_record(&mut self, start: Offset) {
+        self.due.insert(start, 0);
+    }
+
+    /// Lets the other files go first, since this one could not be packed.
+    pub fn put_off(&mut self, start: Offset) {
+        self.due.files.entry(start).and_modify(|percent| *percent /= 2);
+    }
+
+    /// Takes in a new pack.
+    pub fn note_packed(&mut self, log: &DurableLog, pack: &Pack) {
+        let range = &pack.name.range;
+        self.due.files.retain(|start, _| !range.contains(start));
+        // What is left of a segment is counted again.
+        self.segments.retain(|_, segment| segment.counted.end <= range.start || range.end <= segment.counted.start);
+        // A later generation has the live records of packs that are counted already.
+        if let Some(packs) = self.packs.as_mut().filter(|_| pack.name.generation == 0)
+            && tally_pack(log, &mut packs.usage, pack).is_err()
+        {
+            self.packs = None;
+        }
+    }
+
+    /// Reads more footers, if there are new deletions. Returns whether all have been read.
+    fn count_packs(&mut self, log: &DurableLog, deletions: Option<u64>) -> Result<bool> {
+        let mut footers = 0;
+        // A pass goes on to its end, or a stream of deletions would keep it from the later packs.
+        while self.packs.as_ref().is_none_or(|packs| packs.deletions != deletions) && footers < JOB_FOOTERS {
+            let pass = self.pass.get_or_insert_with(|| Pass { deletions, ..Pass::default() });
+            let (holder, end) = log.log.segments().holder_at(pass.next);
+            if let Holder::Pack(pack) = holder {
+                footers += 1;
+                match tally_pack(log, &mut pass.usage, &pack) {
+                    Ok(percent @ DEAD_PERCENT..) => self.due.insert(pack.name.range.start, percent),
+                    // The scrub tells of damage.
+                    Ok(_) | Err(Error::Damaged(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            pass.next = end;
+            if end == Offset::MAX {
+                self.packs = self.pass.take();
+            }
+        }
+        Ok(self.packs.as_ref().is_some_and(|packs| packs.deletions == deletions))
+    }
+
+    /// Reads more of the segments that are not about to be packed anyway. Returns whether all has been read.
+    fn count_segments(&mut self, log: &DurableLog, is_aged: impl Fn(&Range<Offset>) -> bool) -> Result<bool> {
+        let mut budget = JOB_BYTES;
+        for (holder, range) in log.log.segments().holders() {
+            if !matches!(holder, Holder::Raw(_)) || is_aged(&range) {
+                continue;
+            }
+            let new = || Segment { counted: range.start..range.start, contents: Contents::default() };
+            let Segment { counted, contents } = self.segments.entry(range.start).or_insert_with(new);
+            let part = counted.end..range.end.min(log.log.end()).min(counted.end + budget);
+            if part.is_empty() {
+                continue;
+            }
+            let mut scan = log.scan(&part);
+            while counted.end < part.end
+                && let Some(Scanned { frame, .. }) = scan.next()?
+            {
+                if let Some(body) = frame.body {
+                    contents.count(body).ok();
+                }
+                counted.end = frame.end;
+            }
+            budget = budget.saturating_sub(counted.end - part.start);
+            if budget == 0 {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn sum_up(&mut self, log: &DurableLog) -> Counted {
+        let mut usage = self.packs.as_ref().map(|packs| packs.usage.clone()).unwrap_or_default();
+        for (start, Segment { counted, contents }) in &self.segments {
+            if let percent @ DEAD_PERCENT.. = tally(log, &mut usage, contents, sum(contents), counted.end) {
+                self.due.insert(*start, percent);
+            }
+        }
+        let is_last_segment_due = self.due.files.contains_key(&log.log.segments().last_start());
+        Counted { usage, has_new_due_files: std::mem::take(&mut self.due.has_grown), is_last_segment_due }
+    }
+}
+
+impl Store {
+    /// A job that brings the census up to date, or gives `None` if that takes a further one. Only one such job, or one that
+    /// [packs](Store::pack_job) with the same `recent_bytes`, may be out at a time.
+    pub fn census_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Option<Counted>>>) {
+        let (log, folder, deletions) = (self.durable_log(), self.index.folder.clone(), self.deletions_mark());
+        let census = self.side.census.clone();
+        Job::new("count the log", move || {
+            let mut census = locked(&census);
+            let is_done = census.count_packs(&log, deletions)?
+                && census.count_segments(&log, is_aged(&log, &folder, recent_bytes))?;
+            Ok(is_done.then(|| census.sum_up(&log)))
+        })
+    }
+}
