@@ -64,7 +64,11 @@ impl World {
         for (part, has) in
             parts.into_iter().filter(|(part, _)| *part == "record" || !self.is_left_to_its_author(change))
         {
-            let counts = |node: &&Host| self.record.lossy_node == Some(**node) || has(self, change, **node);
+            let counts = |node: &&Host| {
+                self.record.lossy_node == Some(**node)
+                    || has(self, change, **node)
+                    || self.has_deletion_of(change, **node)
+            };
             let copies: Vec<_> = self.nodes.iter().filter(counts).take(2).map(|node| self.name(*node)).collect();
             assert!(copies.len() == 2, "{why}, but the {part} of the saved {change:?} is fsynced on {copies:?} alone");
         }
@@ -105,7 +109,8 @@ impl World {
         for &holder in self.nodes.iter().filter(is_sound) {
             assert!(
                 !self.try_node(holder).is_some_and(|it| it.report().holds_note(space))
-                    || self.has_record(change, holder),
+                    || self.has_record(change, holder)
+                    || self.has_deletion_of(change, holder),
                 "{} has {change:?} as saved, but {} holds a note and lacks it",
                 self.name(witness),
                 self.name(holder)
@@ -278,10 +283,11 @@ impl World {
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
-        // A revoked device can list a change as refused that was saved from an earlier offer.
+        // A device that is revoked, or whose space is deleted, can list a change as refused that was saved from an earlier offer.
+        let is_deleted = self.record.deletions.contains_key(&tablet.space);
         known.retain(|id| {
             let change = &self.record.changes[id];
-            change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change))
+            change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change) && !is_deleted)
         });
         app.seen.insert(entry.id, known);
     }

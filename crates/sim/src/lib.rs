@@ -11,6 +11,7 @@ mod batches;
 mod caches;
 mod checks;
 mod command;
+mod deletions;
 mod durability;
 mod faults;
 mod fetches;

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{
-    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, Members, NodeIndex, NodeInfo, Nonce, Role, Root, SpaceId,
-    TypeName,
+    Change, ChangeId, ClusterMap, Extension, Heads, Kind, MemberEdit, Members, NodeIndex, NodeInfo, Nonce, Payload, Role, Root,
+    SpaceId, TypeName,
 };
 use instep_node::{AdminReply, AdminRequest, LossId};
 use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};
@@ -121,15 +121,34 @@ impl World {
         self.edit_members_as(OPERATOR, space, edit)
     }
 
+    /// Starts to delete a space. Returns the change that does so.
+    pub fn delete_space(&mut self, space: SpaceId) -> ChangeId {
+        let id = self.change_members(OPERATOR, space, Kind::Extension, Extension::DeleteSpace.payload());
+        self.trace(OPERATOR, format_args!("DELETE {space:?} with {id:?}"));
+        self.record.deletions.insert(space, id);
+        // A tablet refuses its own writes of which it has not heard that they are saved.
+        for (tablet, app) in self.apps.iter_mut().filter(|(tablet, _)| tablet.space == space) {
+            for seen in app.seen.values_mut() {
+                seen.retain(|change| self.record.changes[change].author != *tablet);
+            }
+        }
+        id
+    }
+
     /// The operator offers the edit, with the key of `author`.
     fn edit_members_as(&mut self, author: Host, space: SpaceId, edit: MemberEdit) -> ChangeId {
+        let id = self.change_members(author, space, Kind::Opaque, edit.payload());
+        self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
+        id
+    }
+
+    fn change_members(&mut self, author: Host, space: SpaceId, kind: Kind, payload: Payload) -> ChangeId {
         let (tree, ty) = (Root::members(space, self.admin.id()).id(), TypeName::members());
         let last = self.member_edits(space).last().map(Change::id);
         let parents = Heads::one(last.unwrap_or(tree.as_change()));
-        let change = Change::sign(&self.machines[author.0].key, tree, parents.clone(), 0, Kind::Opaque, edit.payload());
+        let change = Change::sign(&self.machines[author.0].key, tree, parents.clone(), 0, kind, payload);
         let change = change.expect("a membership edit is well-formed");
         let id = change.id();
-        self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
         self.record.add(Tablet { host: OPERATOR, space }, &ty, (tree, id, parents), None).required = true;
         let record = Record { ty, nonce: last.is_none().then(Nonce::default), change };
         self.instruct_operator(|operator| {

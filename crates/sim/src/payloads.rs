@@ -33,7 +33,11 @@ impl World {
                 maps.flat_map(|map| map.owners(&space)).map(|it| self.nodes[usize::from(it)]).collect();
             owners.sort();
             owners.dedup();
-            owners.retain(|it| self.record.lossy_node == Some(*it) || self.has_large_payload(change, *it));
+            owners.retain(|it| {
+                self.record.lossy_node == Some(*it)
+                    || self.has_large_payload(change, *it)
+                    || self.has_deletion_of(change, *it)
+            });
             let names: Vec<_> = owners.iter().map(|owner| self.name(*owner)).collect();
             assert!(
                 names.len() >= 2,

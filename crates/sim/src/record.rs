@@ -55,6 +55,8 @@ pub(crate) struct Record {
     pub(crate) saved: Vec<ChangeId>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
+    /// The changes with which the operator has deleted spaces.
+    pub(crate) deletions: BTreeMap<SpaceId, ChangeId>,
     /// The first value that any device showed for these held heads.
     pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.

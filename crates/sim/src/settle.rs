@@ -62,6 +62,9 @@ impl World {
         self.retire_removed_nodes();
         self.spaces.clone().into_iter().for_each(|space| self.check_space(space));
         self.check_refused_are_on_no_disk();
+        for space in Vec::from_iter(self.record.deletions.keys().copied()) {
+            self.check_deleted(space, limit);
+        }
         took
     }
 
@@ -132,6 +135,9 @@ impl World {
     /// Has a new tablet fetch everything from one owner of each space, the one that lost data if there is one.
     pub(crate) fn check_content_is_served(&mut self) {
         for space in self.spaces.clone() {
+            if self.record.deletions.contains_key(&space) {
+                continue;
+            }
             let owners = self.owners(space);
             let node = self
                 .record
@@ -150,6 +156,11 @@ impl World {
 
     /// The tablets that have joined `space` and may read it.
     fn readers(&self, space: SpaceId) -> Vec<Tablet> {
+        if self.record.deletions.contains_key(&space) { Vec::new() } else { self.members_of(space) }
+    }
+
+    /// The tablets that have joined `space` and have a role in it.
+    pub(crate) fn members_of(&self, space: SpaceId) -> Vec<Tablet> {
         let joined = self.apps.iter().filter(|(tablet, app)| tablet.space == space && app.selection().is_some());
         joined.map(|(tablet, _)| *tablet).filter(|tablet| self.record.role(*tablet).is_some()).collect()
     }
@@ -166,7 +177,10 @@ impl World {
         match self.try_replica(host).map(|device| device.save_state(space, id)) {
             _ if change.saved.is_some() => true,
             Some(Ok(SaveState::Refused(why))) => {
-                let deserved = corrupted || self.record.cluster_restored || !self.record.was_always_allowed(change);
+                let deserved = corrupted
+                    || self.record.cluster_restored
+                    || !self.record.was_always_allowed(change)
+                    || self.deletion_of(id).is_some();
                 assert!(deserved, "{} lists its valid {id:?} as refused: {why}", self.name(host));
                 true
             }
@@ -231,6 +245,7 @@ impl World {
             expected = trees.map(|(id, tree)| (*id, (tree.ty.clone(), self.record.saved_heads(*id)))).collect();
             expected.retain(|_, (_, heads)| !heads.is_empty());
         }
+        expected.retain(|_, (ty, _)| ty.is_members() || !self.record.deletions.contains_key(&space));
         for (node, index) in &indexes {
             self.check_index(*node, index, &expected);
             assert_eq!(self.node(*node).space(space).map(|status| status.digest), Some(digest_of(&expected)));

@@ -92,9 +92,9 @@ impl World {
                         self.note_verdict(*change, node);
                     }
                     Verdict::Refused(why) => self.check_refusal(*change, *why, node),
+                    Verdict::Gone => self.note_gone(*change, node),
                     Verdict::ParentMissing
                     | Verdict::Unavailable
-                    | Verdict::Gone
                     | Verdict::Crowded
                     | Verdict::NoRoom
                     | Verdict::Outdated(_) => {}

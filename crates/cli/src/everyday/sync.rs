@@ -111,6 +111,7 @@ fn how_far_behind(status: &Status) -> String {
 
 fn describe(status: &Status) -> String {
     let state = match status {
+        Status { deleted: true, .. } => "the space has been deleted; `instep leave` frees its room here".into(),
         Status { in_step: true, .. } => match heads_age(status).filter(|age| *age >= NOTABLE_AGE) {
             Some(age) => format!("in step as of {} ago", HumanDuration(age)),
             None => "in step".into(),

@@ -21,6 +21,8 @@ pub(super) struct Content {
     pub(super) visible: Vec<u8>,
     pub(super) durable: Vec<u8>,
     unsynced: Vec<Write>,
+    /// Each byte that has ever been flipped, with what it was before.
+    pub(super) flipped: Vec<(usize, u8)>,
     pub(super) weak_spots: Vec<WeakSpot>,
     /// The bytes that the medium cannot read.
     pub(super) unreadable: Vec<Range<usize>>,
@@ -105,6 +107,7 @@ impl Content {
     }
 
     pub(super) fn flip(&mut self, offset: usize, mask: u8) {
+        self.flipped.extend(self.visible.get(offset).map(|byte| (offset, *byte)));
         for copy in [&mut self.visible, &mut self.durable] {
             if let Some(byte) = copy.get_mut(offset) {
                 *byte ^= mask;

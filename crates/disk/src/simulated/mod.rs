@@ -205,6 +205,11 @@ impl SimDisk {
         }
     }
 
+    /// Whether this `byte` was at `offset` before [`SimDisk::flip_byte`] changed it.
+    pub fn was_flipped_from(&self, path: &str, offset: u64, byte: u8) -> bool {
+        locked(&self.0).names.get(path).is_some_and(|inode| locked(inode).flipped.contains(&(offset as usize, byte)))
+    }
+
     /// Makes some reads of these bytes give wrong ones, although the file keeps the right ones. That outlasts restarts,
     /// and ends when the bytes are cut off.
     pub fn misread(&self, path: &str, bytes: Range<u64>, when: Misread) {
@@ -252,6 +257,7 @@ impl SimDisk {
             let mut content = Content::default();
             content.write(0, &locked(inode).visible);
             content.sync();
+            content.flipped.clone_from(&locked(inode).flipped);
             (path.clone(), Arc::new(Mutex::new(content)))
         };
         let names: Names = locked(&snapshot.0).names.iter().map(copy).collect();

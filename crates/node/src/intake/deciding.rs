@@ -222,10 +222,12 @@ impl Intake {
         if !log.has_room_for(space, types, most_types) {
             return refuse(Refusal::TooManyTypes);
         }
-        if self.paused || lacks_room && !records().all(is_essential) {
+        if self.paused {
             return Ok(Outcome::Now(Verdict::Unavailable));
         } else if cleared.is_crowded(log, ledger, now) {
             return Ok(Outcome::Now(Verdict::Crowded));
+        } else if lacks_room && !records().all(is_essential) {
+            return Ok(Outcome::Now(Verdict::Unavailable));
         }
         Ok(Outcome::Log(new))
     }

@@ -51,3 +51,36 @@ impl Log {
         Ok(())
     }
 }
+
+#[test]
+fn a_space_that_has_moved_away_stays_while_it_may_be_the_last_copy() {
+    use instep_model::{ClusterMap, NodeInfo, SecretKey};
+    let key = |number| SecretKey::from_seed([number; 32]);
+    let node = |number: u8| NodeInfo {
+        index: number.into(),
+        id: key(number).id(),
+        address: format!("node{number}:1"),
+        zone: String::new(),
+    };
+    let map = ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap();
+    let reasons: [fn(&mut Ledger, SpaceId); 3] = [
+        |ledger, space| _ = ledger.leftovers.insert(space, 0..1),
+        |ledger, space| _ = ledger.stranded.insert(space, 1),
+        |ledger, _| ledger.losses.lose(crate::LossId(1), true),
+    ];
+    for give_reason in reasons {
+        let store = instep_store::Store::open(instep_disk::SimDisk::new(0).shared(), instep_store::Config::node(0));
+        let (mut log, space) = (Log::new(store.unwrap(), map.admin, None, u64::MAX), SpaceId([1; 32]));
+        let mut plain = Ledger::new(key(0).id(), 0, crate::map::Layout::steady(map.clone(), true));
+        plain.dropped.insert(space, log.store.log_note(b"").unwrap());
+        let mut wary = plain.clone();
+        give_reason(&mut wary, space);
+        let frees = [wary, plain].map(|ledger| {
+            log.note_departures(&ledger).unwrap();
+            log.store.log_sync_job().unwrap().run();
+            log.note_departures(&ledger).unwrap();
+            log.store.departure(space).unwrap().frees
+        });
+        assert_eq!(frees, [false, true]);
+    }
+}

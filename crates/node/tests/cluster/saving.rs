@@ -135,16 +135,17 @@ fn bad_offers_get_their_verdicts_and_change_nothing() {
 
 /// Devices do not act on deletions, and would offer back what those cover.
 #[test]
-fn deletions_periods_and_unknown_extensions_are_refused() {
+fn purges_periods_unknown_extensions_and_a_deletion_by_a_spaces_own_admin_are_refused() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let saved = cluster.write(0, space, 1, 10).remove(0);
-    let grant = cluster.client.set_role(space, &key(9), Some(Role::Reader));
+    let grant = cluster.client.set_role(space, &key(9), Some(Role::Admin));
     cluster.save(0, space, std::slice::from_ref(&grant));
     let logged = cluster.status(0).log_bytes;
     let extend = |parent: &Record, payload| {
         let (tree, parents) = (parent.change.tree(), Heads::one(parent.change.id()));
-        let change = Change::sign(&admin(), tree, parents, 0, Kind::Extension, payload).unwrap();
+        let signer = if payload == Extension::DeleteSpace.payload() { key(9) } else { admin() };
+        let change = Change::sign(&signer, tree, parents, 0, Kind::Extension, payload).unwrap();
         Record { ty: parent.ty.clone(), nonce: None, change }
     };
     let root = saved.root(space).unwrap();

@@ -5,6 +5,7 @@
 
 mod backups;
 mod behind;
+mod deletions;
 mod payloads;
 mod pledged;
 mod refusals;
@@ -183,6 +184,8 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     }
     if let Some(dest) = &backup {
         run.lose_the_cluster_and_restore(dest);
+    } else if seed / 3 % 3 == 1 {
+        run.delete_among_faults();
     }
     run.outcome(converged_in)
 }

@@ -90,7 +90,7 @@ impl Run {
         }
     }
 
-    fn rest(&mut self) {
+    pub(super) fn rest(&mut self) {
         self.undos.drain(..).for_each(|(_, undo)| undo(&mut self.world));
         self.world.settle();
     }
@@ -101,7 +101,7 @@ impl Run {
         self.world.wait_until("the role is saved", secs(60), |world| world.is_saved(grant));
     }
 
-    fn work_among_faults(&mut self, tablet: Tablet, steps: usize) {
+    pub(super) fn work_among_faults(&mut self, tablet: Tablet, steps: usize) {
         for _ in 0..steps {
             if self.chance(15) {
                 self.strike();

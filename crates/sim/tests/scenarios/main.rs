@@ -9,6 +9,7 @@ mod catching_up;
 mod comparing;
 mod copying;
 mod dead_ends;
+mod deletions;
 mod far_behind;
 mod fetching;
 mod field_cases;

@@ -6,7 +6,11 @@ use instep_disk::SimDisk;
 use instep_model::{Change, Digest, Prefix, Root, SpaceId};
 use instep_store::{Built, Entry, Error, Export, Logged, Pace, Records, Result, Store, Tally, verify};
 
-use crate::{node::catch_up, world::*};
+use crate::{
+    deletions::{cutoff, delete_durably, log_edit},
+    node::catch_up,
+    world::*,
+};
 
 const OTHER: SpaceId = SpaceId([8; 32]);
 
@@ -121,6 +125,33 @@ fn a_copy_has_what_was_saved_while_it_was_made_and_can_be_copied_again() {
         assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
         assert_alike(&node(&disk, 16 << 10), &first);
     }
+}
+
+#[test]
+fn a_deletion_during_a_copy_does_not_restart_it_and_comes_with_it() {
+    let mut came = 0;
+    for (other_bytes, deleted_at) in [10, 16_000].into_iter().flat_map(|bytes| (1..8).map(move |step| (bytes, step))) {
+        let (mut from, disk) = (filled(&SimDisk::new(0), 20, other_bytes), SimDisk::new(1));
+        let (mut to, mut step, before) = (node(&disk, 16 << 10), 0, from.space_digest(SPACE));
+        let built = build(&mut from, &mut to, |store, export| {
+            step += 1;
+            if step == deleted_at {
+                export.note(&delete_durably(store, |store| log_edit(store, &cutoff(&ty("a"), 0))));
+            }
+        });
+        install(&mut to, built.unwrap()).unwrap();
+        if to.is_type_dead(SPACE, &ty("a")) {
+            came += 1;
+            assert_alike(&to, &from);
+            let is_dead = |entry| matches!(entry, Entry::Change(logged, _) if logged.ty == ty("a"));
+            assert!(!to.read_log(0).any(|record| is_dead(record.unwrap().entry)));
+        } else {
+            assert_eq!(to.space_digest(SPACE), before, "its cut was fixed before the deletion");
+        }
+        drop(to);
+        assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+    }
+    assert!(came >= 5, "{came}");
 }
 
 #[test]

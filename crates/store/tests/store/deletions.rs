@@ -180,3 +180,22 @@ fn the_rest_of_a_batch_stays_together_whichever_changes_are_dead_also_in_a_copy(
     assert_alike(&taker, &store);
     assert_eq!(live_batches(&taker), expected);
 }
+
+#[test]
+fn the_index_frees_what_it_had_of_a_deleted_space_and_of_its_long_histories() {
+    let disk = SimDisk::new(0);
+    let mut store = node(&disk, 1 << 20);
+    let roots = Vec::from_iter((0..100).map(|number| root(&ty("sensor"), number)));
+    for _ in 0..300 {
+        save_batch(&mut store, &Vec::from_iter(&roots), "");
+        store.run_jobs();
+    }
+    let run_bytes = || {
+        let is_run = |path: &str| ["/stubs-", "/roots-", "/changes-"].iter().any(|table| path.contains(table));
+        disk.files().into_iter().filter(|(path, _)| is_run(path)).map(|(_, len)| len).sum::<u64>()
+    };
+    assert!(run_bytes() > 400_000, "{}", run_bytes());
+    delete_durably(&mut store, |store| log_edit(store, &Extension::DeleteSpace));
+    store.run_jobs();
+    assert!(run_bytes() < 10_000, "{:?}", disk.files());
+}

@@ -586,6 +586,49 @@ fn a_purge_that_a_pack_relies_on_may_itself_expire() {
     assert_eq!(store.space_digest(SPACE), digest);
 }
 
+#[test]
+fn the_census_has_the_deadest_pack_written_first_and_leaves_one_that_is_mostly_live() {
+    let mut store = open(&SimDisk::new(0), 6000);
+    let (mut starts, mut numbers) = (Vec::new(), 0..);
+    for photos in [1, 3, 10] {
+        starts.push(store.log_end());
+        for place in 0..10 {
+            let ty = ty(if place < photos { "photo" } else { "order" });
+            save_batch(&mut store, &[&root(&ty, numbers.next().unwrap())], &"x".repeat(200));
+        }
+        store.close_segment();
+    }
+    assert_eq!(pack_all(&store), 3);
+    delete_durably(&mut store, |store| log_edit(store, &cutoff(&ty("photo"), 0)));
+    let (live, counted) = (live_batches(&store), run(store.census_job(0)).unwrap().unwrap());
+    assert_eq!(Vec::from_iter(counted.usage[&SPACE].keys().map(|ty| ty.as_str())), ["$members", "order"]);
+    let written = std::iter::from_fn(|| match run(store.pack_job(0)).unwrap() {
+        Packed::Range(range) => Some(range.start),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(written), [starts[2], starts[1]]);
+    assert_eq!((sweep(&store).files_with_dead, pack_all(&store)), (vec![starts[0]], 1));
+    assert!(sweep(&store).files_with_dead.is_empty() && live_batches(&store) == live);
+}
+
+#[test]
+fn an_index_that_is_built_again_knows_of_a_departure_that_a_pack_relies_on() {
+    let disk = SimDisk::new(0);
+    let (mut store, doomed, _) = with_doomed_object(&disk);
+    store.remove_space(SPACE).unwrap();
+    let departure = instep_rules::Departure { offset: store.log_end(), frees: true };
+    let listed = store.log_departure(SPACE, departure).unwrap();
+    sync_log(&mut store);
+    store.list_departure(listed);
+    store.commit_durably().unwrap();
+    run(store.repack_job(0)).unwrap();
+    save_batch(&mut store, &[&doomed], "it has come back");
+    let digest = store.space_digest(SPACE);
+    store.reset_index().unwrap();
+    catch_up(&mut store).unwrap();
+    assert_eq!((store.space_digest(SPACE), store.departure(SPACE)), (digest, Some(departure)));
+}
+
 /// What the fixture holds: the rest of a copy, packs inside that and after it, gaps in them, and a segment.
 fn partly_packed_log() -> SimDisk {
     let disk = mixed_log();

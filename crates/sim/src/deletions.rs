@@ -1,0 +1,77 @@
+//! The world's own account of what is dead, and the checks that it goes and stays away.
+
+use std::time::Duration;
+
+use instep_disk::Disk;
+use instep_model::{ChangeId, SpaceId};
+use instep_store::Logged;
+use memchr::memmem;
+
+use crate::{Host, World, secs};
+
+/// The scrub finds the last dead records, with a rest of 30 s before it and as long after a job that has failed.
+const FREED_WITHIN: Duration = secs(120);
+
+impl World {
+    /// The change with which the operator has deleted this one, saved or not.
+    pub(crate) fn deletion_of(&self, change: ChangeId) -> Option<ChangeId> {
+        let tree = &self.record.trees[&self.record.changes.get(&change)?.tree];
+        self.record.deletions.get(&tree.space).copied().filter(|_| !tree.ty.is_members())
+    }
+
+    /// Whether a node durably has the deletion that stands in for a change.
+    pub(crate) fn has_deletion_of(&self, change: ChangeId, node: Host) -> bool {
+        self.deletion_of(change).is_some_and(|deletion| self.has_record(deletion, node))
+    }
+
+    /// Takes a node's word that a deletion covers a change.
+    pub(crate) fn note_gone(&mut self, change: ChangeId, node: Host) {
+        let deletion = self.deletion_of(change);
+        self.note_saved(deletion.unwrap_or_else(|| panic!("{} calls the live {change:?} gone", self.name(node))), node);
+    }
+
+    /// Whether a pack may leave out a record: its node has the deletion, or has not owned the space at some time since.
+    pub(crate) fn may_omit(&self, node: Host, logged: &Logged) -> bool {
+        let is_owner_by = |map: &instep_model::ClusterMap| {
+            map.owners(&logged.space).iter().any(|owner| self.nodes[usize::from(*owner)] == node)
+        };
+        let departure = self.try_node(node).and_then(|node| node.store().departure(logged.space));
+        departure.is_some_and(|departure| logged.end <= departure.offset) && !self.maps.iter().all(is_owner_by)
+            || self.has_deletion_of(logged.id, node)
+    }
+
+    /// A file of a node that has a record or a large payload of one of a space's objects.
+    pub fn file_with_content(&self, node: Host, space: SpaceId) -> Option<String> {
+        let of_objects = self.record.changes.values().filter(|it| it.author.space == space && it.payload.is_some());
+        let signatures = Vec::from_iter(of_objects.filter_map(|written| written.signature));
+        let disk = self.disk(node).snapshot();
+        disk.files().into_iter().map(|(path, _)| path).find(|path| {
+            let bytes = disk.read(path).ok().flatten().unwrap_or_default();
+            path.starts_with(&format!("payloads/{space}/"))
+                || signatures.iter().any(|signature| memmem::find(&bytes, &signature.0).is_some())
+        })
+    }
+
+    /// Waits until no file of these nodes has anything of a space's objects.
+    #[track_caller]
+    pub fn wait_until_freed(&mut self, nodes: &[Host], space: SpaceId) {
+        let deadline = self.now + FREED_WITHIN;
+        while let Some((node, path)) =
+            nodes.iter().find_map(|node| Some((*node, self.file_with_content(*node, space)?)))
+        {
+            assert!(self.now < deadline, "{} keeps dead bytes in {path}\n{}", self.name(node), self.describe());
+            self.run_for(secs(2));
+        }
+    }
+
+    /// Checks, at rest, that a deleted space's tablets come to know of it and that its owners free it.
+    pub(crate) fn check_deleted(&mut self, space: SpaceId, limit: Duration) {
+        self.wait_until("the tablets of a deleted space have refused their writes", limit, |world| {
+            world.members_of(space).into_iter().all(|tablet| {
+                let status = world.try_replica(tablet.host).map(|replica| replica.status(space, world.clock(tablet)));
+                matches!(status, Some(Ok(status)) if status.deleted && !status.in_step && status.unsaved == 0)
+            })
+        });
+        self.wait_until_freed(&self.owners(space), space);
+    }
+}

@@ -1,0 +1,283 @@
+//! Deleted spaces and spaces that have moved away: their room comes back, and nothing of them does.
+
+use instep_model::{Change, ChangeId, Extension, Heads, Kind, SecretKey, SpaceId, TreeId};
+use instep_replica::{Error, SaveState};
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_wire::{End, ToDevice};
+
+use crate::{cluster, fill};
+
+/// Nodes that pack all but the very end of their logs, and ship them from the disk.
+fn packing(seed: u64) -> Options {
+    Options { segment_bytes: Some(3000), shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::small(seed) }
+}
+
+/// A tablet that has saved small objects, a long history and large payloads.
+fn filled(world: &mut World, space: SpaceId) -> Tablet {
+    let tablet = world.join(space, &["order", "photo"]);
+    let orders = fill(world, tablet, "order", 20, None);
+    for _ in 0..20 {
+        world.edit(tablet, orders[0]);
+    }
+    fill(world, tablet, "photo", 2, Some(20_000));
+    tablet
+}
+
+fn delete(world: &mut World, space: SpaceId) -> ChangeId {
+    let deletion = world.delete_space(space);
+    world.wait_saved(deletion);
+    deletion
+}
+
+fn has_deleted(world: &World, node: Host, space: SpaceId) -> bool {
+    world.is_up(node) && world.node(node).space(space).is_some_and(|status| status.deleted && status.objects == 0)
+}
+
+#[test]
+fn a_deleted_space_leaves_every_file_and_the_space_beside_it_stays_whole() {
+    let (mut world, doomed, owners) = cluster(packing(1));
+    let kept = world.create_space();
+    for space in [doomed, kept, doomed, kept] {
+        filled(&mut world, space);
+    }
+    world.run_for(secs(5));
+    let bytes = |world: &World, space, ty: &str| {
+        world.node(owners[0]).space(space).unwrap().bytes_by_type.get(&ty.parse().unwrap()).copied()
+    };
+    assert!(bytes(&world, doomed, "photo").is_some_and(|bytes| bytes > 80_000));
+    assert!(world.file_with_content(owners[0], doomed).is_some());
+    delete(&mut world, doomed);
+    world.settle();
+    assert!(bytes(&world, doomed, "photo").is_none() && bytes(&world, kept, "photo") > Some(80_000));
+    let reader = world.join(kept, &["order", "photo"]);
+    world.sync(reader);
+    assert_eq!(world.status(reader).counts.present, 44);
+    world.verify_disks();
+}
+
+#[test]
+fn a_file_that_is_a_fifth_dead_goes_at_once_and_a_few_dead_records_wait_for_the_scrub() {
+    for scrubs in [false, true] {
+        let scrub_trees_per_s = (!scrubs).then_some(0);
+        let (mut world, large, owners) = cluster(Options { scrub_trees_per_s, ..Options::small(2) });
+        let small = world.create_space();
+        let tablet = world.join(small, &["order"]);
+        fill(&mut world, tablet, "order", 1, None);
+        filled(&mut world, large);
+        delete(&mut world, small);
+        world.run_for(secs(40));
+        assert_eq!(world.file_with_content(owners[0], small).is_none(), scrubs);
+        delete(&mut world, large);
+        world.run_for(secs(4));
+        assert_eq!(world.file_with_content(owners[0], large), None);
+    }
+}
+
+#[test]
+fn a_tablet_refuses_its_unsaved_writes_and_remembers_the_deletion_offline() {
+    let (mut world, space, _) = cluster(Options::small(3));
+    let tablet = filled(&mut world, space);
+    world.isolate(tablet);
+    let late = world.create(tablet, "order").change;
+    delete(&mut world, space);
+    world.settle();
+    world.isolate(tablet);
+    world.crash(tablet, Crash::PowerLoss);
+    world.start(tablet);
+    world.call(tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
+    let (sync, dials) = (world.start_sync(tablet).unwrap(), world.traffic(tablet).dials);
+    world.run_for(secs(60));
+
+    let state = world.replica(tablet).save_state(space, late).unwrap();
+    assert!(matches!(&state, SaveState::Refused(why) if why.contains("deleted")) && !world.is_saved(late), "{state:?}");
+    assert!(matches!(world.try_create(tablet, "order", None), Err(Error::SpaceDeleted)));
+    let status = world.status(tablet);
+    assert!(status.deleted && status.counts.present == 22 && world.has_synced(tablet, sync), "{status:?}");
+    assert_eq!(world.traffic(tablet).dials, dials);
+    world.call(tablet, |replica, _| replica.discard_refused(space, late)).unwrap();
+    world.call(tablet, |replica, now| replica.leave(space, now)).unwrap();
+}
+
+#[test]
+fn a_late_write_is_not_called_saved() {
+    let (mut world, space, _) = cluster(Options::small(4));
+    let tablet = filled(&mut world, space);
+    world.intercept(tablet, |message| {
+        if let ToDevice::Ended { why, .. } = message {
+            *why = End::Unavailable;
+        }
+    });
+    delete(&mut world, space);
+    let late = world.create(tablet, "order").change;
+    world.run_for(secs(20));
+    assert!(!world.is_saved(late) && world.status(tablet).unsaved == 1);
+    world.settle();
+}
+
+#[test]
+fn a_tablet_believes_no_deletion_that_the_admin_has_not_signed() {
+    let (mut world, space, _) = cluster(Options::small(5));
+    let tablet = filled(&mut world, space);
+    let (key, parents) = (SecretKey::from_seed([7; 32]), Heads::one(ChangeId([1; 32])));
+    let forged = Change::sign(&key, TreeId([2; 32]), parents, 0, Kind::Extension, Extension::DeleteSpace.payload());
+    let mut body = forged.unwrap().into_body();
+    body.author = world.map().admin;
+    let lie = End::deleted_by(&Change::new(TreeId([2; 32]), body).unwrap());
+    world.intercept(tablet, move |message| {
+        if let Some(channel) = message.channel() {
+            *message = ToDevice::Ended { channel, why: lie.clone() };
+        }
+    });
+    world.drop_connections(tablet, None);
+    world.run_for(secs(5));
+    assert!(!world.status(tablet).deleted && !world.status(tablet).in_step);
+    world.settle();
+}
+
+/// The absent owner lacks the parents of later changes, and the edits of the members that the deletion follows.
+#[test]
+fn an_owner_that_has_missed_a_deletion_is_streamed_past_what_is_gone() {
+    let (mut world, space, [first, second, absent]) = cluster(packing(6));
+    let kept = world.create_space();
+    filled(&mut world, space);
+    world.crash(absent, Crash::Kill);
+    for space in [space, kept, space] {
+        filled(&mut world, space);
+    }
+    delete(&mut world, space);
+    world.wait_until_freed(&[first, second], space);
+    world.settle();
+    world.verify_disks();
+}
+
+#[test]
+fn nothing_comes_back_from_an_old_disk_or_an_old_tablet_and_a_copy_brings_the_deletion() {
+    let (mut world, space, [old, wiped, _]) = cluster(packing(7));
+    let tablet = filled(&mut world, space);
+    world.isolate(tablet);
+    let late = world.create(tablet, "order").change;
+    world.run_for(secs(2));
+    let backups = [old, tablet.host].map(|host| world.disk(host).snapshot());
+    delete(&mut world, space);
+    world.settle();
+
+    world.wipe(wiped);
+    world.settle();
+    assert!(has_deleted(&world, wiped, space));
+    world.restore(old, &backups[0], false);
+    world.settle();
+    world.restore(tablet, &backups[1], false);
+    world.settle();
+    assert!(has_deleted(&world, old, space) && !world.is_saved(late));
+}
+
+#[test]
+fn a_crash_at_any_write_of_freeing_a_space_loses_nothing_and_frees_it_all_the_same() {
+    for writes in 0.. {
+        let (mut world, doomed, [victim, ..]) = cluster(Options { segment_bytes: Some(12_000), ..packing(8) });
+        let kept = world.create_space();
+        for space in [doomed, kept] {
+            filled(&mut world, space);
+        }
+        let (starts, how) = (world.starts(victim), [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss][writes % 3]);
+        world.run_for(secs(3));
+        world.crash_after_writes(victim, writes as u64, how, ms(10));
+        world.delete_space(doomed);
+        let is_over =
+            |world: &mut World| world.starts(victim) > starts || world.file_with_content(victim, doomed).is_none();
+        world.wait_until("it crashes or is done", secs(60), is_over);
+        if world.starts(victim) == starts {
+            return assert!(writes > 30, "only {writes} writes");
+        }
+        world.settle();
+        assert_eq!(world.verify_disk(victim), [""; 0]);
+    }
+}
+
+/// Writes until the cluster takes no more.
+fn fill_up(world: &mut World, tablet: Tablet) {
+    for _ in 0..2000 {
+        for _ in 0..4 {
+            world.try_create(tablet, "order", Some(15_000)).unwrap();
+        }
+        if world.try_sync(tablet, secs(10)).is_none() {
+            return;
+        }
+    }
+    panic!("the disks never fill");
+}
+
+fn revoke_and_delete_on_full_disks(mut world: World, space: SpaceId, fill_disks: impl FnOnce(&mut World, Tablet)) {
+    let (owners, kept) = (world.owners(space), world.create_space());
+    let [writer, lost, other] = [space, kept, kept].map(|space| world.join(space, &["order"]));
+    fill_disks(&mut world, writer);
+    let waiting = world.create(other, "order").change;
+    world.run_for(secs(20));
+    assert!(
+        !world.is_saved(waiting) && owners.iter().filter(|node| world.node(**node).status().storage_full).count() >= 2
+    );
+
+    let revocation = world.grant(&[lost], None);
+    world.wait_saved(revocation);
+    delete(&mut world, space);
+    world.wait_until_freed(&owners, space);
+    world.wait_saved(waiting);
+    world.wait_until("all are ready", secs(30), |world| owners.iter().all(|node| world.node(*node).status().ready));
+    world.settle();
+}
+
+/// The smallest disk has long been left behind, and the largest still has room.
+#[test]
+fn on_disks_that_the_log_has_filled_an_operator_can_revoke_and_delete() {
+    for megabytes in [[4, 4, 4], [2, 8, 30]] {
+        let (mut world, space, owners) = cluster(Options::large(9));
+        for (node, megabytes) in owners.into_iter().zip(megabytes) {
+            world.set_free_bytes(node, Some(megabytes << 20));
+        }
+        revoke_and_delete_on_full_disks(world, space, fill_up);
+    }
+}
+
+#[test]
+fn on_disks_that_another_program_has_filled_an_operator_can_revoke_and_delete() {
+    let (mut world, space, owners) = cluster(Options { reserve_bytes: Some(400_000), ..Options::large(10) });
+    for node in owners {
+        world.set_free_bytes(node, Some(100 << 20));
+    }
+    revoke_and_delete_on_full_disks(world, space, |world, writer| {
+        fill(world, writer, "order", 400, Some(15_000));
+        world.run_for(secs(5));
+        for node in owners {
+            world.set_free_bytes(node, Some(0));
+        }
+        world.run_for(secs(5));
+    });
+}
+
+#[test]
+fn a_space_that_has_moved_away_frees_its_room_and_can_come_back() {
+    let (mut world, first, _) = cluster(packing(11));
+    let spaces = Vec::from_iter(std::iter::once(first).chain((0..3).map(|_| world.create_space())));
+    for space in &spaces {
+        filled(&mut world, *space);
+    }
+    let new = world.change_map(true, None).unwrap();
+    world.settle();
+    let moved = Vec::from_iter(spaces.into_iter().filter(|space| world.owners(*space).contains(&new)));
+    assert!(!moved.is_empty());
+    for &space in &moved {
+        let former = Vec::from_iter(world.nodes().iter().copied().filter(|node| !world.owners(space).contains(node)));
+        world.wait_until_freed(&former, space);
+    }
+    world.change_map(false, Some(new));
+    world.settle();
+    for space in moved {
+        for owner in world.owners(space) {
+            let reader = world.join(space, &["order", "photo"]);
+            world.reach_only(reader, owner);
+            world.sync(reader);
+        }
+    }
+    world.settle();
+    world.verify_disks();
+}
