@@ -338,6 +338,9 @@ impl Stream {
         if !self.is_denied() {
             self.admission.deny(core, false);
         }
+        // The answer is as fresh as that to a new subscription.
+        self.token += 1;
+        self.notices.push_back(Notice::Subscribed { token: self.token });
         self.notices.push_back(Notice::Denied { is_final: true });
     }
 

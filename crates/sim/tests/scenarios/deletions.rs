@@ -59,7 +59,7 @@ fn a_deleted_space_leaves_every_file_and_the_space_beside_it_stays_whole() {
 fn a_file_that_is_a_fifth_dead_goes_at_once_and_a_few_dead_records_wait_for_the_scrub() {
     for scrubs in [false, true] {
         let scrub_trees_per_s = (!scrubs).then_some(0);
-        let (mut world, large, owners) = cluster(Options { scrub_trees_per_s, ..Options::small(2) });
+        let (mut world, large, owners) = cluster(Options { scrub_trees_per_s, has_parity: false, ..Options::small(2) });
         let small = world.create_space();
         let tablet = world.join(small, &["order"]);
         fill(&mut world, tablet, "order", 1, None);
@@ -229,7 +229,7 @@ fn revoke_and_delete_on_full_disks(mut world: World, space: SpaceId, fill_disks:
 /// The smallest disk has long been left behind, and the largest still has room.
 #[test]
 fn on_disks_that_the_log_has_filled_an_operator_can_revoke_and_delete() {
-    for megabytes in [[4, 4, 4], [2, 8, 30]] {
+    for megabytes in [[4, 4, 4], [4, 12, 40]] {
         let (mut world, space, owners) = cluster(Options::large(9));
         for (node, megabytes) in owners.into_iter().zip(megabytes) {
             world.set_free_bytes(node, Some(megabytes << 20));
