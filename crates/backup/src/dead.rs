@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use instep_model::{Deletion, SpaceId};
 use instep_node::backup_protocol::Block;
-use instep_rules::{Deletions, Listing, Subject};
+use instep_rules::{Cause, Deletions, Listing, Subject};
 use instep_wire::{Offered, PayloadKey, Record};
 
 use crate::{Result, archive::decode};
@@ -15,7 +15,7 @@ impl FromIterator<(SpaceId, Deletion)> for Dead {
     fn from_iter<I: IntoIterator<Item = (SpaceId, Deletion)>>(deletions: I) -> Self {
         let mut spaces = BTreeMap::<_, Deletions>::new();
         for (space, deletion) in deletions {
-            spaces.entry(space).or_default().add(deletion, Listing { start: 0, end: 0, commit: 0 });
+            spaces.entry(space).or_default().add(Cause::Signed(deletion), Listing { start: 0, end: 0, commit: 0 });
         }
         Self(spaces)
     }
@@ -27,14 +27,21 @@ impl Dead {
     }
 
     pub fn has_payload(&self, key: &PayloadKey) -> bool {
-        self.0.get(&key.space).is_some_and(|it| it.is_dead(Subject { ty: &key.ty, tree: key.tree, is_purge: false }))
+        self.0.get(&key.space).is_some_and(|it| {
+            it.is_dead(Subject { ty: &key.ty, tree: key.tree, is_purge: false, end: Subject::NOT_LOGGED })
+        })
     }
 
     /// The block without its dead changes. The rest of each batch stays together.
     pub fn take_out_of(&self, block: Block) -> Result<Block> {
         let Some(deletions) = self.0.get(&block.space) else { return Ok(block) };
         let is_live = |Record { ty, change, .. }: &&Record| {
-            !deletions.is_dead(Subject { ty, tree: change.tree(), is_purge: change.is_purge() })
+            !deletions.is_dead(Subject {
+                ty,
+                tree: change.tree(),
+                is_purge: change.is_purge(),
+                end: Subject::NOT_LOGGED,
+            })
         };
         let (mut records, mut changes) = (Vec::new(), 0);
         for batch in decode(&block)?.batches() {

@@ -104,11 +104,11 @@ impl Deletions {
         let purges = self.purges.range((tree, 0)..=(tree, u64::MAX)).filter(move |_| !is_purge);
         let signed = self.space.values().chain(cutoffs).chain(purges.map(|(_, listing)| listing));
 
-        let came_back_after = self.departures.keys().map(|it| it.offset).rfind(|offset| *offset < end).unwrap_or(0);
+        let came_back_after = self.departures.keys().map(|it| it.offset).rfind(|offset| *offset < end);
         let is_deletable = !ty.is_members();
         let departures = self.departures.iter().filter(move |(it, _)| it.frees && end <= it.offset);
         (departures.map(|(_, listing)| listing))
-            .chain(signed.filter(move |listing| is_deletable && listing.end > came_back_after))
+            .chain(signed.filter(move |listing| is_deletable && Some(listing.end) > came_back_after))
     }
 
     /// Whether a deletion covers the change. A replica then counts it as held, wherever it comes from.

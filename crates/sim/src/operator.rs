@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{
-    Change, ChangeId, ClusterMap, Extension, Heads, Kind, MemberEdit, Members, NodeIndex, NodeInfo, Nonce, Payload, Role, Root,
-    SpaceId, TypeName,
+    Change, ChangeId, ClusterMap, Extension, Heads, Kind, MemberEdit, Members, NodeIndex, NodeInfo, Nonce, Payload,
+    Role, Root, SpaceId, TypeName,
 };
 use instep_node::{AdminReply, AdminRequest, LossId};
 use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};

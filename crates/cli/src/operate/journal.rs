@@ -70,6 +70,7 @@ pub struct Membership {
 pub async fn membership(client: &Client, space: SpaceId) -> Result<Option<Membership>> {
     let (members, edits) = match client.members_and_edits(space).await {
         Err(ClientError::NoSuchSpace) => (Members::new(space, client.id()), BTreeSet::new()),
+        Err(ClientError::Deleted(_)) => return Ok(None),
         found => found.with_context(|| format!("space {space}"))?,
     };
     Ok(Some(Membership { members, edits }))
@@ -107,7 +108,8 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
                 let what = format!("{verb} {} in", count(devices.len() as u64, "device"));
                 (client.set_role(space, devices, *role).await?.changes, what)
             }
-            Intent::DeleteSpace | Intent::KeepSpace => continue,
+            Intent::DeleteSpace => (vec![client.delete_space(space).await?], "deleted".into()),
+            Intent::KeepSpace => continue,
         };
         note(format_args!("from the journal: {what} {name:?} again"));
         JournalFolder::At(folder.0.clone()).record(space, name, intent, changes)?;

@@ -83,16 +83,18 @@ impl Intake {
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let brings_back = is_restore || standing.is_some_and(Standing::brings_back);
         let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
-        let terms = Terms { conn, cleared, outdated, most_types, is_restore, lacks_room: cleared.lacks_room(log, ledger, now) };
+        let terms =
+            Terms { conn, cleared, outdated, most_types, is_restore, lacks_room: cleared.lacks_room(log, ledger, now) };
         for batch in offered.batches() {
             log.warm(space, done, offered.records[done..].iter());
             let plan = log.plan(space, batch, foresight.from(done));
             done += batch.len();
             // The log counts a dead change as held, but its author must not be told that it is saved.
-            let outcome = match !is_restore && batch.iter().any(|record| log.store.is_dead(space, &record.ty, &record.change)) {
-                true => Ok(Outcome::Now(Verdict::Gone)),
-                false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
-            };
+            let outcome =
+                match !is_restore && batch.iter().any(|record| log.store.is_dead(space, &record.ty, &record.change)) {
+                    true => Ok(Outcome::Now(Verdict::Gone)),
+                    false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
+                };
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
