@@ -7,6 +7,7 @@ from random import Random
 
 from cluster import OLD_COPY, Cluster
 from dead_ends import DeadEnds
+from deleting import Deleting
 from device import Client, Device
 from faults import Faults
 from moves import Cast, Moves
@@ -34,12 +35,14 @@ class Deck(Moves):
         # Every run plays these, so that every promise is put to the test.
         self.opening: list[Fault] = [faults.revoke, faults.lose_quorum, faults.lose_machine, faults.kill_watcher]
         self.opening += [starts.flip_last_record, writes.interrupt_batch, writes.retry_refused]
+        deleting = Deleting(cluster, cast, self.random)
+        self.opening += [deleting.delete_space]
         self.gentle: list[Fault] = [faults.kill, faults.pause, faults.cut_off, faults.cut_at_random, faults.revoke]
         self.gentle += [faults.rewind, faults.restart_all, faults.kill_devices, faults.resize]
         self.usual = [*self.gentle, *self.opening[1:4], faults.wipe, faults.rewind_unannounced, faults.resize]
         self.usual += [starts.hide_saved_change] * 2 + [starts.hide_revocation, starts.wipe_in_turn]
         self.usual += [starts.stop_beside_dead_node, writes.sync_beside_batches, writes.join_many_heads]
-        self.usual += [writes.flap_thin_link, starts.ravage_node]
+        self.usual += [writes.flap_thin_link, starts.ravage_node, deleting.delete_space]
         self.usual += [refills.scar_beside_dead_node, refills.scar_while_resizing, refills.salvage_only_copy]
         self.usual += [refills.cut_copy, writes.write_many_types]
         self.usual += [starts.stop_beside_silent_node, starts.recall_from_starter]

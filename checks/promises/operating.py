@@ -5,6 +5,9 @@ from collections.abc import Iterator
 
 from history import AFTER_LOSS, AFTER_REBUILD, AFTER_RESTORE, LATECOMER, RETIRED, History
 
+# A command's exit code.
+NOT_PERMITTED = 5
+
 
 def _names(text: str, node: int) -> bool:
     return re.search(rf"\bnodes? (\d+(, | and ))*{node}\b", text) is not None
@@ -60,3 +63,15 @@ def a_backup_outlives_the_cluster(history: History) -> Iterator[str]:
     for who in history.revoked.keys() - history.regranted.keys():
         if history.grants[who]["id"] in members.asked["listed"]:
             yield f"{who} was revoked, and is a member again: {members}"
+
+
+def a_deleted_space_is_gone(history: History) -> Iterator[str]:
+    """From every node's files, an old disk's too. Its tablet says so, and lists its unsaved write as refused."""
+    for entry in history.of("deleted"):
+        tablet, listed = entry.asked["tablet"], entry.asked["listed"]
+        if entry.asked["files"] or listed["objects"]:
+            yield f"something of it is left: {entry}"
+        if entry.asked["sync"] != NOT_PERMITTED or entry.asked["write"] != NOT_PERMITTED:
+            yield f"its tablet goes on: {entry}"
+        if (tablet["deleted"], tablet["unsaved"], tablet["refused"]) != (True, 0, 1):
+            yield f"its tablet does not show it: {entry}"

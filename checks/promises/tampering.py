@@ -118,6 +118,9 @@ def _lies(history: History) -> Iterator[Lie]:
     members = next(entry for entry in history.after_restore if entry.op == "members")
     unrevoked = _asking(members, listed=history.grants[RETIRED]["id"])
     yield operating.a_backup_outlives_the_cluster, "it undoes a revocation", members, unrevoked
+    deleted = last("deleted")
+    yield operating.a_deleted_space_is_gone, "a file keeps it", deleted, _asking(deleted, files=["log"])
+    yield operating.a_deleted_space_is_gone, "it takes a write", deleted, _asking(deleted, write=0)
     verify = last("verify")
     yield outcomes.stores_verify, "a store is damaged", verify, replace(verify, asked={"code": 1})
 

@@ -37,6 +37,7 @@ PROMISES: list[Promise] = [
     operating.no_loss_is_accepted_unasked,
     operating.a_restored_cluster_stays_closed,
     operating.a_backup_outlives_the_cluster,
+    operating.a_deleted_space_is_gone,
 ]
 
 
