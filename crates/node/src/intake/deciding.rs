@@ -92,7 +92,7 @@ impl Intake {
             // The log counts a dead change as held, but its author must not be told that it is saved.
             let outcome =
                 match !is_restore && batch.iter().any(|record| log.store.is_dead(space, &record.ty, &record.change)) {
-                    true => Ok(Outcome::Now(Verdict::Gone)),
+                    true => self.verdict_on_dead(log, conn, space).map(Outcome::Then),
                     false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
                 };
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
@@ -149,6 +149,13 @@ impl Intake {
         Some(Standing::of(&members.logged, &sender))
             .filter(|now| *now != seen.bringing_back(false))
             .map(Verdict::Outdated)
+    }
+
+    /// Only a member hears of a deletion, so any other sender would wait for it in vain.
+    fn verdict_on_dead(&self, log: &mut Log, conn: ConnId, space: SpaceId) -> Result<Verdict> {
+        let Some(Load { sender, .. }) = self.loads.get(&conn) else { return Ok(Verdict::Unavailable) };
+        let is_member = log.members(space)?.logged.role(sender).is_some();
+        Ok(if is_member { Verdict::Gone } else { Verdict::Refused(Refusal::NotPermitted) })
     }
 
     fn decide<'a>(

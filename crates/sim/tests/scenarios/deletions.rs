@@ -115,6 +115,19 @@ fn a_late_write_is_not_called_saved() {
 }
 
 #[test]
+fn a_revoked_tablet_is_not_told_of_the_deletion_and_has_its_writes_refused() {
+    let (mut world, space, _) = cluster(Options::small(12));
+    let tablet = filled(&mut world, space);
+    world.isolate(tablet);
+    world.create(tablet, "order");
+    world.grant(&[tablet], None);
+    delete(&mut world, space);
+    world.settle();
+    let status = world.status(tablet);
+    assert_eq!((status.deleted, status.unsaved, status.refused), (false, 0, 1));
+}
+
+#[test]
 fn a_tablet_believes_no_deletion_that_the_admin_has_not_signed() {
     let (mut world, space, _) = cluster(Options::small(5));
     let tablet = filled(&mut world, space);
