@@ -71,7 +71,9 @@ class Deleting(Moves):
             sync=sync.returncode,
             write=self.rig.command(*write).returncode,
             tablet=json.loads(self.rig.must("status", "--json", *where)),
-            listed=next(it for it in json.loads(self.cluster.space("list", "--deleted", "--json")) if it["id"] == space),
+            listed=next(
+                it for it in json.loads(self.cluster.space("list", "--deleted", "--json")) if it["id"] == space
+            ),
             files=[path for node in self.cluster.nodes for path in _files_with(node, markers)],
         )
 
