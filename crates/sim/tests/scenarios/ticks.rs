@@ -6,7 +6,7 @@ use instep_model::{ChangeId, SpaceId};
 use instep_replica::SaveState;
 use instep_sim::{Host, Options, Tablet, World, ms, secs};
 
-use crate::{cluster, link};
+use crate::cluster;
 
 const LONG_TICK_MS: u64 = 32;
 /// With short ticks alone, no write takes longer than this on the simulator's disks and links.
@@ -76,20 +76,21 @@ fn a_writer_that_waits_for_each_save_and_a_sync_wait_for_no_long_tick() {
 fn an_offer_that_waits_for_a_long_tick_meets_a_revocation_that_its_node_has_yet_to_be_sent() {
     let (mut world, space, owners) = ticking_cluster();
     world.reach_only(world.operator(), owners[0]);
-    // Whichever of the two stands by is sent the revocation late.
+    // The last owner hears of the first one's records through the second, with a heartbeat.
+    world.separate(owners[2], &owners[..1]);
+    let mut offered = 0;
     for trial in 0..8 {
-        let writers = [owners[1], owners[2]].map(|node| casual_writer(&mut world, space, node));
-        // So that they write before they hear of it.
-        for writer in writers {
-            world.set_link(writer, link(100.0, 10));
-        }
-        world.run_for(ms(9 * trial));
-        let revocation = world.grant(&writers, None);
+        let writer = casual_writer(&mut world, space, owners[2]);
+        world.run_for(ms(37 * trial));
+        let revocation = world.grant(&[writer], None);
         world.wait_saved(revocation);
-        for (writer, change) in writers.map(|writer| (writer, world.create(writer, "order").change)) {
-            await_verdict(&mut world, writer, change);
-            assert!(!world.is_saved(change));
+        // Now and then that comes at once, and the device itself refuses the write.
+        if let Ok(written) = world.try_create(writer, "order", None) {
+            await_verdict(&mut world, writer, written.change);
+            assert!(!world.is_saved(written.change));
+            offered += 1;
         }
     }
+    assert!(offered >= 3, "only {offered} writes came before the news of their revocation");
     world.settle();
 }
