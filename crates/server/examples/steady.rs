@@ -1,13 +1,15 @@
 //! What a saved change costs its owners at a steady rate, where wake-ups and messages outweigh the work. Linux only.
 //!
-//! `cargo run --release -p instep-server --example steady -- [busy|small] [SECONDS] [NODES]`
+//! `cargo run --release -p instep-server --example steady -- [busy|small|full] [SECONDS] [NODES]`
 //!
 //! | load | nodes | spaces | writers | changes a second | in an offer |
 //! |---|---|---|---|---|---|
 //! | `busy` | 3 | 1 | 12 | 5,000 | 5 |
 //! | `small` | 30 | 20 a node | 20 a node | 290 a node | 1 |
+//! | `full` | 30 | 20 a node | 100 a node | all that can be saved | 1 |
 //!
-//! Offers come at random times. The data goes under `TMPDIR`, so point that at the disk to be measured.
+//! Offers come at random times, but in `full` each writer waits for its last save and then offers the next.
+//! The data goes under `TMPDIR`, so point that at the disk to be measured.
 
 mod writers;
 
@@ -37,9 +39,12 @@ fn main() {
     rlimit::increase_nofile_limit(u64::MAX).expect("the limit on open files can be raised");
     let argument = |at, usual| std::env::args().nth(at).map_or(usual, |text| text.parse().expect("a number"));
     let (seconds, nodes): (usize, usize) = (argument(2, 10), argument(3, 30));
-    let (nodes, spaces, writers, changes_per_s, per_offer) = match std::env::args().nth(1).as_deref() {
+    let load = std::env::args().nth(1);
+    let (nodes, spaces, writers, changes_per_s, per_offer) = match load.as_deref() {
         None | Some("busy") => (3, 1, 12, 5000, 5),
         Some("small") => (nodes, 20 * nodes, 20 * nodes, 290 * nodes, 1),
+        // So many are signed. That is more than a node saves on one core.
+        Some("full") => (nodes, 20 * nodes, 100 * nodes, 12_000 * nodes, 1),
         Some(other) => panic!("there is no load called {other}"),
     };
     let mut cluster = TestCluster::start(nodes);
@@ -52,7 +57,9 @@ fn main() {
         let (space, mut random) = (spaces[number % spaces.len()], SmallRng::seed_from_u64(number as u64));
         let mut writer = Writer::new(number, writers, space, objects);
         cluster.grant(space, &[writer.key.id()], Role::Writer);
-        let (made, node) = (writer.sign(0..objects, 200), usize::from(map.owners(&space)[number % 3]));
+        // A small space's devices stay at its home.
+        let node = usize::from(map.owners(&space)[if spaces.len() == 1 { number % 3 } else { 0 }]);
+        let made = writer.sign(0..objects, 200);
         instep_server::testing::block_on(writer.save(&map, node, made.iter(), Duration::ZERO, 200));
         let edits = writer.sign((0..changes).map(|_| random.random_range(0..objects)), per_offer);
         (writer, space, node, edits)
@@ -61,6 +68,7 @@ fn main() {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().expect("a runtime");
     let every = Duration::from_secs_f64((writers * per_offer) as f64 / changes_per_s as f64);
+    let every = if load.as_deref() == Some("full") { Duration::ZERO } else { every };
     let (began, span) = (Instant::now() + WARMING, Duration::from_secs(seconds as u64));
     println!("loaded {OBJECTS} objects");
     let playing = runtime.spawn(async move {
@@ -92,6 +100,7 @@ fn in_turns<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
 }
 
 /// Makes offers at random times until the end of `measured`, and returns how many seconds each of those in it waited.
+/// If they are no time apart, it has one on its way at a time.
 async fn play(
     map: Arc<ClusterMap>,
     (writer, space, node, offers): (Writer, SpaceId, usize, Vec<Offer>),
@@ -103,7 +112,8 @@ async fn play(
     let mut pause = || every.mul_f64(-(1.0 - random.random::<f64>()).ln());
     let (mut due, mut open, mut waits) = (Instant::now() + pause(), std::collections::VecDeque::new(), Vec::new());
     loop {
-        let has_more = due < measured.end && offers.peek().is_some();
+        let has_turn = !every.is_zero() || open.is_empty() && Instant::now() < measured.end;
+        let has_more = has_turn && due < measured.end && offers.peek().is_some();
         tokio::select! {
             () = tokio::time::sleep_until(due.into()), if has_more => {
                 let (records, count) = offers.next().expect("there is one more");
