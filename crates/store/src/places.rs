@@ -245,6 +245,18 @@ impl<S: Side> StoreOf<S> {
         Ok(self.visit_change(name, tip, id)?.map(|visited| visited.offset))
     }
 
+    /// The ordinal of the change `id`, if it is in the history, which has to be indexed.
+    pub fn ordinal_of(
+        &self,
+        (space, ty, tree): (SpaceId, &TypeName, TreeId),
+        tip: &Tip,
+        id: ChangeId,
+    ) -> Result<Option<u64>> {
+        let found = Places::of(self.tree(space, ty, tree), tip).map(|places| places.find(id)).transpose()?;
+        let found = found.filter(|_| self.index.trusts_places()).ok_or(Error::Damaged("a history's index is lost"))?;
+        Ok(found.map(|place| place.ordinal))
+    }
+
     fn visit_change(
         &self,
         (space, ty, tree): (SpaceId, &TypeName, TreeId),

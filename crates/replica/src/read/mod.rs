@@ -5,6 +5,7 @@
 mod bookmarks;
 mod changed;
 mod replay;
+mod settled;
 mod snapshot;
 
 use std::{io, ops::Bound};
@@ -92,30 +93,39 @@ impl Reader<'_> {
         let (ty, stub) = local.locate(core, object)?;
         let Entry { held_heads: heads, .. } = local.entry(ty.clone(), object, stub.clone());
         let mut replay = Replay::new(*self, &ty, object, stub.as_ref(), &heads)?;
-        let (root, first) = (object.as_change(), *replay.order().first().ok_or(NO_CONTENT)?);
-        let mark = after.and_then(HistoryMark::from_id);
+        if replay.len() == 0 {
+            return Err(NO_CONTENT);
+        }
+        let (root, mark) = (object.as_change(), after.and_then(HistoryMark::from_id));
         let listed_heads = mark.map_or(Some(heads.clone()), |mark| self.bookmarks.heads_of(mark, object, &heads));
-        let listed_heads = listed_heads.filter(|listed| listed.iter().all(|id| replay.place(*id).is_some()));
         let listed_heads = listed_heads.ok_or(Error::CursorExpired)?;
+        if !replay.has_all(listed_heads.iter().copied())? {
+            return Err(Error::CursorExpired);
+        }
         // Leaving out the changes that have come since the first page leaves the others in the order that they had.
-        let newer = Vec::from_iter(replay.uncovered(&heads, &listed_heads, 0).filter_map(|id| replay.place(id)));
-        let passed = match mark {
-            Some(mark) => Some(newer.iter().fold(mark.passed, |at, newer| at.saturating_add(usize::from(*newer < at)))),
-            None => after.filter(|id| *id != root).map_or(Some(0), |id| Some(replay.place(id)? + 1)),
+        let newer = Vec::from_iter(replay.uncovered(&heads, &listed_heads, 0)?.into_iter().flatten());
+        let passed = match (mark, after.filter(|id| *id != root)) {
+            (Some(mark), _) => {
+                Some(newer.iter().fold(mark.passed, |at, newer| at.saturating_add(usize::from(*newer < at))))
+            }
+            (None, Some(id)) => replay.place(id)?.map(|place| place + 1),
+            (None, None) => Some(0),
         };
-        let passed = passed.filter(|passed| *passed <= replay.order().len());
-        if since.iter().any(|id| *id != root && replay.place(*id).is_none()) {
+        let passed = passed.filter(|passed| *passed <= replay.len());
+        if !replay.has_all(since.iter().copied().filter(|id| *id != root))? {
             return Err(lacks_change(local.holds_all(&ty, object, stub)));
         }
-        let rest = replay.uncovered(&heads, since, passed.ok_or(Error::NotFound("change"))?);
-        let rest = rest.filter(|id| replay.place(*id).is_some_and(|place| newer.binary_search(&place).is_err()));
-        let ids = (after.is_none() && since.is_empty()).then_some(root).into_iter().chain(rest);
-        let Page { items: ids, next } = page(ids, limit, |id| replay.place(*id).map_or(0, |place| place + 1));
+        let rest = replay.uncovered(&heads, since, passed.ok_or(Error::NotFound("change"))?)?;
+        let rest = rest.into_iter().flatten().filter(|place| newer.binary_search(place).is_err());
+        // The root has no place.
+        let places = (after.is_none() && since.is_empty()).then_some(None).into_iter().chain(rest.map(Some));
+        let Page { items: places, next } = page(places, limit, |place| place.map_or(0, |place| place + 1));
         let next = next.map(|end| end - newer.partition_point(|place| *place < end));
         let next = next.map(|passed| self.bookmarks.mark_history(object, listed_heads, passed));
-        let (mut items, mut inline_bytes) = (Vec::with_capacity(ids.len()), 0);
-        for id in ids {
-            let change = replay.change(if id == root { first } else { id })?;
+        let (mut items, mut inline_bytes) = (Vec::with_capacity(places.len()), 0);
+        for place in places {
+            let change = replay.change(place.unwrap_or(0))?;
+            let id = if place.is_some() { change.id() } else { root };
             let (author, saved) = (change.author, !local.outbox().is_unsaved(&change.id()));
             let (parents, kind, payload_hash, operation, mark, inline) = Default::default();
             let mut step = ChangeInfo {

@@ -107,6 +107,16 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     });
     assert!(rest < 5000, "{rest} reads");
     assert_reads_by_the_definitions(&world, tablet, object);
+    // Old changes are no longer in memory, so naming one takes a look at the disk.
+    let ids =
+        |page: instep_replica::Page<instep_replica::ChangeInfo, _>| Vec::from_iter(page.items.iter().map(|it| it.id));
+    let oldest = ids(world.replica(tablet).history(space, object, None, 100).unwrap());
+    assert_eq!(ids(world.replica(tablet).history(space, object, Some(oldest[49]), 50).unwrap()), oldest[50..]);
+    let walked = reads(&mut world, &[tablet.host], |world| {
+        let since = instep_model::Heads::one(oldest[49]);
+        assert_eq!(ids(world.replica(tablet).changes_since(space, object, &since, None, 50).unwrap()), oldest[50..]);
+    });
+    assert!(walked < 500, "{walked} reads");
     for _ in 0..3 {
         age(&mut world, writer, &[object], 100);
         let expected = value(&world, writer);
