@@ -11,7 +11,7 @@ use crate::Config;
 const FIXED: usize = 96;
 /// If it does: with somebody waiting, and with nobody. Every slice costs a commit.
 const SHORT: usize = 32;
-const LONG: usize = 256;
+const LONG: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct Slice {
