@@ -4,13 +4,16 @@
 //! [`Facts`] about the log, and says whom the node may work with. `cargo test` has a model checker explore this very
 //! code, in `model`. `docs/starting.md` explains the rule.
 //!
+//! [`Agreement`] chooses the next map, and [`Change`] moves spaces to other owners.
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.
 //! [`Deletions`] says what is dead, and when its records may go.
 
+mod agreement;
 mod deletions;
 mod holding;
 #[cfg(test)]
 mod model;
+mod moving;
 mod pact;
 mod pledging;
 mod refusal;
@@ -18,8 +21,10 @@ mod release;
 mod sides;
 mod voting;
 
+pub use agreement::{Agreement, Step, Tally, Told, Witness};
 pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 pub use holding::{Finding, Holders, Holding, Search};
+pub use moving::{Change, Move, Outcome, Party, Proof, Stage};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use refusal::OpenOffers;
 pub use release::Boot;

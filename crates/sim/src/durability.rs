@@ -40,7 +40,7 @@ impl World {
             });
             found
         };
-        let too_soon = self.wiretap.facts.check(sent, read_durable);
+        let too_soon = instep_node::unstored_fact(sent, read_durable);
         if let Some(fact) = too_soon.filter(|_| !machine.corrupted && !machine.has_harmed_copy) {
             panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
         }

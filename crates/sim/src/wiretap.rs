@@ -29,7 +29,6 @@ type Lie = Box<dyn FnMut(&mut ToDevice)>;
 #[derive(Default)]
 pub(crate) struct Wiretap {
     pub(crate) fingerprint: u64,
-    pub(crate) facts: instep_node::SentFacts,
     traffic: BTreeMap<Host, Traffic>,
     /// The peers to which each node has sent any change.
     pub(crate) shipped_to: BTreeMap<Host, BTreeSet<Host>>,

@@ -11,6 +11,7 @@ mod review;
 mod seal;
 mod table;
 mod waits;
+mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -7,12 +7,13 @@ use std::{
 };
 
 use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId};
+use instep_rules::{Agreement, Tally, Witness};
 use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::Deserialize;
 
 use super::{Boots, Floors, Ledger, LossId, Losses, Pledges, losses::earlier::LossesOf080};
-use crate::map::{Agreement, Lane, Layout};
+use crate::map::{Lane, Layout, MapAgreement};
 
 /// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
 #[derive(Deserialize)]
@@ -66,7 +67,7 @@ struct Fourth {
     index: NodeIndex,
     layout: Layout,
     confirmed: bool,
-    agreement: Agreement,
+    agreement: MapAgreement,
     boots: Boots,
     unmet_boots: usize,
     synced: Offset,
@@ -148,7 +149,10 @@ fn decode_up_to_third(body: &[u8]) -> Option<(u64, Ledger)> {
     }
     // That name is the same on all nodes, and as the lowest it is never forgotten.
     losses.note_unknown_past(head.layout.nodes().map(|node| node.index), LossId(0));
-    let votes = head.votes.into_iter().map(|(node, vote)| ((0, node), Some(vote))).collect();
+    let mut votes = Agreement::default();
+    for (node, vote) in head.votes {
+        votes.hear(Witness::Read, &[Tally { step: 0, proposal: Some(vote), voters: vec![node] }]);
+    }
     // A new owner had each space from one old owner alone. So how far it had read each says nothing of the other spaces,
     // which that owner now ships too.
     let (mut cursors, mut floors) = (head.cursors, tail.floors);
@@ -156,7 +160,7 @@ fn decode_up_to_third(body: &[u8]) -> Option<(u64, Ledger)> {
     floors.retain(|(_, lane), _| *lane != Lane::Copy);
     let ledger = Ledger {
         confirmed: head.confirmed,
-        agreement: Agreement { proposals: head.proposals, votes, done: head.done },
+        agreement: MapAgreement { proposals: head.proposals, votes, done: head.done },
         boots: head.boots,
         synced: head.synced,
         saved: head.saved,

@@ -28,7 +28,7 @@ pub(crate) use pledges::Pledges;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::map::{Agreement, Lane, Layout, Placement, Placements};
+use crate::map::{Lane, Layout, MapAgreement, Placement, Placements};
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
 const FORMAT: u8 = 5;
@@ -52,7 +52,7 @@ pub(crate) struct Ledger {
     pub places: Placements,
     /// False while the layout is only a guess from a cluster file, which does not tell the phase.
     pub confirmed: bool,
-    pub agreement: Agreement,
+    pub agreement: MapAgreement,
     pub boots: Boots,
     /// How many of the last starts have met no peer.
     pub unmet_boots: usize,
@@ -112,7 +112,7 @@ impl Ledger {
             confirmed: layout.map.version == 1,
             layout,
             places: Placements::default(),
-            agreement: Agreement::default(),
+            agreement: MapAgreement::default(),
             boots: Boots::default(),
             unmet_boots: 0,
             synced: 0,

@@ -1,32 +1,36 @@
 //! What the nodes tell each other to choose the next map and to pace the change. It only grows, so any order of
-//! gossip gives the same state.
-//!
-//! A single vote can split, and an absent node's could then have decided it either way. So the nodes vote in steps, and
-//! each goes on once it has seen a majority's votes. In an even step it says which map it prefers. In the odd one after
-//! that it commits to the map that a majority has preferred, if it has seen one, so all who commit agree. A map is chosen
-//! once a majority has committed to it in one step. Any majority of that step shows it, so from then on all prefer it.
+//! gossip gives the same state. The rule for votes is [`Agreement`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{ClusterMap, Digest, NodeIndex};
+use instep_rules::{Agreement, Tally, Witness};
 use serde::{Deserialize, Serialize};
 
 /// The most rival successors that a node takes from operators.
 const PROPOSALS: usize = 8;
 
-type Step = u32;
-
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Agreement {
+pub(crate) struct MapAgreement {
     /// Signed successors of the newest map, by hash.
     pub proposals: BTreeMap<Digest, ClusterMap>,
-    /// Each node's vote in each step. It is on its node's disk before anybody hears of it.
-    pub votes: BTreeMap<(Step, NodeIndex), Option<Digest>>,
+    pub votes: Agreement<Digest>,
     /// The nodes that have finished the current step of a change.
     pub done: BTreeSet<NodeIndex>,
 }
 
-impl Agreement {
+/// That, as one node tells it to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Gossip {
+    /// The version of the newest map.
+    pub newest: u64,
+    /// The proposals that the link has not carried yet.
+    pub proposals: Vec<ClusterMap>,
+    pub votes: Vec<Tally<Digest>>,
+    pub done: BTreeSet<NodeIndex>,
+}
+
+impl MapAgreement {
     /// Adds an operator's proposal for a successor of `newest`, or says why not.
     pub fn propose(&mut self, newest: &ClusterMap, map: ClusterMap) -> Result<(), String> {
         let renumbered = |node: &&instep_model::NodeInfo| {
@@ -52,56 +56,26 @@ impl Agreement {
     }
 
     /// Takes in what a node at the same stage knows. Returns whether any of it was news.
-    pub fn merge(&mut self, other: Self) -> bool {
-        let size = |all: &Self| all.proposals.len() + all.votes.len() + all.done.len();
+    pub fn merge(&mut self, sender: Witness, gossip: Gossip) -> bool {
+        let size = |all: &Self| all.proposals.len() + all.done.len();
         let before = size(self);
-        self.proposals.extend(other.proposals);
-        for (voter, vote) in other.votes {
-            self.votes.entry(voter).or_insert(vote);
-        }
-        self.done.extend(other.done);
-        size(self) > before
+        self.proposals.extend(gossip.proposals.into_iter().map(|map| (map.hash(), map)));
+        self.done.extend(gossip.done);
+        // A map that takes a later release has been passed over, and so are the votes on it.
+        let knows_all = gossip.votes.iter().filter_map(|it| it.proposal).all(|it| self.proposals.contains_key(&it));
+        let has_new_votes = knows_all && self.votes.hear(sender, &gossip.votes);
+        has_new_votes || size(self) > before
     }
 
-    /// Votes in the first step that lacks a majority of `voters`, unless `me` has. Returns whether it did.
+    /// Casts the next vote of `me`, if one is due. Returns whether it did.
     pub fn vote(&mut self, me: NodeIndex, voters: &ClusterMap) -> bool {
-        let is_over = |step: &Step| 2 * self.votes_in(*step).count() > voters.nodes.len();
-        let step = self.steps().find(is_over).map_or(0, |last| last.saturating_add(1));
-        let is_decided = self.committed(voters).is_some();
-        if self.proposals.is_empty() || self.votes.contains_key(&(step, me)) || is_decided {
-            return false;
-        }
-        let vote = if step % 2 == 1 {
-            self.majority_in(step - 1, voters)
-        } else {
-            let committed = self.steps().filter(|it| it % 2 == 1).find_map(|it| self.votes_in(it).flatten().next());
-            committed.or_else(|| self.proposals.keys().next_back().copied())
-        };
-        self.votes.insert((step, me), vote);
-        true
+        let favourite = self.proposals.keys().next_back();
+        favourite.is_some_and(|favourite| self.votes.vote(me, voters.nodes.len(), *favourite))
     }
 
     /// The successor that a majority of `voters` has committed to.
     pub fn chosen(&self, voters: &ClusterMap) -> Option<&ClusterMap> {
-        self.proposals.get(&self.committed(voters)?).filter(|map| map.succeeds(voters))
-    }
-
-    fn committed(&self, voters: &ClusterMap) -> Option<Digest> {
-        self.steps().filter(|step| step % 2 == 1).find_map(|step| self.majority_in(step, voters))
-    }
-
-    /// Those in which any node has voted, latest first.
-    fn steps(&self) -> impl Iterator<Item = Step> + use<> {
-        BTreeSet::from_iter(self.votes.keys().map(|(step, _)| *step)).into_iter().rev()
-    }
-
-    fn votes_in(&self, step: Step) -> impl Iterator<Item = Option<Digest>> {
-        self.votes.range((step, 0)..=(step, NodeIndex::MAX)).map(|(_, vote)| *vote)
-    }
-
-    fn majority_in(&self, step: Step, voters: &ClusterMap) -> Option<Digest> {
-        let tally = |hash: &Digest| self.votes_in(step).filter(|vote| *vote == Some(*hash)).count();
-        self.proposals.keys().copied().find(|hash| 2 * tally(hash) > voters.nodes.len())
+        self.proposals.get(&self.votes.chosen(voters.nodes.len())?).filter(|map| map.succeeds(voters))
     }
 }
 
@@ -117,9 +91,9 @@ fn a_majority_chooses_one_of_rival_maps_in_any_order_of_gossip_whatever_the_othe
         for seed in 0..100 {
             let mut draws = (0u64..).map(|draw| xxhash_rust::xxh3::xxh3_64_with_seed(&draw.to_le_bytes(), seed));
             let mut below = |end: NodeIndex| (draws.next().unwrap() % u64::from(end)) as usize;
-            let own = |index: usize| Agreement {
+            let own = |index: usize| MapAgreement {
                 proposals: [&rivals[index % 3]].map(|it| (it.hash(), it.clone())).into(),
-                ..Agreement::default()
+                ..MapAgreement::default()
             };
             let mut nodes = Vec::from_iter((0..usize::from(count)).map(own));
             let (dies_at, living) = (below(60), count / 2 + 1);
@@ -127,12 +101,13 @@ fn a_majority_chooses_one_of_rival_maps_in_any_order_of_gossip_whatever_the_othe
                 let up = if turn < dies_at { count } else { living };
                 let (me, peer) = (below(up), below(up));
                 nodes[me].vote(me as NodeIndex, &map);
-                if nodes[me].committed(&map).is_none() {
-                    let heard = nodes[peer].clone();
-                    nodes[me].merge(heard);
+                if nodes[me].votes.chosen(count.into()).is_none() {
+                    let proposals = nodes[peer].proposals.values().cloned().collect();
+                    let votes = nodes[peer].votes.tell(peer as NodeIndex, Witness::Read).tallies;
+                    nodes[me].merge(Witness::Read, Gossip { newest: 1, proposals, votes, done: BTreeSet::new() });
                 }
             }
-            let chosen = Vec::from_iter(nodes.iter().map(|node| node.committed(&map)));
+            let chosen = Vec::from_iter(nodes.iter().map(|node| node.votes.chosen(count.into())));
             let agrees = |(at, it): (usize, &Option<Digest>)| *it == chosen[0] || it.is_none() && at >= living.into();
             assert!(chosen[0].is_some() && chosen.iter().enumerate().all(agrees), "{count} nodes, seed {seed}");
         }

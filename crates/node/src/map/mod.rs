@@ -4,6 +4,6 @@ mod agreement;
 mod layout;
 mod standing;
 
-pub(crate) use agreement::Agreement;
+pub(crate) use agreement::{Gossip, MapAgreement};
 pub(crate) use layout::{Lane, LaneOf, Layout, Owners, Phase, Placement, Placements};
 pub(crate) use standing::{Firmness, Pair, Past, QUORUM, Standing};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Stamp, Words, audit, copy};
 use crate::{
     ledger::{Floors, Ledger, Losses},
-    map::{Agreement, Lane, Layout, Placement, Standing},
+    map::{Gossip, Lane, Layout, Placement, Standing},
 };
 
 /// The first byte of a node's frame. No message from a device starts with it.
@@ -44,7 +44,7 @@ pub(crate) enum Message {
     /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
     Pong(Box<Pong>),
     /// Shipper: what it knows about the next change of map.
-    Agreement(Agreement),
+    Agreement(Gossip),
     /// Shipper: asks whether the follower has room for all these payloads of a batch that waits, by its device's connection and its last change.
     WhetherFits { batch: (u64, ChangeId), keys: Vec<PayloadKey> },
     /// Follower: the answer.

@@ -1,5 +1,7 @@
 //! The first messages of a stream, which show whether either disk has gone back in time.
 
+use instep_model::Digest;
+use instep_rules::Witness;
 use instep_store::Offset;
 use instep_wire::{BootId, Now, Position};
 
@@ -9,7 +11,7 @@ use crate::{
     ledger::Ledger,
     links::inventory,
     log::Log,
-    map::LaneOf,
+    map::{Gossip, LaneOf},
     protocol::{Follow, Message, View},
     ready::Ready,
 };
@@ -20,6 +22,22 @@ pub(crate) struct Welcome {
     pub boot: BootId,
     pub start: Offset,
     pub witnessed: Option<Position>,
+}
+
+/// What to tell a peer about the next map. It has been `sent` some of the proposals before.
+pub(crate) fn gossip(ledger: &mut Ledger, ready: &mut Ready, receiver: Witness, sent: &[Digest]) -> Message {
+    let agreement = &mut ledger.agreement;
+    let told = agreement.votes.tell(ledger.index, receiver);
+    if told.must_store_first {
+        ready.persist_ledger();
+    }
+    let unsent = agreement.proposals.iter().filter(|(hash, _)| !sent.contains(hash));
+    Message::Agreement(Gossip {
+        newest: ledger.layout.target().version,
+        proposals: unsent.map(|(_, map)| map.clone()).collect(),
+        votes: told.tallies,
+        done: agreement.done.clone(),
+    })
 }
 
 impl Replication {
@@ -71,7 +89,8 @@ impl Replication {
         }
         self.links.begin_shipping(log, ledger, ready, PeerConn { conn, peer: lane.0 }, follow, now);
         self.pass_on_link_changes();
-        ready.send(conn, &Message::Agreement(ledger.agreement.clone()));
+        let gossip = gossip(ledger, ready, self.groups.witness(ledger, lane.0), &[]);
+        ready.send(conn, &gossip);
         ready.send(conn, &self.losses.message(log, ledger));
     }
 

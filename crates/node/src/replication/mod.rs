@@ -15,7 +15,7 @@ mod standby;
 use std::time::Duration;
 
 pub(crate) use clearance::{Clearance, Rebuff, Replies};
-pub(crate) use greeting::Welcome;
+pub(crate) use greeting::{Welcome, gossip};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_wire::{BootId, ConnId, Now};

@@ -37,7 +37,7 @@ impl Saver {
         if let Some(layout) = next {
             self.adopt(layout);
         }
-        self.map_change.pass_on_hearsay(&self.ledger, &mut self.ready, self.replication.links(), self.now);
+        self.map_change.pass_on_hearsay(&mut self.ledger, &mut self.ready, &self.replication, self.now);
     }
 
     /// Moves to a later layout. No link outlives this, so nothing more is vouched for under the earlier one.

@@ -312,7 +312,7 @@ impl Saver {
         ledger.pledges.given_up.extend(retired.iter().filter(|peer| accepts_loss && is_named(peer)));
         if is_new || accepts_loss {
             self.ready.persist_ledger();
-            self.map_change.gossip(&self.ledger, &mut self.ready, self.replication.links());
+            self.map_change.gossip(&mut self.ledger, &mut self.ready, &self.replication);
         }
         Ok(())
     }

@@ -209,7 +209,9 @@ impl Saver {
                     self.compare_views(sender, &view);
                 }
             }
-            Message::Agreement(agreement) => self.map_change.hear(ledger, ready, replication.links(), agreement, now),
+            Message::Agreement(gossip) => {
+                self.map_change.hear(ledger, replication.groups().witness(ledger, lane.0), gossip)
+            }
             Message::Losses(losses) => {
                 let has_log = self.salvage.has_any_log(log);
                 let me = ledger.me();

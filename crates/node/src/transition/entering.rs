@@ -7,7 +7,7 @@ use instep_model::SpaceId;
 use crate::{
     ledger::{Ledger, LossId},
     log::Log,
-    map::{Agreement, Lane, Layout, Phase, Placements},
+    map::{Lane, Layout, MapAgreement, Phase, Placements},
     ready::Ready,
 };
 
@@ -77,7 +77,7 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
         );
     }
     if layout.target() != before.target() {
-        ledger.agreement = Agreement::default();
+        ledger.agreement = MapAgreement::default();
     }
     ledger.agreement.done.clear();
     if finishes {

@@ -8,17 +8,18 @@ mod entering;
 use std::{collections::BTreeSet, time::Duration};
 
 pub(crate) use entering::{Entered, enter};
-use instep_model::{DeviceId, NodeIndex, NodeInfo};
+use instep_model::{DeviceId, Digest, NodeIndex, NodeInfo};
+use instep_rules::Witness;
 use instep_wire::Now;
 
 use crate::{
     ledger::Ledger,
-    links::{Follower, LINKS_UP, Links, Rhythm},
-    map::{Agreement, Lane, Layout, Past, Phase, QUORUM},
+    links::{Follower, LINKS_UP, Rhythm},
+    map::{Gossip, Lane, Layout, Past, Phase, QUORUM},
     payloads::Lacking,
-    protocol::{Message, View},
+    protocol::View,
     ready::Ready,
-    replication::Replication,
+    replication::{Replication, gossip},
     status::Transition,
 };
 
@@ -31,6 +32,8 @@ pub(crate) struct MapChange {
     /// Whether it has heard of votes or steps since it last told its peers what it knows.
     is_untold: bool,
     tell_at: Now,
+    /// The proposals that every link has carried. A new link begins with all.
+    sent: Vec<Digest>,
     /// Peers that have the same guess at the layout, and nothing better.
     guessing: BTreeSet<NodeIndex>,
     /// The peers seen at a stage without this node.
@@ -118,8 +121,9 @@ impl MapChange {
         // A node that has lost its disk may have voted before. Its peers know, so it first hears from all of them.
         let (me, voters) = (ledger.index, ledger.layout.target());
         let may_vote = has_joined
+            && !ledger.agreement.proposals.is_empty()
             && voters.node(me).is_some()
-            && replication.groups().standing().awaited.iter().all(|peer| voters.node(*peer).is_none());
+            && Witness::allow_voting(ledger.peers().map(|peer| replication.groups().witness(ledger, peer)));
         let mut news = may_vote && ledger.agreement.vote(me, voters);
         // The vote may have ended a step, so that the next is due.
         ready.busy |= news;
@@ -130,35 +134,36 @@ impl MapChange {
         }
         if news {
             ready.persist_ledger();
-            self.gossip(ledger, ready, replication.links());
+            self.gossip(ledger, ready, replication);
         }
         next_layout(ledger, replication, now)
     }
 
-    pub fn hear(&mut self, ledger: &mut Ledger, ready: &mut Ready, links: &Links, agreement: Agreement, now: Now) {
-        if let Some(error) = agreement.proposals.values().find_map(|map| map.check_known().err()) {
+    /// Follow it with [`MapChange::pass_on_hearsay`].
+    pub fn hear(&mut self, ledger: &mut Ledger, sender: Witness, gossip: Gossip) {
+        if let Some(error) = gossip.proposals.iter().find_map(|map| map.check_known().err()) {
             return tracing::warn!(%error, "taking no part in a change of map");
         }
-        if ledger.agreement.merge(agreement) {
-            self.is_untold = true;
-            self.pass_on_hearsay(ledger, ready, links, now);
-        }
+        self.is_untold |= gossip.newest == ledger.layout.target().version && ledger.agreement.merge(sender, gossip);
     }
 
     /// Each node tells all others of its own steps, so passing those on only makes up for missing links. Passing on each
     /// by itself would take messages in the cube of the cluster's size.
-    pub fn pass_on_hearsay(&mut self, ledger: &Ledger, ready: &mut Ready, links: &Links, now: Now) {
-        if self.is_untold && now >= self.tell_at {
+    pub fn pass_on_hearsay(&mut self, ledger: &mut Ledger, ready: &mut Ready, replication: &Replication, now: Now) {
+        // Votes are told again and again, since a peer takes none while its pledges leave this node out.
+        if (self.is_untold || !ledger.agreement.proposals.is_empty()) && now >= self.tell_at {
             self.tell_at = now + Rhythm::of(&ledger.layout).heartbeat();
-            self.gossip(ledger, ready, links);
+            self.gossip(ledger, ready, replication);
         }
     }
 
-    pub fn gossip(&mut self, ledger: &Ledger, ready: &mut Ready, links: &Links) {
+    pub fn gossip(&mut self, ledger: &mut Ledger, ready: &mut Ready, replication: &Replication) {
         self.is_untold = false;
-        let frame = Message::Agreement(ledger.agreement.clone()).frame();
-        for (_, shipper) in links.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
-            ready.send_frame(shipper.conn, frame.clone());
+        let sent = std::mem::replace(&mut self.sent, ledger.agreement.proposals.keys().copied().collect());
+        let [to_witness, to_other] = [Witness::Read, Witness::No].map(|to| gossip(ledger, ready, to, &sent).frame());
+        for ((peer, _), shipper) in replication.links().shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
+            let is_witness = replication.groups().witness(ledger, *peer) != Witness::No;
+            ready.send_frame(shipper.conn, if is_witness { to_witness.clone() } else { to_other.clone() });
         }
     }
 }

@@ -386,6 +386,44 @@ fn a_wiped_node_whose_file_has_a_map_that_is_only_proposed_joins_the_one_in_forc
 }
 
 #[test]
+fn a_pledged_node_chooses_no_map_with_the_third_that_it_could_forget_with_its_disk() {
+    let mut cluster = Cluster::new(3);
+    let [first, second] = [3, 4].map(|new| cluster.map.successor(&admin(), [0, 1, 2, new].map(info).into()).unwrap());
+    cluster.isolate(2);
+    cluster.wait_for_notes(2);
+    cluster.blocked.clear();
+    cluster.isolate(1);
+    cluster.ask(0, &admin(), &AdminRequest::Propose(first));
+    cluster.run(seconds(5));
+
+    cluster.wipe(0);
+    cluster.blocked.clear();
+    cluster.isolate(2);
+    cluster.start(0);
+    cluster.run(seconds(5));
+    cluster.ask(1, &admin(), &AdminRequest::Propose(second.clone()));
+    cluster.run(seconds(5));
+    let has_chosen_second = |it: &Cluster| [0, 1, 2].map(|node| Some(it.status(node).transition?.target == second));
+    assert_eq!(has_chosen_second(&cluster), [Some(true), Some(true), None]);
+    cluster.blocked.clear();
+    cluster.until("all have it", seconds(5), |it| has_chosen_second(it) == [Some(true); 3]);
+}
+
+#[test]
+fn a_proposal_goes_over_each_link_once_however_long_the_vote_takes() {
+    let mut cluster = Cluster::new(6);
+    for node in 3..6 {
+        cluster.stop(node);
+    }
+    let mut nodes = Vec::from_iter((0..7).map(info));
+    nodes[6].zone = "z".repeat(100_000);
+    let before = cluster.node_bytes;
+    cluster.ask(0, &admin(), &AdminRequest::Propose(cluster.map.successor(&admin(), nodes).unwrap()));
+    cluster.run(seconds(5));
+    assert_eq!((cluster.node_bytes - before) / 100_000, 3 * 2);
+}
+
+#[test]
 fn a_split_vote_beside_a_dead_node_ends_in_one_map() {
     let mut cluster = Cluster::new(4);
     cluster.stop_for_long(3);

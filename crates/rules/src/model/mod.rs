@@ -8,10 +8,13 @@
 //! state, and `steps` what they do. `properties` says what must hold, and `flaws` takes one part of the rule out.
 //! `payloads` is a world of its own, for when a node may go on without a payload. So is `refusals`, for when a refusal is final.
 //! And so is `deletions`, for when a dead record may go.
+//! `agreement` is for choosing a map, and `moving` for changes of map that leave other groups alone.
 
+mod agreement;
 mod deletions;
 mod explore;
 mod flaws;
+mod moving;
 mod owners;
 mod payloads;
 mod properties;
