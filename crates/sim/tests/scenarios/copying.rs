@@ -383,7 +383,10 @@ fn a_sector_that_cannot_be_read_stops_no_refill_no_change_of_map_and_no_scrub() 
         let passes = world.node(a).status().counters.scrub_passes;
         let d = world.change_map(true, Some(b)).unwrap();
         world.wait_until("the map has changed", secs(60), World::is_map_in_force);
-        world.wait_until("a scrub ends", secs(90), |world| world.node(a).status().counters.scrub_passes > passes + 1);
+        // Without parity it is down for a moment, as it sets its log apart.
+        world.wait_until("a scrub ends", secs(90), |world| {
+            world.is_up(a) && world.node(a).status().counters.scrub_passes > passes + 1
+        });
         world.settle();
         assert!(is_serving(&world, d, space) && world.node(a).status().damaged_trees == 0);
     }
