@@ -302,6 +302,10 @@ pub struct Object {
     /// True if a `fetch` could reach no node, so that a later version may be saved. Otherwise it is left out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unchecked: bool,
+    /// Its name, if it is a named object whose content is here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub name: Option<String>,
 }
 
 /// An object that has been pinned.
@@ -372,6 +376,7 @@ impl From<device::Object> for Object {
             value: JsonText(object.value.to_string()),
             conflicts: object.conflicts.into_iter().map(Conflict::from).collect(),
             unchecked: object.unchecked,
+            name: object.name,
         }
     }
 }

@@ -201,6 +201,8 @@ pub struct ObjectView {
     /// Set by a `fetch` that could reach no node. This is then what the device held, and a later version may be saved.
     #[uniffi(default = false)]
     pub unchecked: bool,
+    /// Its name, if it is a named object whose content is here.
+    pub name: Option<String>,
 }
 
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
@@ -241,7 +243,14 @@ impl From<device::Object> for ObjectView {
     fn from(object: device::Object) -> Self {
         let conflicts = object.conflicts.into_iter().map(Conflict::from).collect();
         let json = object.value.to_string();
-        Self { entry: object.entry.into(), deleted: object.deleted, json, conflicts, unchecked: object.unchecked }
+        Self {
+            entry: object.entry.into(),
+            deleted: object.deleted,
+            json,
+            conflicts,
+            unchecked: object.unchecked,
+            name: object.name,
+        }
     }
 }
 

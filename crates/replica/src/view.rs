@@ -74,6 +74,9 @@ pub struct Object {
     /// Its heads and state.
     #[serde(flatten)]
     pub entry: Entry,
+    /// Its name, if it is a named object whose content is here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// Whether the held history has a tombstone.
     pub deleted: bool,
     /// The merged JSON at the held heads. Null if nothing is held, no change is JSON, or it is deleted.

@@ -12,8 +12,8 @@ use std::{
     },
 };
 
-use instep_device::{ChangedCursor, Error, Query, Space, State};
-use instep_model::{Mark, TreeId, TypeName};
+use instep_device::{ChangedCursor, Error, Object, Query, Space, State};
+use instep_model::{TreeId, TypeName};
 use rusqlite::{Connection, OptionalExtension, Transaction, params};
 
 use crate::{
@@ -196,41 +196,25 @@ fn fill(connection: &Connection, space: &Space, ty: &TypeName) -> Result<()> {
 /// Makes an object's row what the device shows of it now.
 fn put_row(connection: &Connection, space: &Space, ty: &TypeName, id: TreeId) -> Result<()> {
     let table = quoted(ty.as_str());
-    match put_live_row(connection, space, &table, id) {
-        Ok(true) => {}
-        // One that is damaged turns pending, and is listed as changed when it is back.
-        Ok(false) | Err(Failure::Other(Error::NotFound(_) | Error::NotHeld(_))) => {
-            connection.prepare_cached(&format!("DELETE FROM {table} WHERE id = ?"))?.execute([id.to_string()])?;
-        }
-        Err(failure) => return Err(failure),
-    }
+    let Some(Object { entry, name, value, conflicts, .. }) = read_live(space, id)? else {
+        connection.prepare_cached(&format!("DELETE FROM {table} WHERE id = ?"))?.execute([id.to_string()])?;
+        return Ok(());
+    };
+    let upsert = format!(
+        "INSERT INTO {table} VALUES (?1, ?2, ?3, ?4, ?5, ?6)
+         ON CONFLICT DO UPDATE SET value = ?3, held_heads = ?4, conflicted = ?5, unsaved = ?6"
+    );
+    let heads = as_json(&entry.held_heads)?;
+    let row = params![id.to_string(), name, as_json(&value)?, heads, !conflicts.is_empty(), space.has_unsaved(id)?];
+    connection.prepare_cached(&upsert)?.execute(row)?;
     Ok(())
 }
 
-/// Says whether the object is live.
-fn put_live_row(connection: &Connection, space: &Space, table: &str, id: TreeId) -> Result<bool> {
-    let object = space.get(id)?;
-    if object.deleted || object.entry.held_heads.is_empty() || object.entry.state == State::Skipped {
-        return Ok(false);
+fn read_live(space: &Space, id: TreeId) -> Result<Option<Object>> {
+    let is_live = |it: &Object| !it.deleted && !it.entry.held_heads.is_empty() && it.entry.state != State::Skipped;
+    match space.get(id) {
+        // One that is damaged turns pending, and is listed as changed when it is back.
+        Err(Error::NotFound(_) | Error::NotHeld(_)) => Ok(None),
+        object => Ok(Some(object?).filter(is_live)),
     }
-    let key = id.to_string();
-    let value = as_json(&object.value)?;
-    let heads = as_json(&object.entry.held_heads)?;
-    let is_conflicted = !object.conflicts.is_empty();
-    let is_unsaved = space.has_unsaved(id)?;
-    let update = format!("UPDATE {table} SET value = ?2, held_heads = ?3, conflicted = ?4, unsaved = ?5 WHERE id = ?1");
-    if connection.prepare_cached(&update)?.execute(params![key, value, heads, is_conflicted, is_unsaved])? == 0 {
-        let name = name_of(space, id)?;
-        let insert = format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?, ?)");
-        connection.prepare_cached(&insert)?.execute(params![key, name, value, heads, is_conflicted, is_unsaved])?;
-    }
-    Ok(true)
-}
-
-/// A name is in the change that follows the root.
-fn name_of(space: &Space, id: TreeId) -> Result<Option<String>> {
-    Ok(match space.history(id, None, 2)?.items.pop().and_then(|first| first.mark) {
-        Some(Mark::Name(name)) => Some(name.as_str().to_owned()),
-        _ => None,
-    })
 }

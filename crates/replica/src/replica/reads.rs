@@ -10,7 +10,7 @@ use crate::{
     core::Core,
     outbox::Local,
     read::{NO_CONTENT, Reader},
-    value::{self, Lender, Memos, Merged},
+    value::{self, Lender, Memos},
 };
 
 /// Runs its argument on the replica.
@@ -79,9 +79,7 @@ impl Replica {
     /// [`Replica::object`], for a replica that others use meanwhile. `lend` runs its argument on it, which is always
     /// brief; the merging is done in between. If `lend` does not, this fails.
     pub fn object_on_loan(lend: Lend<'_>, space: SpaceId, object: TreeId) -> Result<Object> {
-        let (entry, (Merged { value, deleted, .. }, conflicts)) =
-            value::read_with_conflicts(&|read| lend(&mut |replica| read(replica)), space, object)?;
-        Ok(Object { entry, deleted, value, conflicts, unchecked: false })
+        value::read_object(&|read| lend(&mut |replica| read(replica)), space, object)
     }
 
     /// An object's last opaque change in replay order, if it has one and is not deleted. See [`Replica::object_on_loan`].

@@ -1,9 +1,11 @@
 //! A tree's readable history as it was at one instant, read a little at a time from a replica that goes on working.
 
-use std::{cell::Cell, io, num::NonZeroU64, ops::Range};
+use std::{borrow::Cow, cell::Cell, io, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
-use instep_model::{Change, ChangeId, DeviceId, Heads, Kind, Operation, Payload, Replayable, Since, SpaceId, TreeId};
+use instep_model::{
+    Change, ChangeId, DeviceId, Heads, Kind, Mark, Name, Operation, Payload, Replayable, Since, SpaceId, TreeId,
+};
 use instep_store::{Offset, StoredChange, Tip};
 
 use super::{Checkpoints, Waists};
@@ -202,17 +204,31 @@ impl<'a> History<'a> {
         Ok(items)
     }
 
-    /// Reads a change. A patch that `is_void` comes as an empty one.
-    pub fn step(&self, item: &Item, is_void: bool) -> Result<Step> {
+    fn change<'i>(&self, item: &'i Item) -> Result<Cow<'i, Change>> {
         let (id, ty, tree) = (self.space, &self.entry.ty, self.entry.id);
-        let change = match &item.source {
-            Source::AtHand(change) => &**change,
-            Source::Stored(at) => &self.borrow(|_, core, _| Ok(core.store.read_change(id, ty, tree, *at)?.change))?,
-            Source::Queued => &self.borrow(|space, core, tip| match space.outbox().find(&item.id) {
+        Ok(Cow::Owned(match &item.source {
+            Source::AtHand(change) => return Ok(Cow::Borrowed(change)),
+            Source::Stored(at) => self.borrow(|_, core, _| Ok(core.store.read_change(id, ty, tree, *at)?.change))?,
+            Source::Queued => self.borrow(|space, core, tip| match space.outbox().find(&item.id) {
                 Some((seq, _)) => Ok(read_record(&core.store, id, seq)?.change),
                 None => core.store.find_change((id, ty, tree), tip, item.id)?.ok_or_else(|| self.moved()),
             })?,
-        };
+        }))
+    }
+
+    /// The name that the first changes carry, if any. `loose` are the changes that have no ordinals.
+    pub fn name(&self, loose: &[Item]) -> Result<Option<Name>> {
+        let first = self.stored(1..self.indexed_length().min(1) + 1, &mut 0)?;
+        let Some(item) = first.iter().chain(loose).find(|item| item.has_name) else { return Ok(None) };
+        Ok(match &self.change(item)?.mark {
+            Some(Mark::Name(name)) => Some(name.clone()),
+            _ => None,
+        })
+    }
+
+    /// Reads a change. A patch that `is_void` comes as an empty one.
+    pub fn step(&self, item: &Item, is_void: bool) -> Result<Step> {
+        let change = &*self.change(item)?;
         let patch = |bytes| Step::Patch { bytes, author: change.author, time_ms: change.time_ms };
         Ok(match (change.kind, &change.payload) {
             _ if change.id() != item.id => return Err(Error::Damaged),
@@ -221,7 +237,7 @@ impl<'a> History<'a> {
             (Kind::Patch, _) if is_void => patch(Bytes::new()),
             (Kind::Patch, Payload::Inline(bytes)) => patch(bytes.clone()),
             (Kind::Patch, Payload::Large { .. }) => {
-                let reader = self.borrow(|space, core, _| space.open_payload(core, ty, change))?;
+                let reader = self.borrow(|space, core, _| space.open_payload(core, &self.entry.ty, change))?;
                 // Its file may have gone meanwhile.
                 patch(reader.into_bytes().or_else(|error| self.borrow(|_, _, _| Err(error)))?)
             }

@@ -21,7 +21,7 @@ use history::{AT_HAND_BYTES, History, Item, Step};
 pub(crate) use history::{Lend, Lender, Memos};
 use instep_model::{ChangeId, Json, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
 
-use crate::{Conflict, Entry, Result};
+use crate::{Entry, Object, Result};
 
 /// How many new changes are put in order at a time, unless forks reach further back.
 pub(crate) const STAGE_CHANGES: u64 = 2048;
@@ -40,19 +40,18 @@ pub(crate) fn read(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<(Entr
     at_one_instant(lend, space, tree, merge)
 }
 
-/// [`read`], with the conflicts at the same heads. A deleted object has none.
-pub(crate) fn read_with_conflicts(
-    lend: Lend<'_>,
-    space: SpaceId,
-    tree: TreeId,
-) -> Result<(Entry, (Merged, Vec<Conflict>))> {
-    at_one_instant(lend, space, tree, |history, loose| {
+/// [`read`], with the name, and the conflicts at the same heads. A deleted object has none.
+pub(crate) fn read_object(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<Object> {
+    let (entry, (name, merged, conflicts)) = at_one_instant(lend, space, tree, |history, loose| {
+        let name = history.name(&loose)?;
         let is_long = is_long(history, &loose);
         let forked = conflicts::are_possible(history, &loose, is_long).then(|| loose.clone());
         let merged = merge(history, loose)?;
         let conflicts = forked.filter(|_| !merged.deleted).map(|loose| conflicts::find(history, &loose, is_long));
-        Ok((merged, conflicts.transpose()?.unwrap_or_default()))
-    })
+        Ok((name, merged, conflicts.transpose()?.unwrap_or_default()))
+    })?;
+    let name = name.map(|name| name.as_str().to_owned());
+    Ok(Object { entry, name, deleted: merged.deleted, value: merged.value, conflicts, unchecked: false })
 }
 
 /// Whether it pays to remember anything of a history.
