@@ -65,9 +65,7 @@ class Rows:
     next: str
 
 
-def query(
-    space: Space, sql: str, *params: Any, after: str | None = None, timeout: timedelta | None = None
-) -> Rows:
+def query(space: Space, sql: str, *params: Any, after: str | None = None, timeout: timedelta | None = None) -> Rows:
     """`Space.query`, with Python values in place of JSON text."""
     result = space.query(sql, _as_json(params), after, timeout)
     return Rows(result.columns, json.loads(result.rows), result.complete, result.next)

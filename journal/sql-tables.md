@@ -1,0 +1,23 @@
+# SQL tables on a device
+
+**Problem.** "My open orders by due date" took 20 s over 300,000 work orders, since an app had to read every object. A table kept by hand from `changed` took 53 s to make, and each app had to get its crashes right.
+
+## Choices
+
+| question | chosen | the other way |
+|---|---|---|
+| Who updates the tables? | Each query, before it runs | A thread that follows events. Queries would still have to wait for it to see their own writes. It would write flash all day for tables that nobody reads, and a page that changes a hundred times between two queries is now written once. The price is a slow first query after a long absence, and rows of gone objects that stay on the disk until then. **Erasure will need an eager purge** |
+| What is durable? | The definitions, in a small file. The database is a cache with `synchronous = NORMAL` | One durable database. Damage would then lose the definitions, and every catch-up would cost a second fsync |
+| How does a query name a field? | Any of three usual spellings, with an index for each | One index. SQLite matches expressions by their form, so `json_extract(value, '$.a')` would scan the table beside an index on `value->>'a'`, with no sign of why. Generated columns would change `SELECT *`. Rewriting the query needs a parser |
+| What is `next`? | A hash of the result | A cursor of changes. It would wake a list for changes that its query does not show, and would not survive a rebuilt table |
+| How is a write kept out? | A read-only connection, SQLite's own word that the statement only reads, and an authorizer | Any one alone. SQLite counts `ATTACH`, `BEGIN` and most pragmas as reading |
+
+`changed` does not list an object when its write is saved. Events do, but they are told after their commit, so a query right after `wait_saved` could still have shown `unsaved`.
+The rows that are marked are therefore checked again whenever the device's count of saves has moved. While a large backlog drains, that costs each query a pass over the backlog.
+
+## Figures
+
+`cargo bench -p instep-sql`, with 300,000 orders of about 190 bytes, one index of two fields and one searched field.
+
+The first version took each object's name from its history, and so read every object twice. Making the table took 21 and 33 s, on a machine with several times more threads than cores.
+With the name in the object's own read it took 14 s under like load. The profile was flat after that: finding stubs, hashing changes, copying.
