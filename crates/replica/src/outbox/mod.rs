@@ -1,6 +1,6 @@
 //! Changes that this device has and the cluster may not: local writes, and content that the cluster lost.
 //!
-//! The records are in the store's metadata. Memory holds what orders them, and what they do to each tree's heads.
+//! The records are in the store. This is the queue that orders them; `overlay` has what they do to each tree's heads.
 //!
 //! [`Local`] lays them over the space's trees, and is all that the parts above see of either.
 
@@ -15,7 +15,9 @@ mod long_write;
 mod marks;
 mod orphans;
 mod overlaid;
+mod overlay;
 mod queue;
+mod queued;
 mod reclaim;
 mod refused;
 mod refusing;
@@ -38,18 +40,18 @@ use buried::Buried;
 use confirming::Confirmed;
 use discards::Discard;
 use foldhash::HashMap;
-use instep_model::{
-    ChangeId, DeviceId, Heads, Kind, Operation, Prefix, SetHash, SpaceId, TreeId, TypeName, codec::Reader,
-};
+use instep_model::{ChangeId, DeviceId, Prefix, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_rules::OpenOffers;
-use instep_store::{Offset, Stub, device::Store};
+use instep_store::device::Store;
 use instep_wire::{OwnChange, PayloadKey, Record};
 pub use keyed::Keyed;
 pub(crate) use local::Local;
 pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
 pub(crate) use orphans::Descent;
+pub(crate) use overlay::{Edited, News, Overlay, TypeOverlay};
 pub(crate) use queue::Notice;
+pub(crate) use queued::Queued;
 pub(crate) use reclaim::remove_payload;
 pub(crate) use refused::{Reason, RefusedList};
 pub use retry::Retry;
@@ -76,8 +78,6 @@ pub(crate) enum Lane {
 const LANE_BITS: u32 = 60;
 /// No byte of a commit takes more than 2 to this power of numbers. A long write's mark takes the most.
 const NUMBER_BITS_PER_BYTE: u32 = 16;
-/// What a change's verdict, its entry in the index and the removal of its record take on the disk, in all copies.
-const LEAVING_BYTES: u64 = 512;
 
 impl Lane {
     fn of(seq: Seq) -> Self {
@@ -86,162 +86,6 @@ impl Lane {
 
     fn start(self) -> Seq {
         (self as Seq) << LANE_BITS
-    }
-}
-
-#[derive(Debug)]
-pub(crate) struct Queued {
-    pub id: ChangeId,
-    pub tree: TreeId,
-    pub parents: Heads,
-    pub operation: Option<Operation>,
-    pub has_name: bool,
-    pub large: Option<Box<PayloadKey>>,
-    is_tombstone: bool,
-    /// The content that has to be stored when it leaves, however little room there is.
-    kept_bytes: u32,
-    /// The size of its record.
-    pub bytes: u32,
-    /// It is not offered until this commit is durable.
-    commit: u64,
-    /// Whether it extends the held content: its parents are readable here, and it is not stored itself.
-    pub overlaid: bool,
-    /// Whether the index covers it. It then stays only for a verdict, on itself or on a change that it follows.
-    is_covered: bool,
-    pub open_offers: OpenOffers,
-}
-
-impl Queued {
-    fn new(space: SpaceId, record: &Record, bytes: usize, commit: u64) -> Self {
-        let Record { change, .. } = record;
-        let large = record.large_payload(space).map(Box::new);
-        Self {
-            id: change.id(),
-            tree: change.tree(),
-            parents: change.parents.clone(),
-            operation: change.operation(),
-            has_name: change.has_name(),
-            large,
-            is_tombstone: change.kind == Kind::Tombstone,
-            kept_bytes: if change.is_first() { 0 } else { bytes as u32 },
-            bytes: bytes as u32,
-            commit,
-            overlaid: false,
-            is_covered: false,
-            open_offers: OpenOffers::UNKNOWN,
-        }
-    }
-
-    /// A change that is being written.
-    fn written(space: SpaceId, record: &Record, bytes: usize) -> Self {
-        Self { overlaid: true, open_offers: OpenOffers::NONE, ..Self::new(space, record, bytes, 0) }
-    }
-
-    fn claim(&self) -> Claim {
-        let (record_bytes, payload_bytes) = (self.bytes.into(), self.large.as_ref().map_or(0, |key| key.len));
-        Claim { record_bytes, payload_bytes, leaving_bytes: LEAVING_BYTES + u64::from(self.kept_bytes) }
-    }
-
-    fn payload_entry(&self, seq: Seq) -> Option<(u64, Seq)> {
-        self.large.as_ref().map(|key| (short(&key.hash.0), seq))
-    }
-
-    fn child_entries(&self, seq: Seq) -> impl Iterator<Item = (u64, Seq)> {
-        self.parents
-            .iter()
-            .filter(|parent| **parent != self.tree.as_change())
-            .map(move |parent| (short(&parent.0), seq))
-    }
-}
-
-/// A tree's heads in the index, and with the outbox laid over them.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Overlay {
-    /// Empty if the index lacks the tree.
-    indexed: Heads,
-    indexed_present: bool,
-    /// Where the stored content ends.
-    stored_to: Option<Offset>,
-    pub heads: Heads,
-    pub held: Heads,
-    /// Whether the outbox has a tombstone of it.
-    pub deleted: bool,
-    /// Whether `heads` leave out changes that follow a missing parent.
-    omits_orphans: bool,
-}
-
-impl Overlay {
-    fn of(stub: Option<&Stub>) -> Self {
-        stub.map_or_else(Self::default, |stub| Self {
-            indexed: stub.known.clone(),
-            indexed_present: stub.is_present(),
-            stored_to: stub.held.last,
-            heads: stub.known.clone(),
-            held: stub.held.heads.clone(),
-            deleted: false,
-            omits_orphans: false,
-        })
-    }
-
-    fn add(&mut self, queued: &Queued) {
-        self.heads.replace(&queued.parents, queued.id);
-        self.deleted |= queued.is_tombstone;
-        if queued.overlaid {
-            self.held.replace(&queued.parents, queued.id);
-        }
-    }
-}
-
-#[derive(Debug)]
-pub(crate) struct Edited {
-    pub ty: TypeName,
-    /// In order.
-    seqs: VecDeque<Seq>,
-    pub overlay: Overlay,
-    /// How many of its changes are not overlaid.
-    detached: usize,
-}
-
-/// What has happened to a tree since its overlay was made.
-#[derive(Debug, Default)]
-pub(crate) struct News {
-    /// Anything but the index's moving forward, so that all its changes have to be placed anew.
-    is_upset: bool,
-    /// Whether the held content has gained a parent of one of its changes.
-    has_parent: bool,
-    /// Its changes that the held content has gained.
-    stored: Vec<Seq>,
-    /// Those that the index covered already, and that may now need no verdict.
-    proven: Vec<Seq>,
-    /// Those that were saved before a barrier which the index has since passed.
-    due: Vec<Seq>,
-    /// Those that the index has come to cover, or that have left for it, and their parents.
-    moved: Vec<ChangeId>,
-}
-
-/// What the outbox adds to one type's summary.
-#[derive(Debug, Default)]
-pub(crate) struct TypeOverlay {
-    pub trees: BTreeSet<TreeId>,
-    pub hash: SetHash,
-    pub created: i64,
-    pub present: i64,
-}
-
-impl TypeOverlay {
-    fn replace(&mut self, tree: &TreeId, old: &Overlay, new: &Overlay) {
-        for (before, after) in [(&old.heads, &new.heads), (&new.indexed, &old.indexed)] {
-            if before != after && !before.is_empty() {
-                self.hash.remove(tree, before);
-            }
-            if before != after && !after.is_empty() {
-                self.hash.insert(tree, after);
-            }
-        }
-        for (overlay, sign) in [(old, -1), (new, 1)].into_iter().filter(|(overlay, _)| !overlay.heads.is_empty()) {
-            self.created += sign * i64::from(overlay.indexed.is_empty());
-            self.present += sign * (i64::from(overlay.heads == overlay.held) - i64::from(overlay.indexed_present));
-        }
     }
 }
 
@@ -483,56 +327,6 @@ impl Outbox {
             edited.seqs.binary_search(&seq).into_iter().for_each(|at| _ = edited.seqs.remove(at));
         }
         Ok(())
-    }
-
-    /// Replaces a tree's overlay, or forgets the tree if none of its changes is left.
-    fn set_overlay(&mut self, tree: TreeId, overlay: Overlay) {
-        let Some(edited) = self.trees.get_mut(&tree) else { return };
-        let Some(totals) = self.types.get_mut(&edited.ty) else { return };
-        if !edited.seqs.is_empty() {
-            totals.replace(&tree, &edited.overlay, &overlay);
-            edited.overlay = overlay;
-            return;
-        }
-        totals.trees.remove(&tree);
-        if totals.trees.is_empty() {
-            self.types.remove(&edited.ty);
-        } else {
-            totals.replace(&tree, &edited.overlay, &Overlay::default());
-        }
-        self.trees.remove(&tree);
-        if self.trees.is_empty() {
-            self.trees.shrink_to(1024);
-            self.seqs.shrink_to(1024);
-        }
-    }
-
-    /// Has all the changes of a tree placed anew.
-    fn upset(&mut self, tree: TreeId) {
-        self.stale.entry(tree).or_default().is_upset = true;
-    }
-
-    /// The same for a type, whose content has been dropped or moved.
-    pub fn disturb_type(&mut self, ty: &TypeName) {
-        let trees = self.types.get(ty).into_iter().flat_map(|totals| &totals.trees);
-        trees.for_each(|tree| self.stale.entry(*tree).or_default().is_upset = true);
-    }
-
-    /// Notes that a tree's entry has changed.
-    pub fn note_entry(&mut self, tree: TreeId) {
-        if self.trees.contains_key(&tree) {
-            self.stale.entry(tree).or_default();
-        }
-    }
-
-    /// Notes that the held content has a change, and so all that it follows.
-    pub fn note_stored(&mut self, tree: TreeId, id: &ChangeId) {
-        let Some(edited) = self.trees.get(&tree) else { return };
-        let has_parent = edited.detached > 0 && self.children_of(id).any(|(_, child)| !child.overlaid);
-        let stored = self.find(id).filter(|(_, queued)| queued.tree == tree).map(|(seq, _)| seq);
-        let news = self.stale.entry(tree).or_default();
-        news.has_parent |= has_parent;
-        news.stored.extend(stored);
     }
 
     /// The queued changes that directly follow a change.
