@@ -180,13 +180,25 @@ impl Folder {
         if self.is_node() { self.disk.clone() } else { ForgivingDisk::shared(self.disk.clone()) }
     }
 
-    /// Writes to a device's files, and says whether that has met a bad sector. The rest of that page is then zeros.
-    pub fn write_forgivingly(&self, files: &Segments, offset: u64, bytes: &[u8]) -> std::io::Result<bool> {
-        let outcome = files.write(offset, bytes);
-        if is_bad_sector(&outcome) {
-            return files.through(self.forgiving_disk()).write(offset, bytes).map(|()| true);
+    /// Writes to each of a device's `copies`, and says whether that has met a bad sector, whose other bytes are then zeros.
+    /// It gives up only one copy's, since a disk that fails in both may recover.
+    pub fn write_forgivingly<'a>(
+        &self,
+        copies: impl IntoIterator<Item = &'a Arc<Segments>>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> std::io::Result<bool> {
+        let mut has_met = false;
+        for files in copies {
+            match files.write(offset, bytes) {
+                outcome if is_bad_sector(&outcome) && !has_met => {
+                    has_met = true;
+                    files.through(self.forgiving_disk()).write(offset, bytes)?;
+                }
+                outcome => outcome?,
+            }
         }
-        outcome.map(|()| false)
+        Ok(has_met)
     }
 
     /// Marks the store with this format, and records that the upgrade has come this far, unless it had.

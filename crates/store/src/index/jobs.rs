@@ -140,10 +140,8 @@ impl Flush {
             let commits = View { segments: &*self.commit_files, salt: *salt, tail_start: self.commits.end, tail: &[] };
             copy_content(commits, self.commits.start, |number, offset, bytes| {
                 let copies = if number == COPY_NUMBERS[0] { &COPY_NUMBERS[..] } else { &[number] };
-                copies
-                    .iter()
-                    .filter_map(|copy| self.content.get(copy))
-                    .try_for_each(|(files, _)| self.folder.write_forgivingly(files, offset, bytes).map(drop))
+                let copies = copies.iter().filter_map(|copy| Some(&self.content.get(copy)?.0));
+                self.folder.write_forgivingly(copies, offset, bytes).map(drop)
             })?;
         }
         self.content.values().try_for_each(|(files, range)| files.sync(range.clone()))?;

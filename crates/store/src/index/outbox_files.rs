@@ -95,6 +95,8 @@ pub struct OutboxFiles {
     file_bytes: u64,
     /// Where the committed records end.
     end: Offset,
+    /// Whether further records go to a new file, however short the last one is.
+    is_last_closed: bool,
     /// The uncommitted ones, by where they begin in each file.
     uncommitted: BTreeMap<Offset, Vec<u8>>,
     /// The references that the metadata has. No count of them is stored, so no damage can make one too low.
@@ -121,6 +123,7 @@ impl OutboxFiles {
             copies: [DIR.into(), spare_path(DIR)].map(|dir| Segments::new(folder.disk.clone(), dir, STRIDE_BYTES)),
             file_bytes: FILE_BYTES.min(folder.overlay_bytes as u64 / 2).max(1),
             end: 0,
+            is_last_closed: false,
             uncommitted: BTreeMap::new(),
             live: BTreeSet::new(),
             files: BTreeMap::new(),
@@ -180,7 +183,7 @@ impl OutboxFiles {
         let last = self.uncommitted.last_key_value();
         let (mut start, mut offset) =
             last.map_or((self.end, self.end), |(start, bytes)| (*start, start + bytes.len() as u64));
-        if offset % STRIDE_BYTES >= self.file_bytes {
+        if offset % STRIDE_BYTES >= self.file_bytes || self.is_last_closed && last.is_none() {
             offset = offset.next_multiple_of(STRIDE_BYTES);
             start = offset;
         }
@@ -201,6 +204,7 @@ impl OutboxFiles {
     pub fn commit(&mut self) {
         if let Some((start, bytes)) = std::mem::take(&mut self.uncommitted).pop_last() {
             self.end = start + bytes.len() as u64;
+            self.is_last_closed = false;
         }
         self.undo.clear();
         self.undo.shrink_to(1024);
@@ -340,9 +344,14 @@ impl Index {
     /// Writes the new records to both copies, unsynced, and adds them to the commit.
     pub(super) fn write_outbox_records(&mut self) -> Result<()> {
         for (&offset, bytes) in &self.outbox.uncommitted {
+            let outcome = self.folder.write_forgivingly(&self.outbox.copies, offset, bytes);
+            self.outbox.has_mended.fetch_or(matches!(outcome, Ok(true)) || is_bad_sector(&outcome), Ordering::Relaxed);
+            if is_bad_sector(&outcome) {
+                // The next try must not give up the other copy's page too.
+                self.outbox.is_last_closed = true;
+            }
+            outcome?;
             for (copy, number) in self.outbox.copies.iter().zip(COPY_NUMBERS) {
-                let met_bad_sector = self.folder.write_forgivingly(copy, offset, bytes)?;
-                self.outbox.has_mended.fetch_or(met_bad_sector, Ordering::Relaxed);
                 self.jobs.wrote_content(number, copy, offset, bytes.len());
             }
             self.draft.push(Operation::Content(COPY_NUMBERS[0], offset, bytes));
@@ -396,7 +405,7 @@ impl Index {
             return Ok(None);
         };
         for copy in unsound {
-            let is_mended = self.folder.write_forgivingly(copy, offset, &bytes).is_ok() && copy.has(offset, &bytes);
+            let is_mended = self.folder.write_forgivingly([copy], offset, &bytes).is_ok() && copy.has(offset, &bytes);
             if is_mended && !outbox.has_mended.swap(true, Ordering::Relaxed) {
                 self.folder.mends.note(DIR);
             }

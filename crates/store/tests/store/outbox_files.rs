@@ -175,3 +175,15 @@ fn a_file_keeps_its_spare_for_one_record_that_is_unsaved_or_damaged() {
     assert_eq!(spares, ["00000000", "00000002", "00000006"], "the last is still written to");
     assert_has(&device(&disk, OVERLAY_BYTES), 0..50);
 }
+
+#[test]
+fn writes_go_on_beside_a_bad_sector_in_each_copy_and_give_up_only_one() {
+    let disk = with_records(0..2);
+    let mut store = device(&disk, OVERLAY_BYTES);
+    for path in ["store/outbox/00000000", "store/spare-outbox/00000000"] {
+        disk.ruin_page(path, 0);
+    }
+    let mut write = || store.put_meta(&key(b'o', 2), &value(2)).and_then(|()| store.commit());
+    assert!(write().is_err() && write().is_ok());
+    assert!(matches!(store.meta(&key(b'o', 0)), Err(instep_store::Error::Io(_))), "the disk may yet recover");
+}
