@@ -37,9 +37,13 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
+    /// No object has this id. It passes its barrier once the whole index has.
+    pub const EVERY_OBJECT: TreeId = TreeId([0; 32]);
+
     pub(crate) fn begin(driver: Arc<Driver>, space: SpaceId, object: TreeId, timeout: Duration) -> Result<Self> {
         let began = Instant::now();
-        let barrier = match driver.update(|core, now| Ok(core.replica.ask_barrier(space, now)?)) {
+        let named = Some(object).filter(|object| *object != Self::EVERY_OBJECT);
+        let barrier = match driver.update(|core, now| Ok(core.replica.ask_barrier(space, named, now)?)) {
             Err(Error::ReadOnly) => None,
             asked => Some(asked?),
         };

@@ -20,7 +20,7 @@ impl World {
         let barrier = self.call(tablet, |replica, now| {
             // A skipped or unknown object cannot be hurried.
             replica.want(tablet.space, object, now).ok();
-            replica.ask_barrier(tablet.space, now)
+            replica.ask_barrier(tablet.space, Some(object), now)
         });
         self.trace(tablet.host, format_args!("FETCH {object:?}: {barrier:?}"));
         let call = FetchCall { object, barrier: barrier.ok()?, saved: self.record.saved.len() };

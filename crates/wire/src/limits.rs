@@ -48,6 +48,8 @@ pub const DEVICE_SILENCE: Duration = Duration::from_secs(15);
 pub const LONGEST_DIAL: Duration = Duration::from_secs(30);
 /// While a frame is not whole, the transport tells of its bytes at most this often.
 pub const ARRIVING_EVERY: Duration = Duration::from_millis(100);
+/// The most heads in a look-up, or in its answer.
+pub const LOOKED_UP_HEADS: usize = 128;
 /// The length of a sounding. The shortest fits TCP's first window.
 pub const SOUNDING_BYTES: std::ops::RangeInclusive<u32> = 12_000..=512 << 10;
 /// The thinnest link that has to work: 20 kbit/s.

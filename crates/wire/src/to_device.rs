@@ -237,6 +237,13 @@ pub enum ToDevice {
         /// As in `Beat`.
         stamp: crate::Stamp,
     },
+    /// Answers [`crate::ToNode::LookUp`], ahead of all streams and whatever the credit. It moves no known heads.
+    LookedUp {
+        /// What it answers.
+        request: RequestId,
+        /// The answer.
+        finding: crate::Finding,
+    },
 }
 
 impl ToDevice {

@@ -190,6 +190,16 @@ pub enum ToNode {
     },
     /// Asks for the node's `Map`. A device that finds an unknown key at a node's address learns so of a rebuilt cluster.
     WantMap,
+    /// Asks for one object, after a read barrier of its own. The stream need not have begun. Answered by `LookedUp`, unless
+    /// the node cannot serve the device, or has too many of them.
+    LookUp {
+        /// The subscription.
+        channel: Channel,
+        /// Repeated in the answer.
+        request: RequestId,
+        /// The object, and what the device has of it.
+        what: crate::LookUp,
+    },
 }
 
 /// How a subscription's first round begins.

@@ -187,8 +187,7 @@ pub async fn resolve_object(
     let resolve = move |space: device::Space| Ok(Json(Resolved { id: space.resolve(&prefix)?.to_string() }));
     match space.call(resolve.clone()).await {
         Err(absent) if ask && matches!(absent.error, Code::NotFound | Code::NotHeld) => {
-            // No object has this id, so the barrier is for all types.
-            if !space.inquire(TreeId::default(), patience.timeout(), device::Inquiry::check).await? {
+            if !space.inquire(device::Inquiry::EVERY_OBJECT, patience.timeout(), device::Inquiry::check).await? {
                 return Err(Code::NotHeld.because("no id starts so here, and no node can be asked whether one does"));
             }
             space.call(resolve).await

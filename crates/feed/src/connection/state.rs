@@ -7,7 +7,9 @@ use std::{
 };
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
-use instep_wire::{Channel, ConnId, End, Fetch, Now, PayloadMessage, ToDevice, ToNode, limits::CHANNELS};
+use instep_wire::{
+    Channel, ConnId, End, Fetch, LookUp, Now, PayloadMessage, RequestId, ToDevice, ToNode, limits::CHANNELS,
+};
 
 use super::{depth::Depth, sessions::Sessions};
 use crate::{
@@ -33,6 +35,11 @@ pub(crate) struct Question {
 pub(crate) enum Topic {
     /// So many bytes of one.
     Sounding(u32),
+    LookUp {
+        channel: Channel,
+        request: RequestId,
+        what: LookUp,
+    },
 }
 
 #[derive(Debug)]

@@ -5,12 +5,12 @@ use std::time::Duration;
 use instep_model::{OWNERS, TypeName, limits::TYPES_PER_SPACE};
 use instep_wire::{
     Channel, ConnId, Cursor, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
-    limits::{ASKED_MEMBERS, CHANNELS, LOCATED_CHANGES, OPEN_REQUESTS, PULL_TREES},
+    limits::{ASKED_MEMBERS, CHANNELS, LOCATED_CHANGES, LOOKED_UP_HEADS, OPEN_REQUESTS, PULL_TREES},
 };
 
 use super::{pooling::Welcome, state::Feed, waiting::Waiter};
 use crate::{
-    connection::Connection,
+    connection::{Connection, Topic},
     origin::Origin,
     relay::Guest,
     requests::{Request, Want},
@@ -167,6 +167,15 @@ impl Feed {
                 let end = || connection.ends.get(&channel).cloned().unwrap_or(End::Unavailable);
                 let places = session.ok_or_else(end).and_then(|it| origin.places((it.space, &ty), device, &trees));
                 connection.push(&ToDevice::Located { channel, places });
+                return Ok(());
+            }
+            ToNode::LookUp { what, .. } if what.since.named() > LOOKED_UP_HEADS => {
+                return Err("too many heads in a look-up");
+            }
+            ToNode::LookUp { channel, request, what } => {
+                if let Some(space) = connection.sessions.get(&channel).map(|session| session.space) {
+                    self.ask(source, conn, space, Topic::LookUp { channel, request, what });
+                }
                 return Ok(());
             }
             ToNode::Sound { space, bytes } => {

@@ -9,11 +9,15 @@ use super::{state::Feed, waiting::Waiter};
 use crate::{
     connection::{Question, Topic},
     origin::Origin,
+    relay::{Asked, Forwarded},
+    requests::look_up,
     seam::{Source, Standing},
 };
 
 /// The least time between two soundings on one connection.
 const SOUNDING_PAUSE: Duration = Duration::from_secs(1);
+/// A connection's further questions are dropped while so many wait.
+const MOST_QUESTIONS: usize = 32;
 
 impl Feed {
     /// Takes a device's request for a sounding. A node that would serve it no better says nothing, and so does one that is
@@ -27,8 +31,11 @@ impl Feed {
         }
     }
 
-    fn ask(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, topic: Topic) {
-        let Some(connection) = self.connections.get_mut(&conn) else { return };
+    /// Has a question wait for its barrier.
+    pub(super) fn ask(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, topic: Topic) {
+        let Some(connection) = self.connections.get_mut(&conn).filter(|it| it.questions.len() < MOST_QUESTIONS) else {
+            return;
+        };
         let barrier = Origin { node: source, relays: &mut self.relays }.barrier(space);
         connection.questions.push(Question { space, barrier, topic });
         self.waiting.add(space, barrier, Waiter::Questions(conn));
@@ -51,12 +58,29 @@ impl Feed {
                 Standing::Ended(_) => false,
             };
             match question.topic {
-                Topic::Sounding(bytes) if is_admitted => {
+                _ if !is_admitted => {}
+                Topic::Sounding(bytes) => {
                     connection.push(&ToDevice::Sounding(vec![0; bytes as usize].into()));
                 }
-                Topic::Sounding(_) => {}
+                Topic::LookUp { channel, request, what } => {
+                    let max_bytes = self.config.page_bytes.min(connection.gauge.frame_bytes);
+                    if origin.relays.get(space).is_some() {
+                        let forwarded = Forwarded { conn, channel, request, is_payload: false, page: None };
+                        origin.relays.forward(space, forwarded, Asked::LookUp { what, max_bytes: max_bytes as u32 });
+                    } else if let Ok(store) = origin.node.store(space) {
+                        connection.push(&look_up(store, space, request, &what, max_bytes));
+                    }
+                }
             }
         }
         self.schedule(conn);
+    }
+
+    /// On a relay, passes on the owner's answer to a look-up. Any revocation before it has come ahead of it.
+    pub(super) fn pass_on_finding(&mut self, space: SpaceId, conn: ConnId, answer: &ToDevice) {
+        let asker = self.relays.get(space).zip(self.connections.get(&conn));
+        if asker.is_some_and(|(mirror, connection)| mirror.copy.members.role(&connection.device).is_some()) {
+            self.send(conn, answer);
+        }
     }
 }

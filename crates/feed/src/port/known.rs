@@ -28,7 +28,10 @@ impl KnownKeys {
     pub(crate) fn note(&self, device: DeviceId, message: &ToDevice) -> bool {
         let is_member = match message {
             ToDevice::Verdicts { verdicts, .. } => verdicts.iter().any(|(_, verdict)| *verdict == Verdict::Saved),
-            ToDevice::Started { .. } | ToDevice::Sounding(_) | ToDevice::Payload(PayloadMessage::Want { .. }) => true,
+            ToDevice::Started { .. }
+            | ToDevice::LookedUp { .. }
+            | ToDevice::Sounding(_)
+            | ToDevice::Payload(PayloadMessage::Want { .. }) => true,
             _ => false,
         };
         if is_member && !self.sets.read().unwrap_or_else(PoisonError::into_inner)[0].contains(&device) {

@@ -354,6 +354,7 @@ impl Port {
             message,
             ToDevice::Verdicts { .. }
                 | ToDevice::Located { .. }
+                | ToDevice::LookedUp { .. }
                 | ToDevice::Sounding(_)
                 | ToDevice::Ended { why: instep_wire::End::NotAMember | instep_wire::End::Deleted(_), .. }
                 | ToDevice::Map(_)

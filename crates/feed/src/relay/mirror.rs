@@ -449,6 +449,7 @@ impl Mirror {
         let is_long = matches!(*answer, ToDevice::Pulled { rest: Some(_), .. });
         let (ToDevice::Page { request, .. }
         | ToDevice::Pulled { request, .. }
+        | ToDevice::LookedUp { request, .. }
         | ToDevice::Later { request, .. }
         | ToDevice::Payload(PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request })) = &mut *answer
         else {

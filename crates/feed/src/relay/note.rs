@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use instep_model::{DeviceId, NodeIndex, Prefix, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{BootId, Cut, Fetch, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState};
+use instep_wire::{
+    BootId, Cut, Fetch, Finding, LookUp, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState,
+};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
@@ -89,6 +91,7 @@ pub(crate) enum Up {
 pub(crate) enum Asked {
     Fetch(TypeName, Fetch),
     Payload(PayloadKey, PayloadPart),
+    LookUp { what: LookUp, max_bytes: u32 },
 }
 
 /// From an owner to a relay.
@@ -159,6 +162,7 @@ pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
     match answer {
         ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
         ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
+        ToDevice::LookedUp { finding: Finding::Tree { records, .. }, .. } => records.len(),
         _ => 0,
     }
 }

@@ -97,7 +97,11 @@ impl Supply {
     /// Queues a request, and says whether there was room.
     pub fn ask(&mut self, request: RequestId, asked: Asked) -> bool {
         let has_room = self.asked.len() < MOST_ASKED;
-        self.asked.extend(has_room.then_some((request, asked)));
+        match asked {
+            _ if !has_room => {}
+            Asked::LookUp { .. } => self.asked.push_front((request, asked)),
+            _ => self.asked.push_back((request, asked)),
+        }
         has_room
     }
 

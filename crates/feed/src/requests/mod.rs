@@ -3,6 +3,7 @@
 mod answers;
 mod comparing;
 mod desk;
+mod look_ups;
 mod pages;
 mod paging;
 mod parts;
@@ -11,5 +12,6 @@ mod request;
 
 pub(crate) use comparing::{Answering, Stage};
 pub(crate) use desk::Desk;
+pub(crate) use look_ups::look_up;
 pub(crate) use paging::Asker;
 pub(crate) use request::{Rank, Request, Want, soon};

@@ -30,6 +30,8 @@ const REMOVAL_BYTES: u64 = 64;
 
 /// Names a long write: the end of the commits when it began. Unlike an outbox number, it is never used again.
 pub(super) type Tag = u64;
+/// The tag of a change that was [fetched](super::fetched). It needs no receipt.
+pub(super) const FETCHED: Tag = Tag::MAX;
 /// The byte before a tag. No record begins with it, since no type has an empty name.
 const TAGGED: u8 = 0;
 
@@ -137,7 +139,7 @@ impl Marks {
     /// Whether this stored record is part of the outbox.
     pub fn counts(&self, seq: Seq, record: &[u8]) -> bool {
         match split_tag(record).0 {
-            Some(tag) => self.receipts.contains_key(&tag),
+            Some(tag) => tag == FETCHED || self.receipts.contains_key(&tag),
             None => self.over(seq).is_none_or(|mark| mark.is_tagged),
         }
     }

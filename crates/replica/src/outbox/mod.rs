@@ -8,6 +8,7 @@ mod batches;
 mod buried;
 mod confirming;
 mod discards;
+mod fetched;
 mod keyed;
 mod leaving;
 mod local;
@@ -39,6 +40,7 @@ pub(crate) use batches::Size;
 use buried::Buried;
 use confirming::Confirmed;
 use discards::Discard;
+pub(crate) use fetched::{Fetched, Uptake};
 use foldhash::HashMap;
 use instep_model::{ChangeId, DeviceId, Prefix, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_rules::OpenOffers;
@@ -108,6 +110,8 @@ pub(crate) struct Outbox {
     pub types: BTreeMap<TypeName, TypeOverlay>,
     /// The changes that no node has reported saved.
     pub unsaved: BTreeSet<Seq>,
+    /// How many of the others were fetched.
+    fetched: usize,
     batches: Batches,
     /// Batches that damage has taken changes from. The rest are about to be refused.
     broken: Vec<Seq>,
@@ -173,10 +177,20 @@ impl Outbox {
                 continue;
             }
             outbox.upset(record.change.tree());
+            let (tag, encoded) = marks::split_tag(&value);
+            if tag == Some(marks::FETCHED) {
+                let queued = Queued { is_fetched: true, ..Queued::new(space, &record, encoded.len(), 0) };
+                // Damage can bring back the record of a change that has since been fetched again.
+                if outbox.find(&queued.id).is_some() {
+                    outbox.discarded.push(seq);
+                } else {
+                    outbox.insert(seq, &record.ty, queued);
+                }
+                continue;
+            }
             outbox.foreign.extend((Lane::of(seq) == Lane::Local && record.change.author != me).then_some(seq));
             let key = Table::Outbox.key(space, &seq.to_be_bytes());
             outbox.doubted.extend(store.may_meta_be_outdated(&key)?.then_some(seq));
-            let (tag, encoded) = marks::split_tag(&value);
             // What is durable is still offered if later commits never are. A long write is durable with its receipt.
             let receipt = tag.map(|tag| Table::Receipts.key(space, &tag.to_be_bytes()));
             let is_durable = !unsynced.contains(&key) && receipt.is_none_or(|key| !unsynced.contains(&key));
@@ -237,6 +251,7 @@ impl Outbox {
             buried,
             stale,
             put_off,
+            fetched,
             batches: _,
             broken: _,
             foreign: _,
@@ -250,6 +265,7 @@ impl Outbox {
             work: _,
         } = other;
         self.claim.add(claim);
+        self.fetched += fetched;
         self.changes.extend(changes);
         self.seqs.extend(seqs);
         self.unsaved.extend(unsaved);
@@ -304,7 +320,11 @@ impl Outbox {
         edited.detached += usize::from(!queued.overlaid);
         self.payloads.extend(queued.payload_entry(seq));
         self.children.extend(queued.child_entries(seq));
-        self.unsaved.insert(seq);
+        if queued.is_fetched {
+            self.fetched += 1;
+        } else {
+            self.unsaved.insert(seq);
+        }
         self.seqs.insert(queued.id, seq);
         self.names.insert((short(&queued.id.0), seq));
         self.changes.insert(seq, queued);
@@ -315,7 +335,9 @@ impl Outbox {
         let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
         self.claim.remove(queued.claim());
         Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
-        if !self.unsaved.remove(&seq) {
+        if queued.is_fetched {
+            self.fetched -= 1;
+        } else if !self.unsaved.remove(&seq) {
             Table::Verdicts.remove(store, space, &seq.to_be_bytes())?;
         }
         self.seqs.remove(&queued.id);

@@ -29,6 +29,8 @@ pub(crate) struct Queued {
     pub overlaid: bool,
     /// Whether the index covers it. It then stays only for a verdict, on itself or on a change that it follows.
     pub(super) is_covered: bool,
+    /// Whether it has come from the cluster, ahead of the feed. It is then saved from the start.
+    pub(super) is_fetched: bool,
     pub open_offers: OpenOffers,
 }
 
@@ -49,6 +51,7 @@ impl Queued {
             commit,
             overlaid: false,
             is_covered: false,
+            is_fetched: false,
             open_offers: OpenOffers::UNKNOWN,
         }
     }

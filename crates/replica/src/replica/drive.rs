@@ -335,6 +335,7 @@ impl Replica {
             ToDevice::Compared { request, .. }
             | ToDevice::Page { request, .. }
             | ToDevice::Pulled { request, .. }
+            | ToDevice::LookedUp { request, .. }
             | ToDevice::Later { request, .. } => Some(stream::channel_of(*request)),
             message => message.channel(),
         };

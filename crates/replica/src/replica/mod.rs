@@ -179,10 +179,11 @@ impl Replica {
         space.want(core, object)
     }
 
-    /// Asks a node for a read barrier. Calls that come together share one, and it outlasts reconnections.
-    pub fn ask_barrier(&mut self, space: SpaceId, now: Now) -> Result<Barrier> {
+    /// Asks a node for a read barrier. Calls that come together share one, and it outlasts reconnections. While the device is
+    /// behind, it also fetches the `object` ahead of the feed.
+    pub fn ask_barrier(&mut self, space: SpaceId, object: Option<TreeId>, now: Now) -> Result<Barrier> {
         let (space, core) = self.enter(space, now)?;
-        Ok(space.ask_barrier(core))
+        Ok(space.ask_barrier(core, object))
     }
 
     /// Whether an object has passed a barrier. It does not wait for the other types. [`crate::Event::Barrier`] tells when to look again.

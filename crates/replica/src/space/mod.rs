@@ -252,6 +252,7 @@ impl Space {
     pub fn pin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
         let (commit, pinned) = self.local.pin(core, tree)?;
         if let Some(ty) = pinned {
+            self.syncs.note_pin(core, tree);
             self.syncs.owe_again(&ty);
             self.pass_news(core);
         }
@@ -277,13 +278,13 @@ impl Space {
         self.syncs.begin(core, &self.local)
     }
 
-    pub fn ask_barrier(&mut self, core: &mut Core) -> Barrier {
-        self.syncs.ask_barrier(core, &self.stream)
+    pub fn ask_barrier(&mut self, core: &mut Core, object: Option<TreeId>) -> Barrier {
+        self.syncs.ask_barrier(core, &self.stream, object)
     }
 
     pub fn passage(&self, core: &Core, barrier: Barrier, object: TreeId) -> Passage {
         let ty = self.local.locate(core, object).ok().map(|(ty, _)| ty);
-        self.syncs.passage(core, &self.stream, barrier, ty.as_ref())
+        self.syncs.passage(core, &self.stream, barrier, object, ty.as_ref())
     }
 
     pub fn retry_slice(&mut self, core: &mut Core, retry: &mut Retry) -> Result<Commit> {
@@ -344,6 +345,10 @@ impl Space {
                 self.guarded(core, |space, core| space.stream.take_places(core, &mut space.local, places));
                 receipt.needs_turn = true;
             }
+            ToDevice::LookedUp { request, finding } => {
+                self.syncs.take_finding(core, &mut self.local, request, finding);
+                receipt.needs_turn = true;
+            }
             ToDevice::Withheld { .. } | ToDevice::Lacked { .. } => {}
             message => {
                 if self.stream.receive(message, bytes, core.clock.now) {
@@ -384,6 +389,10 @@ impl Space {
     pub fn payload_arrived(&mut self, core: &mut Core, key: &PayloadKey) {
         self.guarded(core, |space, core| {
             space.stream.payload_arrived(key);
+            // An object that has been looked up may be pinned only once it is stored, and its payload must last until then.
+            if space.syncs.note_payload(key) && !space.local.trees().wants(&key.ty, key.tree) {
+                return Ok(());
+            }
             space.local.take_payload(core, key)
         });
     }

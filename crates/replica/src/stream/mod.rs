@@ -34,7 +34,7 @@ mod steps;
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{ChangeId, NodeIndex, SpaceId, TypeName};
-use instep_wire::{ConnId, Debt, End, Now, PayloadKey, StallWatch, ToDevice, ToNode, Verdict};
+use instep_wire::{Channel, ConnId, Debt, End, Now, PayloadKey, StallWatch, ToDevice, ToNode, Verdict};
 
 pub use self::inbox::{HEADS_JOB, PREPARE_JOB};
 use self::{
@@ -63,6 +63,8 @@ const PROVEN_AFTER: Duration = Duration::from_secs(2);
 const OWNER_PATIENCE: Duration = Duration::from_secs(5);
 /// The connection is not kept through a pause that is longer than this.
 const KEPT_PAUSE: Duration = Duration::from_secs(30);
+/// A stream is behind once its last beat is this much older than two beats.
+const BEHIND_AFTER: Duration = Duration::from_secs(2);
 /// While more than this waits to be applied, it may be the device that sets the pace.
 const HUNGRY_BYTES: usize = 256 << 10;
 
@@ -139,6 +141,17 @@ impl Stream {
 
     pub fn is_subscribed(&self) -> bool {
         self.phase.subscription().is_some()
+    }
+
+    /// That of its subscription.
+    pub fn channel(&self) -> Option<Channel> {
+        self.phase.subscription().map(|subscription| subscription.line.channel)
+    }
+
+    /// Whether the index may lack much more than the changes of a beat or two, so that a barrier would take long to pass.
+    pub fn is_behind(&self, core: &Core) -> bool {
+        let beat = self.following().filter(|following| following.covers(0)).and_then(Following::beat);
+        beat.is_none_or(|beat| core.clock.now > beat.at + 2 * core.config.beat + BEHIND_AFTER)
     }
 
     /// The session, once its stream has begun.
@@ -469,6 +482,13 @@ impl Stream {
         self.token += 1;
         self.phase.subscription_mut().expect("only a subscription has barriers").ask_barrier(core, self.token);
         self.token
+    }
+
+    /// Sends to the node of its subscription, if it has one.
+    pub fn send(&mut self, core: &mut Core, message: &ToNode) {
+        if let Some(subscription) = self.phase.subscription_mut() {
+            subscription.line.send(core, message);
+        }
     }
 
     /// Has the node stay at its cut, or go on.

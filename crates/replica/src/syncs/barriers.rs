@@ -6,6 +6,7 @@
 use instep_model::TypeName;
 use instep_wire::Now;
 
+use super::look_ups::Call;
 use crate::{
     core::Core,
     stream::{Following, Stream},
@@ -15,6 +16,7 @@ use crate::{
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Barrier {
     token: u64,
+    pub(super) call: Call,
     asked_at: Now,
 }
 
@@ -36,6 +38,8 @@ pub enum Passage {
 struct Outlook {
     /// The sum of the types' tokens.
     tokens: u64,
+    /// How many look-ups have passed.
+    look_ups: u64,
     is_out_of_reach: bool,
 }
 
@@ -49,9 +53,9 @@ pub(super) struct Barriers {
 }
 
 impl Barriers {
-    pub fn ask(&mut self, token: u64, now: Now) -> Barrier {
+    pub fn ask(&mut self, token: u64, call: Call, now: Now) -> Barrier {
         self.wanted = token;
-        Barrier { token, asked_at: now }
+        Barrier { token, call, asked_at: now }
     }
 
     /// Whether a caller waits for the barrier with this `token`.
@@ -60,13 +64,13 @@ impl Barriers {
     }
 
     /// Whether anything has happened since the last call that a waiting caller should look at.
-    pub fn have_moved(&mut self, core: &Core, stream: &Stream, is_out_of_reach: bool) -> bool {
+    pub fn have_moved(&mut self, core: &Core, stream: &Stream, look_ups: u64, is_out_of_reach: bool) -> bool {
         if self.passed >= self.wanted {
             return false;
         }
         let following = stream.following().filter(|_| !core.store.needs_scrub());
         let tokens = following.iter().flat_map(|it| it.types().keys().map(|ty| it.passed_by(ty))).sum();
-        let outlook = Outlook { tokens, is_out_of_reach };
+        let outlook = Outlook { tokens, look_ups, is_out_of_reach };
         let passed = following.map_or(0, Following::passed_by_all);
         let has_moved = passed > self.passed || outlook != self.told;
         self.passed = self.passed.max(passed);

@@ -1,15 +1,16 @@
-//! Whatever waits for a read barrier: calls of `sync`, the `barriers` of `fetch` and `pin`, and the `echoes` of saved changes.
+//! Whatever waits for a read barrier: calls of `sync`, the `barriers` and `look_ups` of `fetch` and `pin`, and the `echoes` of saved changes.
 
 mod aftermath;
 mod barriers;
 mod echoes;
 mod last_step;
+mod look_ups;
 mod owed;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::TypeName;
-use instep_wire::{Now, Withheld};
+use instep_model::{TreeId, TypeName};
+use instep_wire::{Finding, Now, PayloadKey, RequestId, Withheld};
 
 pub use self::barriers::{Barrier, Passage};
 use self::{
@@ -17,6 +18,7 @@ use self::{
     barriers::Barriers,
     echoes::Echoes,
     last_step::{LastStep, Look},
+    look_ups::LookUps,
     owed::Owed,
 };
 use crate::{
@@ -69,6 +71,7 @@ pub(crate) struct Syncs {
     is_hurried: bool,
     aftermath: Aftermath,
     barriers: Barriers,
+    look_ups: LookUps,
     echoes: Echoes,
 }
 
@@ -113,19 +116,35 @@ impl Syncs {
     }
 
     /// A barrier for single objects, which the next turn asks for.
-    pub fn ask_barrier(&mut self, core: &mut Core, stream: &Stream) -> Barrier {
+    pub fn ask_barrier(&mut self, core: &mut Core, stream: &Stream, object: Option<TreeId>) -> Barrier {
         core.clock.again();
-        self.barriers.ask(stream.next_token(), core.clock.now)
+        self.barriers.ask(stream.next_token(), self.look_ups.note_fetch(object), core.clock.now)
+    }
+
+    /// Has an object that has just been pinned looked up, if the stream is behind.
+    pub fn note_pin(&mut self, core: &mut Core, object: TreeId) {
+        core.clock.again();
+        self.look_ups.note_pin(object);
     }
 
     /// How far an object is with such a barrier. Its type is known if the device has it.
-    pub fn passage(&self, core: &Core, stream: &Stream, barrier: Barrier, ty: Option<&TypeName>) -> Passage {
+    pub fn passage(
+        &self,
+        core: &Core,
+        stream: &Stream,
+        barrier: Barrier,
+        object: TreeId,
+        ty: Option<&TypeName>,
+    ) -> Passage {
+        if self.look_ups.has_passed(object, barrier.call) && !core.store.needs_scrub() {
+            return Passage::Passed;
+        }
         self.barriers.passage(core, stream, (barrier, ty), self.is_out_of_reach(core, stream))
     }
 
     /// Tells those who wait for one when it is worth looking again. Call it with nothing uncommitted.
     pub fn report_barriers(&mut self, core: &mut Core, local: &Local, stream: &Stream) {
-        if self.barriers.have_moved(core, stream, self.is_out_of_reach(core, stream)) {
+        if self.barriers.have_moved(core, stream, self.look_ups.passes, self.is_out_of_reach(core, stream)) {
             core.tell(Event::Barrier { space: local.id() });
         }
     }
@@ -181,6 +200,7 @@ impl Syncs {
 
     /// Follows a commit that has failed. The syncs wait again for its `untold` events, and for the content that it had.
     pub fn roll_back(&mut self, untold: &[Event]) {
+        self.look_ups.roll_back();
         self.waiters.append(&mut self.ending);
         for event in untold {
             if let Event::ContentSynced { token, .. } = event {
@@ -209,6 +229,16 @@ impl Syncs {
         }
     }
 
+    /// Takes in the node's answer to a look-up.
+    pub fn take_finding(&mut self, core: &mut Core, local: &mut Local, request: RequestId, finding: Finding) {
+        self.look_ups.take_answer(core, local, request, finding);
+    }
+
+    /// Takes in that a large payload is here, and says whether a look-up waits for it.
+    pub fn note_payload(&mut self, key: &PayloadKey) -> bool {
+        self.look_ups.note_payload(key)
+    }
+
     /// Asks for the barriers that are needed, and ends the syncs that can end with the open commit.
     pub fn advance(
         &mut self,
@@ -224,6 +254,7 @@ impl Syncs {
             local.cover(covered);
             local.refresh_overlays(core, true)?;
         }
+        self.look_up(core, local, stream)?;
         stream.heed_demands(local);
         self.expect_echoes(local, stream, core.clock.now);
         self.steer_last_step(core, local.trees(), stream, supply);
@@ -234,6 +265,23 @@ impl Syncs {
             let place = if matches!(done, Ok(true)) { &mut self.ending } else { &mut self.waiters };
             place.insert(token, waiter);
             done?;
+        }
+        Ok(())
+    }
+
+    /// What is fetched may be a part of a batch, so a sync waits until the feed has brought it. Nothing is fetched once one has
+    /// its heads, or it might never end.
+    fn look_up(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream) -> Result<()> {
+        if self.look_ups.is_idle() {
+            return Ok(());
+        }
+        let has_heads = |waiter: &Waiter| {
+            waiter.is_closing || stream.following().zip(waiter.barrier).is_some_and(|(it, token)| it.covers(token))
+        };
+        if !stream.is_behind(core) {
+            self.look_ups.clear(core, local);
+        } else if !self.aftermath.is_held() && !self.waiters.values().any(has_heads) {
+            self.look_ups.advance(core, local, stream)?;
         }
         Ok(())
     }
@@ -357,7 +405,7 @@ impl Syncs {
         if content && !std::mem::replace(&mut waiter.content_told, true) {
             core.txn.tell_durably(Event::ContentSynced { space, token });
         }
-        if !content || !all || outbox.changes.range(..waiter.writes).next().is_some() {
+        if !content || !all || outbox.has_fetched() || outbox.changes.range(..waiter.writes).next().is_some() {
             return Ok(false);
         }
         // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.

@@ -44,7 +44,7 @@ impl Run {
                 let result = self.world.call(tablet, |replica, now| replica.pin(tablet.space, object, pinned, now));
                 self.world.trace(tablet.host, format_args!("PIN {object:?} {pinned}: {result:?}"));
             }
-            (26..28, Some(object)) => _ = self.world.start_fetch(tablet, object),
+            (26..28 | 46..50, Some(object)) => self.fetch(tablet, object),
             (28..30, _) => self.world.call(tablet, |replica, now| replica.wake(now)),
             (30..36, object) if self.bursts > 0 => self.burst(tablet, object),
             (36..46, _) => self.batch(tablet),
@@ -129,6 +129,14 @@ impl Run {
     }
 
     /// Half the time the object with the most changes, so that edits collide.
+    /// Half of them follow a cut, so that the device is behind and looks the object up.
+    fn fetch(&mut self, tablet: Tablet, object: TreeId) {
+        if self.chance(50) {
+            self.world.drop_connections(tablet, None);
+        }
+        self.world.start_fetch(tablet, object);
+    }
+
     pub(crate) fn some_object(&mut self, tablet: Tablet) -> Option<TreeId> {
         let hot = self.chance(50);
         let trees =

@@ -1,7 +1,9 @@
 //! `fetch`, which passes a barrier for one object. The world checks what the object then has.
 
-use instep_replica::Passage;
-use instep_sim::{Crash, Options, ms, secs};
+use instep_model::{ChangeId, TreeId};
+use instep_replica::{Passage, State};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+use instep_wire::{Finding, ToDevice};
 
 use crate::{cluster, fill, link};
 
@@ -59,9 +61,173 @@ fn a_fetch_learns_that_no_node_is_in_reach_and_passes_once_one_is() {
     world.run_for(ms(100));
 
     let barrier = world.start_fetch(tablet, order).unwrap();
-    let passage = |world: &instep_sim::World| world.replica(tablet).passage(space, barrier, order).unwrap();
+    let passage = |world: &World| world.replica(tablet).passage(space, barrier, order).unwrap();
     assert_eq!(passage(&world), Passage::Unanswered);
     world.wait_until("the tablet gives up", secs(15), |world| passage(world) == Passage::OutOfReach);
     world.heal();
     world.wait_until("the barrier is passed", secs(15), |world| world.has_fetched(tablet));
+}
+
+/// A tablet that selects orders, and has missed 12 s of its link.
+struct Behind {
+    world: World,
+    office: Tablet,
+    tablet: Tablet,
+    /// Both have been edited at either end of that backlog.
+    order: TreeId,
+    photo: TreeId,
+}
+
+impl Behind {
+    fn stopped() -> Self {
+        let (mut world, space, _) = cluster(Options::large(4));
+        let (office, tablet) = (world.join(space, &["order", "photo"]), world.join(space, &["order"]));
+        let [order, photo] = ["order", "photo"].map(|ty| world.create(office, ty).object);
+        world.sync(office);
+        world.set_link(tablet, link(4.0, 60));
+        world.sync(tablet);
+        world.crash(tablet, Crash::Kill);
+        let mut story = Self { world, office, tablet, order, photo };
+        for backlog in [600, 0] {
+            story.edit(order);
+            story.edit(photo);
+            fill(&mut story.world, office, "order", backlog, Some(10_000));
+        }
+        story
+    }
+
+    /// It has been back for so long that no barrier moves its goal.
+    fn catching_up() -> Self {
+        let mut story = Self::stopped();
+        story.world.start(story.tablet);
+        story.world.run_for(secs(5));
+        story
+    }
+
+    fn edit(&mut self, object: TreeId) -> ChangeId {
+        let edit = self.world.edit(self.office, object);
+        self.world.wait_saved(edit);
+        edit
+    }
+
+    /// Does what the library's `fetch` does, within a second.
+    fn fetch(&mut self, object: TreeId) {
+        let tablet = self.tablet;
+        let pin = |world: &mut World| world.call(tablet, |replica, now| replica.pin(tablet.space, object, true, now));
+        self.world.start_fetch(tablet, object);
+        pin(&mut self.world).ok();
+        self.world.wait_until("the object is current", secs(1), |world| world.has_fetched(tablet));
+        pin(&mut self.world).unwrap();
+        assert_eq!(self.world.replica(tablet).entry(tablet.space, object).unwrap().state, State::Present);
+        assert!(self.world.status(tablet).counts.present < 600, "the story needs a tablet that is behind");
+        self.world.check_device(tablet);
+    }
+
+    /// Looks at the objects at every step until the tablet has caught up.
+    fn watch_to_the_end(&mut self) {
+        for _ in 0..100 {
+            self.world.run_for(ms(200));
+            self.world.check_device(self.tablet);
+        }
+        assert!(self.world.status(self.tablet).in_step);
+        self.world.settle();
+    }
+}
+
+#[test]
+fn an_object_that_the_app_names_is_current_within_a_second_however_far_behind_its_type_is() {
+    let mut story = Behind::catching_up();
+    let new_order = story.world.create(story.office, "order").object;
+    let new_photo = story.world.try_create(story.office, "photo", Some(20_000)).unwrap().object;
+    let comparisons = story.world.traffic(story.tablet).comparisons;
+    for object in [story.order, story.photo, new_order, story.order] {
+        story.edit(object);
+        story.fetch(object);
+    }
+    story.world.start_fetch(story.tablet, new_photo);
+    story.world.wait_until("its payload is here", secs(3), |world| world.has_fetched(story.tablet));
+    story.fetch(new_photo);
+    story.watch_to_the_end();
+    assert_eq!(story.world.traffic(story.tablet).comparisons, comparisons);
+}
+
+#[test]
+fn a_pin_asks_the_node_at_once_too() {
+    let mut story = Behind::catching_up();
+    let (tablet, photo, edit) = (story.tablet, story.photo, story.edit(story.photo));
+    story.world.call(tablet, |replica, now| replica.pin(tablet.space, photo, true, now)).unwrap();
+    story.world.wait_until("it is current", secs(1), |world| world.heads(tablet, photo).has(&edit));
+    story.watch_to_the_end();
+}
+
+#[test]
+fn what_is_fetched_ahead_outlasts_a_kill_and_the_older_heads_of_the_round() {
+    let mut story = Behind::catching_up();
+    let edits = [story.order, story.photo].map(|object| (object, story.edit(object)));
+    story.fetch(story.order);
+    story.world.edit(story.tablet, story.order);
+    story.fetch(story.photo);
+    story.world.crash(story.tablet, Crash::Kill);
+    story.world.start(story.tablet);
+    for (object, edit) in edits {
+        let history = story.world.replica(story.tablet).history(story.tablet.space, object, None, 100).unwrap();
+        assert!(history.items.iter().any(|change| change.id == edit));
+    }
+    story.watch_to_the_end();
+    assert_eq!(story.world.status(story.tablet).refused, 0);
+}
+
+#[test]
+fn a_long_history_is_fetched_ahead_in_parts() {
+    let mut story = Behind::stopped();
+    for _ in 0..1200 {
+        story.world.edit(story.office, story.order);
+    }
+    story.world.sync(story.office);
+    story.world.start(story.tablet);
+    story.world.start_fetch(story.tablet, story.order);
+    story.world.wait_until("it is current", secs(3), |world| world.has_fetched(story.tablet));
+    story.world.settle();
+}
+
+#[test]
+fn a_sync_does_not_end_while_a_fetched_change_is_ahead_of_the_rest() {
+    let mut story = Behind::stopped();
+    story.world.start(story.tablet);
+    let sync = story.world.start_sync(story.tablet).unwrap();
+    story.world.run_for(secs(5));
+    let earlier = story.edit(story.photo);
+    story.edit(story.order);
+    story.fetch(story.order);
+    story.world.wait_until("the sync ends", secs(20), |world| world.has_synced(story.tablet, sync));
+    assert!(story.world.heads(story.tablet, story.photo).has(&earlier));
+}
+
+#[test]
+fn a_tablet_that_was_revoked_while_it_was_away_is_sent_nothing_that_it_looks_up() {
+    let mut story = Behind::stopped();
+    let revocation = story.world.grant(&[story.tablet], None);
+    story.world.wait_saved(revocation);
+    story.world.intercept(story.tablet, |message| assert!(!matches!(message, ToDevice::LookedUp { .. })));
+    story.world.start(story.tablet);
+    story.world.start_fetch(story.tablet, story.order);
+    story.world.run_for(secs(3));
+}
+
+#[test]
+fn a_forged_answer_is_not_shown_and_the_fetch_waits_for_the_feed() {
+    let mut story = Behind::catching_up();
+    story.world.intercept(story.tablet, |message| {
+        if let ToDevice::LookedUp { finding: Finding::Tree { records, heads, .. }, .. } = message {
+            let mut forged = records.to_vec();
+            *forged.last_mut().unwrap() ^= 1;
+            *records = forged.into();
+            *heads = Default::default();
+        }
+    });
+    let before = story.world.heads(story.tablet, story.order);
+    story.world.start_fetch(story.tablet, story.order);
+    story.world.run_for(secs(2));
+    assert_eq!((story.world.heads(story.tablet, story.order), story.world.has_fetched(story.tablet)), (before, false));
+    story.world.wait_until("the feed has brought it", secs(20), |world| world.has_fetched(story.tablet));
 }

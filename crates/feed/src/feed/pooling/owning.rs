@@ -10,7 +10,7 @@ use crate::{
     feed::Feed,
     history::Reach,
     relay::{Asked, Down, Note, StreamId, Supply, Up},
-    requests::Asker,
+    requests::{Asker, look_up},
     seam::Source,
 };
 
@@ -158,6 +158,9 @@ impl Feed {
                 };
                 answer
             }
+            Asked::LookUp { what, max_bytes } => {
+                look_up(source.store(id)?, id, request, &what, config.page_bytes.min(max_bytes as usize))
+            }
             Asked::Payload(..) | Asked::Fetch(_, Fetch::Compare(_)) => return Err(End::Unavailable),
         };
         Ok(Some(Down::Answer(answer.into())))
@@ -167,7 +170,7 @@ impl Feed {
 /// What has a device ask again.
 fn refusal(request: RequestId, asked: &Asked) -> ToDevice {
     match asked {
-        Asked::Fetch(..) => ToDevice::Later { request, after_ms: 1000 },
+        Asked::Fetch(..) | Asked::LookUp { .. } => ToDevice::Later { request, after_ms: 1000 },
         Asked::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request }),
     }
 }

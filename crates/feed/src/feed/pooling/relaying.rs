@@ -115,6 +115,9 @@ impl Feed {
         match event {
             Event::Advanced => self.flush_by(Now::ZERO),
             Event::Spliced => self.runs.stored.ask_anew(space),
+            Event::Answered(forwarded, answer) if matches!(*answer, ToDevice::LookedUp { .. }) => {
+                self.pass_on_finding(space, forwarded.conn, &answer);
+            }
             Event::Answered(mut forwarded, answer) => {
                 if let Some((ty, fetch)) = forwarded.page.take() {
                     self.desk.pages.keep(space, ty, &fetch, &answer, self.now);

@@ -71,3 +71,20 @@ fn a_starved_relay_keeps_the_devices_that_are_in_step_and_takes_no_return() {
     assert!(hot.node_of(reader).is_some_and(|node| node != relay), "{:?}", hot.spread());
     hot.world.settle();
 }
+
+#[test]
+fn a_relay_answers_a_fetch_ahead_of_the_catch_up() {
+    let mut hot = HotSpace::new();
+    let ((reader, _), order) = (hot.relayed()[0], hot.objects[0]);
+    hot.world.set_link(reader, link(2.5, 60));
+    hot.world.isolate(reader);
+    hot.flood_for(20);
+    let edit = hot.world.edit(hot.writer, order);
+    hot.world.wait_saved(edit);
+    hot.reconnect(reader);
+    hot.world.start_fetch(reader, order);
+    hot.world.wait_until("it is current", secs(1), |world| world.has_fetched(reader));
+    assert!(hot.relayed().iter().any(|(other, _)| *other == reader));
+    assert!(hot.world.status(reader).counts.present < hot.orders / 2);
+    hot.world.settle();
+}
