@@ -22,7 +22,7 @@ A barrier that is still open does not mark the next subscription as awaited. Oth
 The first version gave up after three attempts in vain, and those count redirects and trips to relays. With all owners in reach and the relays behind a firewall,
 11 fetches of 32 after a restart answered as if offline. Now each owner must itself have failed (`relays::spreading::a_fetch_does_not_give_up…`).
 
-**Cost.** A round trip for each `fetch`. The pull of a known object runs beside it. In a catch-up the call waits for its whole type.
+**Cost.** A round trip for each `fetch`. The pull of a known object runs beside it. In a catch-up the object is [fetched ahead](../fetching-ahead.md) of its type.
 
 **Tests.** `content::fetch_and_pin_find_what_is_saved…` in `crates/device`, `http::fetch_and_pin_ask_the_cluster…` in `crates/cli`, and `fetching::…` in the simulator.
 Every seed checks each fetch, and catches the planted bug "a fetch goes by a barrier from before the call".

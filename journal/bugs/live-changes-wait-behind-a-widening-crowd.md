@@ -44,10 +44,21 @@ So `rings::live_changes_do_not_wait_behind_a_crowd…` has the simulator charge 
 | content waiting for turns of bulk | 1.1 s | 1.9 s | 35 s |
 | all three | 2.4 s | 13 s | over 120 s |
 
-At 30 ms a turn, an edit waits 2 s with the fix and 29 s without, but a `sync` 24 s even with it, against 0.07 s if nobody widens. `rings::nor_does_a_sync…` is expected to fail for that. No cost up to 50 ms made an edit wait over 2 s. No run showed a gain from content waiting for turns of bulk. The model has no sockets' threads.
-Edits do wait once sending is dear too. At 30 ms a turn and 4 ms a kilobyte, eight times the above, one waits 42 s beside the crowd, and under 1 s before it widens. `rings::nor_do_live_changes…` is expected to fail for that.
-At 10 ms and 4 ms it waits 4.5 s, and at 100 ms and 0.5 ms 6 s. Whether the real node of one core waits for the same reason is not known.
+No run showed a gain from content waiting for turns of bulk. The model has no sockets' threads.
+
+**What was left, and its fix in 0.9.0.** At 30 ms a turn a `sync` still waited 13 to 24 s. With 4 ms a kilobyte too, eight times the above, an edit waited 42 s. A trace showed why.
+A node that is late with its echoes looks silent, so the crowd and the bystander change nodes, and all become catch-ups. A new connection's turn had one frame, however short, so the bystander waited 3 to 5 s for each of four.
+
+4. A short round that a `sync` waits for counts as live, and a catch-up's turn makes at least 16 KiB. A long round does not count, since a returning crowd's syncs wait too.
+5. Widening rests for as long as it has made the serving thread late. Meanwhile, and for 2 s, the node enters no [race](../steering.md).
+
+| with | 30 ms a turn: a `sync`; an edit | the crowd is done after | 4 ms a kilobyte too: an edit |
+|---|---|---|---|
+| 4 | 1.6 s, mostly 0.4; 1.0 s, mostly 0.6 | 33 s | 14.5 s and more |
+| 4 and 5 | 2.2 s, mostly 0.11; 1.7 s, mostly 0.13 | 54 s | 2.1 s |
+
+The two halves of 4 were not measured apart. The plan had been to answer the crowd with `Later`. That was not built: a request that waits in its queue costs nothing, and one that is put off comes again every second.
 The model's first form let the feed visit the saver only when it had no frame to make, unlike the serving thread, and showed 7 s of lag that was its own.
 
-**Cost.** A widening tablet that has fallen behind shares its queue with that crowd, so on saturated nodes its own rounds can take seconds.
+**Cost.** Where each page makes a node late, widening takes up to twice as long. A widening tablet that has fallen behind shares its queue with that crowd, so on saturated nodes its own rounds can take seconds.
 Bulk and catch-ups stop while the sockets' threads are behind. Their rates on large machines have not been measured again.

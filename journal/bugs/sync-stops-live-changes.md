@@ -23,4 +23,7 @@ During a pause no other barrier is asked for. A node counts writes as stopped af
 
 **Left.** All live changes gave way, and the `sync` was slow, until [a later fix](sync-beside-own-writes-is-slow-on-a-slow-link.md). Bursts more than 30 s apart can still keep moving the cut, since digests must agree.
 
+A round that a `sync` waited for also let no type pass another's backlog, unless the link was thin. Since 0.9.0 it does on any device that has been in step. Two waits remain.
+The one round that then levels the types lets nothing pass, so a second backlog that falls into it holds orders back for its length: 15 s in a trial. And in a return on a good link nothing passes, since the further round would add a tenth to the time of every crowd.
+
 **Tests.** `getting_in_step::live_changes_pass…`, `nothing_starves_a_sync…`, `lulls_do_not_starve…`, `a_sync_that_has_to_stop…`.

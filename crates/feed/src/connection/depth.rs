@@ -7,6 +7,8 @@ use instep_wire::Now;
 /// A turn makes as much as the link has lately taken in this time, and at most this many windows.
 const SPAN: Duration = Duration::from_millis(250);
 const MOST_WINDOWS: usize = 4;
+/// It makes this much in any case, or a round of a few short frames would wait for a turn for each.
+const LEAST_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Depth {
@@ -26,6 +28,6 @@ impl Depth {
     }
 
     pub fn bytes(&self, window_bytes: usize) -> usize {
-        self.bytes[0].min(MOST_WINDOWS * window_bytes)
+        self.bytes[0].max(LEAST_BYTES.min(window_bytes)).min(MOST_WINDOWS * window_bytes)
     }
 }

@@ -51,7 +51,7 @@ impl Connection {
         }
         let busy = || self.sessions.busy_after(self.last_channel).map(|(_, session)| session);
         let due = busy().filter(|session| session.has_selected_due() || session.has_round_due(now));
-        let streams = due.map(|session| if session.behind { Class::CatchUp } else { Class::Live });
+        let streams = due.map(|session| if session.is_live() { Class::Live } else { Class::CatchUp });
         let request = self
             .next_request()
             .map(|at| if self.requests[at].rank() < Rank::Content { Class::CatchUp } else { Class::Bulk });

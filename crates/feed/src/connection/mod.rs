@@ -8,8 +8,10 @@ mod frames;
 mod riding;
 mod scheduler;
 mod sessions;
+mod slack;
 mod state;
 
 pub(crate) use frames::Means;
 pub(crate) use scheduler::{Class, Scheduler};
+pub(crate) use slack::Slack;
 pub(crate) use state::{Connection, Question, Topic};

@@ -35,6 +35,7 @@ impl Class {
 /// Each class has one queue for the devices that widen, and one for the others. A crowd that widens leaves its rings at once
 /// and falls behind together, and would otherwise be ahead of every other device in both of those classes.
 const QUEUES: usize = 2 * Class::ALL.len();
+const WIDENING_BULK: usize = 2 * Class::Bulk as usize + 1;
 
 fn class_of(queue: usize) -> Class {
     Class::ALL[queue / 2]
@@ -50,6 +51,7 @@ pub(crate) struct Scheduler {
     last_queue: usize,
     /// The connection whose turn it is in that queue, and what that has cost so far.
     turn: Option<(ConnId, u64)>,
+    is_widening_at_rest: bool,
 }
 
 impl Scheduler {
@@ -61,14 +63,24 @@ impl Scheduler {
         }
     }
 
+    /// Gives the bulk of devices that widen no turn while it `rests`.
+    pub fn rest_widening(&mut self, rests: bool) {
+        self.is_widening_at_rest = rests;
+    }
+
+    fn is_at_rest(&self, queue: usize) -> bool {
+        self.is_widening_at_rest && queue == WIDENING_BULK
+    }
+
     /// The next connection among the classes that `may_go`.
     pub fn pop(&mut self, may_go: impl Fn(Class) -> bool) -> Option<(Class, ConnId)> {
-        if let Some((conn, _)) = self.turn.filter(|_| may_go(class_of(self.last_queue)))
+        let is_open: [bool; QUEUES] = std::array::from_fn(|queue| may_go(class_of(queue)) && !self.is_at_rest(queue));
+        if let Some((conn, _)) = self.turn.filter(|_| is_open[self.last_queue])
             && self.queues[self.last_queue].pop_front_if(|first| *first == conn).is_some()
         {
             return Some((class_of(self.last_queue), conn));
         }
-        let waiting = (0..QUEUES).filter(|queue| may_go(class_of(*queue)) && !self.queues[*queue].is_empty());
+        let waiting = (0..QUEUES).filter(|queue| is_open[*queue] && !self.queues[*queue].is_empty());
         let queue = waiting.min_by_key(|queue| self.used[*queue].max(self.floor))?;
         self.floor = self.floor.max(self.used[queue]);
         let conn = self.queues[queue].pop_front()?;
@@ -76,8 +88,10 @@ impl Scheduler {
         Some((class_of(queue), conn))
     }
 
+    /// How many connections of a class could have a turn.
     pub fn len(&self, class: Class) -> usize {
-        self.queues[2 * class as usize..][..2].iter().map(VecDeque::len).sum()
+        let queues = (0..QUEUES).filter(|queue| class_of(*queue) == class && !self.is_at_rest(*queue));
+        queues.map(|queue| self.queues[queue].len()).sum()
     }
 
     /// Notes what the last [`Scheduler::pop`] has led to, even if that was nothing.

@@ -13,7 +13,7 @@ use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 use super::waiting::Waiting;
 use crate::{
     config::Config,
-    connection::{Connection, Scheduler},
+    connection::{Connection, Scheduler, Slack},
     jobs::Jobs,
     port::{Port, Ports},
     relay::{Forwarded, Relays},
@@ -72,6 +72,7 @@ pub struct Feed {
     pub(super) scheduler: Scheduler,
     /// The connections whose next frame needs the node.
     pub(super) visitors: Scheduler,
+    pub(super) slack: Slack,
     pub(super) errands: VecDeque<Errand>,
     /// Whether a barrier, a job or a timer is to be looked at.
     pub(super) is_stirred: bool,
@@ -110,6 +111,7 @@ impl Feed {
             connections,
             scheduler,
             visitors,
+            slack: Slack::default(),
             errands,
             is_stirred,
             waiting,

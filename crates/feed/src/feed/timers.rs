@@ -29,12 +29,12 @@ impl Feed {
         let relays = self.relays.next_wake();
         let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
         let pulse = (!self.connections.is_empty()).then(|| self.ports.pulse_at() + PULSE);
-        [self.next_flush, relays, tidying, pulse].into_iter().flatten().min()
+        [self.next_flush, relays, tidying, pulse, self.slack.next_wake(self.now)].into_iter().flatten().min()
     }
 
     /// It is time for [`Feed::next_wake`], or one of its jobs has run.
     pub fn tick(&mut self, now: Now) {
-        self.now = now;
+        self.keep_time(now);
         self.is_stirred = true;
         self.relays.probe(now);
     }

@@ -22,7 +22,7 @@ const CROWD: usize = 32;
 impl Feed {
     /// The next thing to do, short of a [visit](Feed::wants_visit). Each call takes at most one turn that makes frames.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
-        self.now = now;
+        self.keep_time(now);
         if std::mem::take(&mut self.is_flush_due) {
             self.flush();
         }
@@ -58,9 +58,18 @@ impl Feed {
         }
     }
 
-    /// Whether a crowd waits for turns in any class.
+    /// Takes in the time, and has widening rest if the thread is late.
+    pub(super) fn keep_time(&mut self, now: Now) {
+        self.now = now;
+        self.slack.note_time(now);
+        for scheduler in [&mut self.scheduler, &mut self.visitors] {
+            scheduler.rest_widening(self.slack.is_resting(now));
+        }
+    }
+
+    /// Whether widening takes all the time that there is, or a crowd waits for turns in any class.
     pub(crate) fn is_crowded(&self) -> bool {
-        Class::ALL.into_iter().any(|class| self.scheduler.len(class) >= CROWD)
+        self.slack.is_short_of_time(self.now) || Class::ALL.into_iter().any(|class| self.scheduler.len(class) >= CROWD)
     }
 
     /// The least urgent kind of work for which there is room on all links together, and with the sockets' threads.
@@ -107,6 +116,9 @@ impl Feed {
             connection.read_gauge(&self.config, self.now);
         }
         self.totals.turns += 1;
+        if class == Class::Bulk && connection.is_widening(now) {
+            self.slack.note_widening(now);
+        }
         match stop {
             Some((_, Failure::Stop(Stop::Protocol(reason)))) => self.disconnect(conn, reason),
             Some((_, Failure::Stop(Stop::NeedsNode))) => {

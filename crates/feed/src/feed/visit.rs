@@ -30,7 +30,7 @@ impl Feed {
     /// Does all that is short, and gives one connection its turn. Give it every notice first, and call [`Feed::poll_relay`] and
     /// [`Feed::poll`] after it.
     pub fn visit(&mut self, source: &mut impl Source, now: Now) {
-        self.now = now;
+        self.keep_time(now);
         self.ports.pulse(now);
         self.tend_rings(source);
         let is_stirred = std::mem::take(&mut self.is_stirred) || self.waiting.has_more || !self.errands.is_empty();

@@ -13,7 +13,8 @@ use crate::{
 
 /// A round is judged by its pace once it has run for this long, and is slow if its content will take that much longer.
 const SLOW: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
-/// The same if a `sync` waits for it. Only a thin link then counts, since a busy node gains nothing by a second round.
+/// The same if a `sync` waits for a return, or on a thin link. A return counts only on a thin link, since a crowd would pay
+/// for a second round with a tenth of its time.
 const SLOW_IF_AWAITED: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(10)];
 
 impl Session {
@@ -41,10 +42,11 @@ impl Session {
     }
 
     fn is_slow(&self, turn: &Turn<'_, '_>, round: &mut Round) -> bool {
-        let [judged_after, slow] = if round.is_awaited { SLOW_IF_AWAITED } else { SLOW };
+        let is_return = self.told_token.is_none();
+        let [judged_after, slow] = if round.is_awaited && (is_return || self.is_thin) { SLOW_IF_AWAITED } else { SLOW };
         let owed = || self.owed_changes(turn.space, round.walk.goal.offset);
         let (at_first, elapsed) = (*round.overtaking.owed_at_first.get_or_insert_with(owed), turn.now - round.began);
-        if elapsed < judged_after || round.is_awaited && (self.owes_level_round || !self.is_thin) {
+        if elapsed < judged_after || round.is_awaited && (self.owes_level_round || is_return && !self.is_thin) {
             return false;
         }
         let left = owed();

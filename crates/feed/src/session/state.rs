@@ -24,6 +24,9 @@ use crate::{
 /// `sync` is probably waiting to see it.
 pub(super) const ECHO: Duration = Duration::from_secs(1);
 
+/// A round of few changes stops counting as short once it has sent this much.
+const SHORT_ROUND_BYTES: usize = 1 << 20;
+
 /// Once a space has not changed for this long, its writes count as stopped.
 pub(super) const QUIET: Duration = Duration::from_secs(2);
 
@@ -263,6 +266,13 @@ impl Session {
     /// Whether any cut will do for the next round. It then begins at a flush, and shares that cut with other sessions.
     pub(super) fn is_routine(&self) -> bool {
         !self.is_awaited && self.told_token == Some(self.token)
+    }
+
+    /// Whether its frames are as urgent as live changes: it is in step, or a `sync` waits for a round that is soon over. A
+    /// returning crowd's syncs wait too, so a long round does not count.
+    pub fn is_live(&self) -> bool {
+        let is_short = |round: &Round| !round.is_long && round.sent_bytes < SHORT_ROUND_BYTES;
+        !self.behind || self.is_awaited && self.round.as_ref().is_none_or(is_short)
     }
 
     /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.

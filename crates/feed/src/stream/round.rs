@@ -83,6 +83,7 @@ pub(crate) struct Round {
     /// Whether a `sync` waits for it. Nothing then goes beyond its goal, or competes with it.
     pub is_awaited: bool,
     pub is_long: bool,
+    pub sent_bytes: usize,
     /// Whether it is long, and has yet to move its goal to one that a crowd shares.
     pub is_to_share: bool,
     /// If it has sent all its content before that goal is known, when it will be.
@@ -105,6 +106,7 @@ impl Round {
             is_resumed,
             is_awaited,
             is_long,
+            sent_bytes: 0,
             is_to_share,
             resumes_at,
             is_untold,
@@ -153,6 +155,7 @@ impl Round {
 
     /// Notes a frame of `bytes`.
     pub fn account(&mut self, bytes: usize) {
+        self.sent_bytes += bytes;
         self.overtaking.lead_bytes = self.overtaking.lead_bytes.saturating_sub(bytes);
         if let Some(pace) = self.pace.as_mut().filter(|_| self.walk.aim == Aim::Heads) {
             pace.allowance_bytes -= bytes as isize;

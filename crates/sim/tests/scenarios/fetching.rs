@@ -231,3 +231,25 @@ fn a_forged_answer_is_not_shown_and_the_fetch_waits_for_the_feed() {
     assert_eq!((story.world.heads(story.tablet, story.order), story.world.has_fetched(story.tablet)), (before, false));
     story.world.wait_until("the feed has brought it", secs(20), |world| world.has_fetched(story.tablet));
 }
+
+/// Its head would be shown beside its own child.
+#[test]
+fn an_answer_that_the_index_has_passed_is_dropped() {
+    let mut story = Behind::stopped();
+    let (tablet, photo) = (story.tablet, story.world.try_create(story.office, "photo", Some(8 << 20)).unwrap());
+    story.world.wait_saved(photo.change);
+    story.world.start(tablet);
+    story.world.start_fetch(tablet, photo.object);
+    story.world.run_for(secs(1));
+    // A barrier this early moves the round's goal past the edit. The second backlog keeps the tablet behind.
+    let edit = story.edit(photo.object);
+    story.world.start_fetch(tablet, story.order);
+    story.world.run_for(secs(5));
+    fill(&mut story.world, story.office, "order", 600, Some(10_000));
+    for _ in 0..200 {
+        story.world.run_for(ms(200));
+        let heads = story.world.heads(tablet, photo.object);
+        assert!(heads.iter().all(|head| *head == edit), "{heads:?}");
+    }
+    story.world.settle();
+}

@@ -93,6 +93,19 @@ fn live_changes_pass_the_photos_that_are_saved_during_a_sync() {
 
 /// The space gets 800 kbit/s of photos, on a link of 600.
 #[test]
+fn live_changes_pass_a_backlog_of_another_type_that_a_sync_waits_for() {
+    let mut field = Field::new(8.0);
+    fill(&mut field.world, field.writer, "photo", 1500, Some(10_000));
+    let sync = field.world.start_sync(field.tablet).unwrap();
+    let mut orders = 0;
+    while !field.world.has_synced(field.tablet, sync) {
+        let took = field.send_order();
+        orders += 1;
+        assert!(took < secs(3) && orders < 100, "order {orders} has taken {took:?}");
+    }
+}
+
+#[test]
 fn nothing_starves_a_sync_on_a_link_that_is_slower_than_the_space() {
     let own_writes = |field: &mut Field, count: usize| {
         field.shoot(1, 20_000);

@@ -238,16 +238,13 @@ fn live_changes_do_not_wait_behind_a_crowd_that_widens_on_saturated_nodes() {
     stand_by_a_widening_crowd(10);
 }
 
-/// An open bug: see journal/bugs/live-changes-wait-behind-a-widening-crowd.md.
 #[test]
-#[should_panic(expected = "a sync has waited")]
 fn nor_does_a_sync_on_nodes_that_are_three_times_as_slow() {
     stand_by_a_widening_crowd(30);
 }
 
-/// The same open bug, on nodes that also take eight times as long to send, as if their sockets shared their one core.
+/// These nodes also take eight times as long to send, as if their sockets shared their one core.
 #[test]
-#[should_panic(expected = "an edit has waited")]
 fn nor_do_live_changes_on_nodes_that_are_slow_to_send_too() {
     let mut office = Office::beside_a_crowd(ServingCost { turn: ms(30), kilobyte: ms(4) });
     for _ in 0..100 {
@@ -310,7 +307,7 @@ fn stand_by_a_widening_crowd(turn_ms: u64) {
         assert!(waited < secs(5), "an edit has waited {waited:?}");
         // This takes it off its ring, so that its frames need turns, as a writer's often do.
         let waited = office.world.sync(office.bystander);
-        assert!(waited < secs(5), "a sync has waited {waited:?}");
+        assert!(waited < secs(3), "a sync has waited {waited:?}");
         assert!(office.world.now() < start + secs(120), "the crowd does not get its content");
     }
     assert!(office.world.now() > start + secs(15), "the nodes were not saturated");
