@@ -36,7 +36,10 @@ What an app sees of an object is the index's heads with the outbox laid over the
 6. **No refusal takes them out.** A refusal moves a change with all that follows it. So an answer waits while it has, or follows, a change that is unsaved here, and is dropped if its tree has refused changes.
    Fetched changes are numbered among the local writes, which keeps parents first both ways.
 
-After a restore the cluster may have lost them. They are then offered again, like any saved change that is still queued.
+After a restore the cluster may have lost them. The device offers one again if its tree is present without it after a later barrier. If that is refused, the change is dropped and not listed, since it is no write of this device.
+
+The first version offered them like the device's own saved changes: whenever it had caught up on a new subscription and they were still queued. A review asked what becomes of a reader's. That showed a fault with no restore at all.
+The next node first finishes the old round, so the device had caught up, offered changes that were not lost, and depended on the verdict for its heads.
 
 ## Why the call may return
 
@@ -46,3 +49,12 @@ each of those heads is held or queued, in a commit that has succeeded. The devic
 ## What it means for a `sync`
 
 A fetched change can be a part of a batch. So a `sync` ends only with none in the outbox, which can cost it one more round. Once a waiting `sync` has its heads, no further answer is stored, so fetches cannot starve it.
+
+## Traps
+
+- The HTTP API waited for all types by fetching an id that no object has. A look-up answers that in a round trip, so an id prefix would have been called unknown too early. A barrier now names its object, or none.
+- Seeds seldom fetched while they were behind. Half of their fetches now follow a cut.
+
+## Limits
+
+Large payloads share the link with the round, and wait while the session does. Pins that exist already are not looked up at a return, since there can be 65,536.

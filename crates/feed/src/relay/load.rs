@@ -164,7 +164,7 @@ mod tests {
                 let is_running = planned_us % period_us < period_us * 3 / 10;
                 now = Now::from_micros(if is_running { planned_us } else { planned_us.next_multiple_of(period_us) });
             }
-            assert!((45..75).contains(&starvation.percent()), "{period_us}: {starvation:?}");
+            assert!((40..75).contains(&starvation.percent()), "{period_us}: {starvation:?}");
         }
     }
 

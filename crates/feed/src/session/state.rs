@@ -269,10 +269,10 @@ impl Session {
     }
 
     /// Whether its frames are as urgent as live changes: it is in step, or a `sync` waits for a round that is soon over. A
-    /// returning crowd's syncs wait too, so a long round does not count.
+    /// returning crowd's syncs wait too, so a long round does not count. Nor is any soon over on a thin link.
     pub fn is_live(&self) -> bool {
         let is_short = |round: &Round| !round.is_long && round.sent_bytes < SHORT_ROUND_BYTES;
-        !self.behind || self.is_awaited && self.round.as_ref().is_none_or(is_short)
+        !self.behind || self.is_awaited && !self.is_thin && self.round.as_ref().is_none_or(is_short)
     }
 
     /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.

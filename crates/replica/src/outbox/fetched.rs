@@ -8,7 +8,7 @@ use instep_store::{Fit, Stub};
 use instep_wire::{PayloadKey, Record, TreeRef};
 
 use super::{
-    Lane, Local, Notice, Outbox, Queued,
+    Lane, Local, Outbox, Queued,
     marks::{FETCHED, encode_tagged, split_tag},
     put_record,
 };
@@ -51,6 +51,14 @@ impl Local {
             heads.replace(&queued.parents, queued.id);
         }
         heads
+    }
+
+    /// Has the fetched changes wait for a barrier of a new subscription. Only if the index lacks one after that has a restore
+    /// lost it, and only then is it offered: the device may have no right to write.
+    pub fn expect_fetched(&mut self) {
+        let changes = self.outbox.changes.iter().rev().filter(|(_, queued)| queued.is_fetched);
+        let newest_first = Vec::from_iter(changes.take(self.outbox.fetched).map(|(seq, _)| *seq));
+        self.newly_saved.extend(newest_first.into_iter().rev());
     }
 
     /// Lays what has been fetched over its tree, whole or not at all.
@@ -115,7 +123,6 @@ impl Local {
         let queued = Queued { is_fetched: true, ..Queued::new(self.id, record, split_tag(&encoded).1.len(), 0) };
         self.outbox.insert(seq, &record.ty, queued);
         self.outbox.upset(tree);
-        self.outbox.notify(Notice::Fetched(seq));
         self.newly_saved.push(seq);
         self.trees.note_changed(&record.ty, tree);
         self.has_moved = true;

@@ -104,6 +104,19 @@ impl Local {
         if orphans.is_empty() { Ok(()) } else { self.refuse(core, orphans, Reason::ParentLost) }
     }
 
+    /// Takes in that a fetched change, which a restore has lost, cannot be saved again. It is no write of this device, so it is
+    /// not listed, and is a lost parent to those that are.
+    pub(super) fn give_up_fetched(&mut self, core: &mut Core, seq: Seq) -> Result<()> {
+        let super::Queued { id, tree, large, .. } = &self.outbox.changes[&seq];
+        if self.refused.has_tree(*tree) || self.outbox.children_of(id).any(|(_, child)| !child.is_fetched) {
+            self.refused.missing.add(&mut core.store, self.id, *tree, *id)?;
+        }
+        self.reclaim.note_payload(large.as_deref());
+        self.trees.note_changed(&self.outbox.trees[tree].ty, *tree);
+        self.has_moved = true;
+        Ok(())
+    }
+
     /// Whether a parent of a queued change is still missing.
     pub(super) fn is_orphan(&self, seq: Seq) -> bool {
         self.outbox.changes[&seq]

@@ -26,8 +26,6 @@ pub(crate) enum Notice {
     },
     /// This change was saved before the outbox was read. The cluster may have been restored since.
     SavedEarlier(Seq),
-    /// This change has been fetched from the cluster.
-    Fetched(Seq),
     /// This change has left the outbox.
     Gone(Seq),
 }

@@ -79,6 +79,10 @@ impl Local {
         }
         for (&seq, &reason) in &slice {
             core.store.make_durable_twice();
+            if self.outbox.changes[&seq].is_fetched {
+                self.give_up_fetched(core, seq)?;
+                continue;
+            }
             let (record, last) = (read_record(&core.store, self.id, seq)?, self.outbox.batches.last_of(seq));
             let changes = self.outbox.size(last).changes as u32;
             self.list_refused(core, &record, reason, Place { seq, last, changes })?;

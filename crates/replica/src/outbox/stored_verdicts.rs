@@ -85,8 +85,6 @@ impl Local {
         // A commit that has failed has brought these back. Being shown says nothing of the rest of a batch.
         let (mut retired, batches) = (std::mem::take(&mut self.retired), &self.outbox.batches);
         retired.retain(|&(seq, _, was_saved)| was_saved || batches.get(batches.last_of(seq)).is_none());
-        let fetched = self.outbox.changes.iter().filter(|(_, queued)| queued.is_fetched);
-        self.outbox.notices.extend(fetched.map(|(seq, _)| Notice::SavedEarlier(*seq)));
         let known = earlier.changes.iter().filter(|(seq, _)| !earlier.unsaved.contains(seq));
         for (seq, id) in known.map(|(seq, it)| (*seq, it.id)).chain(retired.into_iter().map(|(seq, id, _)| (seq, id))) {
             self.recall_verdict(seq, id).then(|| self.outbox.unstored.seqs.push(seq));

@@ -179,7 +179,10 @@ impl Space {
         self.syncs.expect_echoes(&mut self.local, &self.stream, core.clock.now);
         while let Some(notice) = self.stream.next_notice() {
             match notice {
-                Notice::Subscribed { token } => self.syncs.note_subscribed(token),
+                Notice::Subscribed { token } => {
+                    self.syncs.note_subscribed(token);
+                    self.local.expect_fetched();
+                }
                 Notice::Reconnected => self.restart_offers(),
                 Notice::Denied { is_final } => {
                     self.syncs.deny();

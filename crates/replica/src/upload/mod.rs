@@ -100,7 +100,6 @@ impl Uploader {
                     self.hedging.note_answer(at);
                 }
                 Notice::SavedEarlier(seq) => self.doubts.doubt(seq),
-                Notice::Fetched(seq) => self.doubts.note_saved(seq),
                 Notice::Gone(seq) => {
                     self.doubts.note_gone(seq);
                     self.note_decided(seq);

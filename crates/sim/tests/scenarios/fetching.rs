@@ -1,6 +1,6 @@
 //! `fetch`, which passes a barrier for one object. The world checks what the object then has.
 
-use instep_model::{ChangeId, TreeId};
+use instep_model::{ChangeId, Role, TreeId};
 use instep_replica::{Passage, State};
 use instep_sim::{Crash, Options, Tablet, World, ms, secs};
 use instep_wire::{Finding, ToDevice};
@@ -194,6 +194,7 @@ fn a_long_history_is_fetched_ahead_in_parts() {
 fn a_sync_does_not_end_while_a_fetched_change_is_ahead_of_the_rest() {
     let mut story = Behind::stopped();
     story.world.start(story.tablet);
+    story.world.call(story.tablet, |replica, now| replica.end_on_sync(story.tablet.space, true, now)).unwrap();
     let sync = story.world.start_sync(story.tablet).unwrap();
     story.world.run_for(secs(5));
     let earlier = story.edit(story.photo);
@@ -252,4 +253,69 @@ fn an_answer_that_the_index_has_passed_is_dropped() {
         assert!(heads.iter().all(|head| *head == edit), "{heads:?}");
     }
     story.world.settle();
+}
+
+impl Behind {
+    fn reader() -> Self {
+        let mut story = Self::stopped();
+        let grant = story.world.grant(&[story.tablet], Some(Role::Reader));
+        story.world.wait_saved(grant);
+        story.world.start(story.tablet);
+        story.world.run_for(secs(5));
+        story
+    }
+
+    fn assert_nothing_is_unsaved_or_refused(&self) {
+        let status = self.world.status(self.tablet);
+        assert_eq!((status.unsaved, status.refused), (0, 0));
+    }
+}
+
+/// The next node finishes the old round first, and the tablet must not take that for a loss.
+#[test]
+fn a_reader_keeps_what_it_has_fetched_ahead_when_its_node_changes() {
+    let mut story = Behind::reader();
+    story.edit(story.order);
+    story.fetch(story.order);
+    story.assert_nothing_is_unsaved_or_refused();
+    story.world.intercept(story.tablet, |message| assert!(!matches!(message, ToDevice::Verdicts { .. })));
+    story.world.drop_connections(story.tablet, None);
+    story.watch_to_the_end();
+    story.assert_nothing_is_unsaved_or_refused();
+}
+
+#[test]
+fn fetched_changes_that_a_restore_has_lost_keep_no_reader_from_syncing_or_leaving() {
+    let mut story = Behind::reader();
+    let (tablet, backups) = (story.tablet, story.world.back_up_cluster());
+    let new_order = story.world.create(story.office, "order").object;
+    for object in [story.order, story.photo, new_order] {
+        story.edit(object);
+        story.fetch(object);
+    }
+    story.world.crash(story.office, Crash::Kill);
+    story.world.restore_cluster(&backups);
+    story.world.sync(tablet);
+    story.assert_nothing_is_unsaved_or_refused();
+    story.world.start(story.office);
+    story.world.settle();
+}
+
+#[test]
+fn unpinning_and_narrowing_take_back_no_head_that_was_fetched_ahead() {
+    let mut story = Behind::catching_up();
+    let (tablet, photo) = (story.tablet, story.photo);
+    let edits = [story.order, photo].map(|object| (object, story.edit(object)));
+    story.fetch(photo);
+    story.world.start_fetch(tablet, story.order);
+    story.world.wait_until("it is current", secs(1), |world| world.has_fetched(tablet));
+    story.world.call(tablet, |replica, now| replica.pin(tablet.space, photo, false, now)).unwrap();
+    for selection in [&[][..], &["order"]] {
+        story.world.select(tablet, selection);
+        for _ in 0..20 {
+            assert!(edits.iter().all(|(object, edit)| story.world.heads(tablet, *object)[..] == [*edit]));
+            story.world.run_for(ms(50));
+        }
+    }
+    story.watch_to_the_end();
 }

@@ -259,6 +259,26 @@ fn nor_do_live_changes_on_nodes_that_are_slow_to_send_too() {
     }
 }
 
+#[test]
+fn a_sync_after_a_short_cut_does_not_wait_behind_a_crowd_that_is_far_behind() {
+    let feed = instep_node::FeedConfig { long_round_changes: 500, ..Default::default() };
+    let cost = ServingCost { turn: ms(10), kilobyte: ms(1) / 2 };
+    let Office { mut world, writer, bystander, crowd, .. } = Office::with(Options { feed, ..Options::large(4) }, cost);
+    for tablet in &crowd {
+        world.crash(*tablet, instep_sim::Crash::Kill);
+    }
+    fill(&mut world, writer, "order", 600, Some(1000));
+    world.sync(bystander);
+    for tablet in &crowd {
+        world.start(*tablet);
+    }
+    world.run_for(secs(6));
+    world.drop_connections(bystander, None);
+    let waited = world.sync(bystander);
+    assert!(waited < secs(2), "a sync has waited {waited:?}");
+    assert!(crowd.iter().any(|tablet| world.status(*tablet).counts.present < 600), "the nodes were not saturated");
+}
+
 /// A writer of one order and a bystander who follows it, on nodes that also serve 150 tablets.
 struct Office {
     world: World,
@@ -270,7 +290,11 @@ struct Office {
 
 impl Office {
     fn beside_a_crowd(cost: ServingCost) -> Self {
-        let (mut world, space, owners) = cluster(Options::large(4));
+        Self::with(Options::large(4), cost)
+    }
+
+    fn with(options: Options, cost: ServingCost) -> Self {
+        let (mut world, space, owners) = cluster(options);
         let (writer, bystander) = (world.join(space, &["order", "cad"]), world.join(space, &["order"]));
         fill(&mut world, writer, "cad", 600, Some(1000));
         let crowd = Vec::from_iter((0..150).map(|_| world.add_device(space)));

@@ -64,6 +64,7 @@ fn a_starved_relay_keeps_the_devices_that_are_in_step_and_takes_no_return() {
     let node = hot.world.nodes()[relay];
     hot.starve_for(node, secs(4));
     assert_eq!(hot.node_of(reader), Some(relay));
+    hot.world.drop_connections(reader, None);
     hot.world.isolate(reader);
     hot.starve_for(node, secs(2));
     hot.reconnect(reader);
