@@ -52,4 +52,11 @@ After a kill, a change whose verdict waited in memory is unsaved until it has be
 **Left.** The records of 0.7.0 lie in `meta`, with neither a reserve nor a second copy to give up. They are saved, but their room comes back only in a merge, once the heads of nearly all have fitted.
 Thinning needed room for half of them. No test has such a folder: those of a backlog "that has no reserve" write today's format.
 
+The records of 0.8.0 lie there too, but have their reserve. Its own command filled a tmpfs of 60 MB with records of 1 kB, and this release then ran for 70 s:
+
+| its writes | outcome |
+|---|---|
+| 17,000, saved | in step, and 15 MB are used |
+| 24,000, refused | 7,500 are listed, and the rest wait for room. Each is copied, and the old ones go only in a merge |
+
 **Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `outbox_files` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

@@ -81,7 +81,13 @@ fn long_history(site: &Site, changes: usize, tablets: usize) -> Result<()> {
 
     let tablet = site.device("tablet", Selection::All, Shape::default())?.0;
     step("a join", &mut || Ok(tablet.sync(PATIENCE)?))?;
+    let joined_mb = own_peak_mb()?;
+    // This sets the peak back to what is resident.
+    std::fs::write("/proc/self/clear_refs", "5")?;
+    let resident_mb = own_peak_mb()?;
     step("the first read", &mut || holds(&tablet, author.tree, changes - 1))?;
+    step("listing its history", &mut || lists(&tablet, author.tree, changes))?;
+    println!("  memory: a peak of {joined_mb:.0} MB before, and {:.0} MB more to read", own_peak_mb()? - resident_mb);
     author.extend(EDITS)?;
     step("a sync after 100 edits", &mut || Ok(tablet.sync(PATIENCE)?))?;
     step("the next read", &mut || holds(&tablet, author.tree, changes + EDITS - 1))?;
@@ -103,6 +109,18 @@ fn long_history(site: &Site, changes: usize, tablets: usize) -> Result<()> {
         Ok(crew.iter().try_for_each(|tablet| tablet.sync(PATIENCE))?)
     })?;
     crew.iter().try_for_each(|tablet| is_present(tablet, author.tree, 1))
+}
+
+fn lists(tablet: &Space, tree: TreeId, changes: usize) -> Result<()> {
+    let mut page = tablet.history(tree, None, 1000)?;
+    // The root comes first.
+    let mut listed = page.items.len() - 1;
+    while page.next.is_some() {
+        page = tablet.history(tree, page.next, 1000)?;
+        listed += page.items.len();
+    }
+    ensure!(listed == changes, "{listed} of {changes} changes are listed");
+    Ok(())
 }
 
 fn many_heads(site: &Site, heads: usize) -> Result<()> {
