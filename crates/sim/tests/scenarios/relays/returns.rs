@@ -68,7 +68,8 @@ fn a_starved_relay_keeps_the_devices_that_are_in_step_and_takes_no_return() {
     hot.world.isolate(reader);
     hot.starve_for(node, secs(2));
     hot.reconnect(reader);
-    hot.starve_for(node, ms(500));
+    // A simulated node that is stopped misses the dial, and the device would turn away by itself.
+    hot.world.run_for(ms(100));
     assert!(hot.node_of(reader).is_some_and(|node| node != relay), "{:?}", hot.spread());
     hot.world.settle();
 }
