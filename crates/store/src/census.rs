@@ -64,10 +64,17 @@ impl Due {
     }
 }
 
+/// What calls for a new pass when it changes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct Occasion {
+    deletions_mark: Option<u64>,
+    /// A copy may bring packs.
+    extents_end: Offset,
+}
+
 #[derive(Debug, Default)]
 struct Pass {
-    /// [`Store::deletions_mark`] when it began.
-    deletions: Option<u64>,
+    occasion: Occasion,
     next: Offset,
     usage: Usage,
 }
@@ -137,12 +144,12 @@ impl Census {
         }
     }
 
-    /// Reads more footers, if there are new deletions. Returns whether all have been read.
-    fn count_packs(&mut self, log: &DurableLog, deletions: Option<u64>) -> Result<bool> {
+    /// Reads more footers, if there is a new occasion. Returns whether all have been read.
+    fn count_packs(&mut self, log: &DurableLog, occasion: Occasion) -> Result<bool> {
         let mut footers = 0;
         // A pass goes on to its end, or a stream of deletions would keep it from the later packs.
-        while self.packs.as_ref().is_none_or(|packs| packs.deletions != deletions) && footers < JOB_FOOTERS {
-            let pass = self.pass.get_or_insert_with(|| Pass { deletions, ..Pass::default() });
+        while self.packs.as_ref().is_none_or(|packs| packs.occasion != occasion) && footers < JOB_FOOTERS {
+            let pass = self.pass.get_or_insert_with(|| Pass { occasion, ..Pass::default() });
             let (holder, end) = log.log.segments().holder_at(pass.next);
             if let Holder::Pack(pack) = holder {
                 footers += 1;
@@ -158,7 +165,7 @@ impl Census {
                 self.packs = self.pass.take();
             }
         }
-        Ok(self.packs.as_ref().is_some_and(|packs| packs.deletions == deletions))
+        Ok(self.packs.as_ref().is_some_and(|packs| packs.occasion == occasion))
     }
 
     /// Reads more of the segments that are not about to be packed anyway. Returns whether all has been read.
@@ -207,11 +214,12 @@ impl Store {
     /// A job that brings the census up to date, or gives `None` if that takes a further one. Only one such job, or one that
     /// [packs](Store::pack_job) with the same `recent_bytes`, may be out at a time.
     pub fn census_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Option<Counted>>>) {
-        let (log, folder, deletions) = (self.durable_log(), self.index.folder.clone(), self.deletions_mark());
-        let census = self.side.census.clone();
+        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        let occasion =
+            Occasion { deletions_mark: self.deletions_mark(), extents_end: log.log.segments().extents_end() };
         Job::new("count the log", move || {
             let mut census = locked(&census);
-            let is_done = census.count_packs(&log, deletions)?
+            let is_done = census.count_packs(&log, occasion)?
                 && census.count_segments(&log, is_aged(&log, &folder, recent_bytes))?;
             Ok(is_done.then(|| census.sum_up(&log)))
         })

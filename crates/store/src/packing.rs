@@ -45,7 +45,7 @@ pub struct PackSummary {
 }
 
 /// The most of the log that one pack takes, but for a quarter more.
-fn piece_bytes(folder: &Folder, room: Room) -> u64 {
+pub(crate) fn piece_bytes(folder: &Folder, room: Room) -> u64 {
     (room.total_bytes / DISK_SHARE).min(room.free_bytes / 3).max(LEAST_PIECE_BYTES).min(folder.segment_bytes)
 }
 
@@ -198,7 +198,7 @@ fn pack(log: &DurableLog, folder: &Folder, census: &mut Census, offset: Offset) 
     let generation = replaced.iter().map(|pack| pack.name.generation + 1).max().unwrap_or(0);
     let extent = files.extent_from(range.start).filter(|extent| extent.start <= range.start);
     let name = PackName { range: range.clone(), generation, reliance: Reliance::default(), extent };
-    let mut writer = PackWriter::new(files, name, folder.pack_block_bytes)?;
+    let mut writer = PackWriter::new(files.shelf.clone(), name, folder.pack_block_bytes)?;
     let mut unread = range.clone();
     for earlier in &replaced {
         let Ok(Some(deletions)) = covering_all(log, earlier) else { break };
@@ -280,7 +280,7 @@ fn a_pack_that_differs_from_the_log_in_any_way_fails_its_check() {
     let log = store.durable_log();
     let passes = |records: &[(Offset, &[u8])]| {
         let name = PackName { range: 0..end, generation: 0, reliance: Reliance::default(), extent: None };
-        let mut writer = PackWriter::new(log.log.segments(), name, 1).unwrap();
+        let mut writer = PackWriter::new(log.log.segments().shelf.clone(), name, 1).unwrap();
         for (offset, body) in records {
             writer.push(*offset, body).unwrap();
         }

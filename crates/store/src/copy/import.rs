@@ -5,7 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
@@ -20,13 +20,15 @@ use super::{
     draft::{Draft, Span},
     histories::{Histories, Moved},
     long::{LongHistories, TypeKey},
+    packs::Packs,
     varint_bytes,
 };
 use crate::{
     Entry, Error, Listed, Offset, Result, Store,
     folder::Folder,
     index::TableId,
-    log::{HEADER_BYTES, put_record},
+    locked,
+    log::{COPIED_RECORDS, HEADER_BYTES, put_record},
     plausible,
 };
 
@@ -45,7 +47,9 @@ pub struct Import {
     pub(super) types: BTreeMap<SpaceId, BTreeMap<TypeName, Staged>>,
     type_count: usize,
     pub(super) entries: Draft,
+    /// Its length counts the records in the packs too.
     pub(super) records: Draft,
+    pub(super) packs: Arc<Mutex<Packs>>,
     /// One for each table.
     pub(super) runs: Vec<Arc<dyn File>>,
     pub(super) histories: Histories,
@@ -79,7 +83,7 @@ pub struct Taken {
     pub records: Option<Records>,
 }
 
-/// The records of one piece, which have their places.
+/// The first records of one piece, which have their places. Any others have gone into a pack.
 #[derive(Debug)]
 pub struct Records {
     file: Arc<dyn File>,
@@ -107,6 +111,12 @@ fn records_in(piece: &[u8]) -> Result<impl Iterator<Item = Result<Sent<'_>, Malf
     }))
 }
 
+fn put_body(out: &mut Vec<u8>, address: &[u8], link: u64, change: &[u8]) {
+    out.extend_from_slice(address);
+    put_varint(out, link);
+    out.extend_from_slice(change);
+}
+
 impl Records {
     /// Seals and writes them.
     pub fn write(self) -> io::Result<()> {
@@ -114,11 +124,7 @@ impl Records {
         let mut out = Vec::with_capacity((range.end - range.start) as usize);
         for ((_, address, change), link) in records_in(&sent).into_iter().flatten().flatten().zip(links) {
             let offset = range.start + out.len() as u64;
-            put_record(&mut out, salt, offset, offset, |out| {
-                out.extend_from_slice(address);
-                put_varint(out, link);
-                out.extend_from_slice(change);
-            });
+            put_record(&mut out, salt, offset, offset, |out| put_body(out, address, link, change));
         }
         assert_eq!(range.start + out.len() as u64, range.end, "later records have been placed after these");
         file.write_at(range.start, &out)?;
@@ -140,7 +146,8 @@ impl Store {
             type_count: 0,
             runs: runs.collect::<io::Result<_>>()?,
             entries: Draft { file: create("entries")?, len: 0 },
-            records: Draft { file: create("records")?, len: 0 },
+            records: Draft { file: create(COPIED_RECORDS)?, len: 0 },
+            packs: Arc::new(Mutex::new(Packs::new(&self.index.folder, format!("{DRAFTS}/{number}")))),
             histories: Histories::default(),
             long: LongHistories::default(),
             next_from: 0,
@@ -203,11 +210,24 @@ impl Import {
     }
 
     fn place_records(&mut self, sent: Bytes) -> Result<Records> {
-        let start = self.records.len;
-        let links = records_in(&sent)?.map(|record| self.place(record?)).collect::<Result<_>>()?;
+        let (mut range, mut links, packs) = (self.records.len..self.records.len, Vec::new(), self.packs.clone());
+        let mut packs = locked(&packs);
+        packs.review(&self.folder, self.records.len);
+        for record in records_in(&sent)? {
+            let (record @ (label, address, change), offset) = (record?, self.records.len);
+            let link = self.place(record)?;
+            if packs.takes(offset, label.starts_batch)? {
+                let mut body = Vec::with_capacity((self.records.len - offset) as usize);
+                put_body(&mut body, address, link, change);
+                packs.add(offset, body);
+            } else {
+                links.push(link);
+                range.end = self.records.len;
+            }
+        }
         self.long.spill_if_full(&self.folder, &mut self.entries)?;
         let (file, salt) = (self.records.file.clone(), self.folder.salt);
-        Ok(Records { file, salt, range: start..self.records.len, sent, links })
+        Ok(Records { file, salt, range, sent, links })
     }
 
     /// Gives a record the next place in the file, and returns its link.

@@ -9,6 +9,7 @@ use super::{Import, Item, histories::Moved, import::Staged};
 use crate::{
     Error, Listed, Offset, Result, Store, Stub, Summary, Tip,
     index::{TableId, TypeState},
+    locked,
     stub::tree_key,
     table::{Run, RunWriter},
 };
@@ -141,7 +142,10 @@ impl Import {
         match table {
             TableId::Stubs => types = self.write_stubs(first_number, &mut run)?,
             TableId::Roots => self.write_roots(first_number, &mut run)?,
-            TableId::Meta => self.records.file.sync()?,
+            TableId::Meta => {
+                self.records.file.sync()?;
+                locked(&self.packs).write(self.records.len)?;
+            }
             TableId::Changes => (first_number..)
                 .zip(self.staged())
                 .try_for_each(|(number, (.., staged))| self.long.write(&self.entries, staged.key, number, &mut run))?,
@@ -191,7 +195,8 @@ impl Store {
         }
         let ingest = self.index.ingester(&import.dir, *first_number..first_number + types.len() as u64);
         let extent = self.log_end()..self.log_end() + import.records.len;
-        let splice = self.side.log.splicer(format!("{}/records", import.dir), import.records.len);
+        let splice =
+            self.side.log.splicer(import.dir.clone(), locked(&import.packs).written.clone(), import.records.len);
         let (job, ticket) = Job::new("install a copy", move || {
             let runs = ingest()?;
             splice()?;

@@ -14,6 +14,7 @@ mod histories;
 mod import;
 mod install;
 mod long;
+mod packs;
 mod reading;
 mod tally;
 

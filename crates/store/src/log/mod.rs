@@ -27,8 +27,8 @@ use instep_disk::is_bad_sector;
 pub use files::{Files, Holder, Place};
 pub use frame::{BODY_BYTES, Framed, HEADER_BYTES, Records, View, put_record};
 pub use names::PackName;
-pub use node_files::{FIRST_FILE_BYTES, NodeFiles, Raw};
-pub use pack::{Contents, Pack, PackWriter, Unpacked};
+pub use node_files::{COPIED_RECORDS, FIRST_FILE_BYTES, NodeFiles, Raw};
+pub use pack::{Contents, Pack, PackWriter, Shelf, Unpacked};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
 use spare::Copying;
@@ -343,11 +343,16 @@ impl Log<Segments> {
 }
 
 impl Log<NodeFiles> {
-    /// The step, for any thread, that makes the log durable, and then the `len` bytes of records at `path` its end.
+    /// The step, for any thread, that makes the log durable, and then the `len` bytes of records in the folder `dir` its end.
     /// Append nothing until [`Log::spliced`]. After an error, open it again.
-    pub fn splicer(&self, path: String, len: u64) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+    pub fn splicer(
+        &self,
+        dir: String,
+        packs: Vec<PackName>,
+        len: u64,
+    ) -> impl FnOnce() -> io::Result<()> + Send + use<> {
         let (sync, shared, range) = (self.saver(), self.shared.clone(), self.end()..self.end() + len);
-        move || sync().and_then(|()| shared.segments.splice(&path, range))
+        move || sync().and_then(|()| shared.segments.splice(&dir, &packs, range))
     }
 
     /// Goes on after those records, which are at `range`.

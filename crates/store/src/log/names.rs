@@ -8,6 +8,8 @@ use crate::{Offset, plausible};
 
 /// The name of a pack until it is complete.
 pub const DRAFT: &str = "draft";
+/// Begins the name of an empty file, which ends with where an extent starts. That extent does not count while the file is there.
+pub const ARRIVING: &str = "arriving-";
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PackName {
@@ -49,6 +51,24 @@ impl Name {
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
+    }
+}
+
+impl PackName {
+    /// Where its offsets count from.
+    pub fn origin(&self) -> Offset {
+        self.extent.as_ref().map_or(0, |extent| extent.start)
+    }
+
+    /// The name that its bytes are bound to. A copy's packs are written before their place in the log is known.
+    pub fn within_extent(&self) -> Self {
+        Self { range: self.range.start - self.origin()..self.range.end - self.origin(), extent: None, ..*self }
+    }
+
+    /// The reverse.
+    pub fn placed_in(&self, extent: &Range<Offset>) -> Self {
+        let range = extent.start + self.range.start..extent.start + self.range.end;
+        Self { range, extent: Some(extent.clone()), ..*self }
     }
 }
 

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Files, Holder, Parity, Place, STRIPE_BYTES, Segments,
-    names::{DRAFT, Name},
+    names::{ARRIVING, DRAFT, Name, PackName},
     pack::{Pack, Shelf},
     parity,
 };
@@ -31,6 +31,9 @@ use crate::{
 pub const FIRST_FILE_BYTES: u64 = 1 << 30;
 /// The file that says how far the last stripe to be written again was to reach. Only that write can have been torn.
 const GROWING: &str = "growing";
+
+/// In the folder of a copy, the file with its first records.
+pub const COPIED_RECORDS: &str = "records";
 
 /// A segment or a copy, with its parity. The offsets in both count from its start.
 #[derive(Debug)]
@@ -101,7 +104,7 @@ fn own_end(holder: &Holder) -> Offset {
 /// Any thread may read them. One at a time may append, and one at a time may pack or write parity.
 #[derive(Debug)]
 pub struct NodeFiles {
-    pub(super) shelf: Arc<Shelf>,
+    pub shelf: Arc<Shelf>,
     parity_dir: String,
     state: RwLock<State>,
     /// Where the last segment starts. Each append asks.
@@ -122,7 +125,10 @@ impl NodeFiles {
         if listed.iter().any(|name| name == DRAFT) {
             disk.remove(&format!("{dir}/{DRAFT}"))?;
         }
-        let names: Vec<_> = listed.iter().filter_map(|name| Name::parse(name)).collect();
+        let mut names: Vec<_> = listed.iter().filter_map(|name| Name::parse(name)).collect();
+        for start in listed.iter().filter_map(|name| name.strip_prefix(ARRIVING)?.parse().ok()) {
+            files.remove_unfinished_extent(&mut names, start)?;
+        }
         let first = files.first_segment();
         let mut state = State::default();
         state.extents.extend(first.bytes.find_extents()?.into_iter().map(|extent| (extent.end, extent.start)));
@@ -154,6 +160,21 @@ impl NodeFiles {
         files.last_start.store(files.state().last_segment().start, Ordering::Relaxed);
         files.remove_stray_parity(&names)?;
         Ok(Arc::new(files))
+    }
+
+    fn remove_unfinished_extent(&self, names: &mut Vec<Name>, start: Offset) -> io::Result<()> {
+        let Shelf { disk, dir, .. } = &*self.shelf;
+        let is_of_it = |name: &mut Name| match name {
+            Name::Segment(_) => false,
+            Name::Copy(extent) => extent.start == start,
+            Name::Pack(name) => name.extent.as_ref().is_some_and(|extent| extent.start == start),
+        };
+        for name in names.extract_if(.., is_of_it) {
+            disk.remove(&format!("{dir}/{name}"))?;
+        }
+        disk.sync_dir(dir)?;
+        disk.remove(&format!("{dir}/{ARRIVING}{start}"))?;
+        disk.sync_dir(dir)
     }
 
     /// The parity of a lost segment would mend another that came to start at the same offset.
@@ -208,17 +229,34 @@ impl NodeFiles {
         self.last_start.store(start, Ordering::Relaxed);
     }
 
-    /// Durably makes the durable file at `path` these bytes, which lie beyond all others.
-    pub fn splice(&self, path: &str, range: Range<Offset>) -> io::Result<()> {
+    /// Durably makes the durable files of a copy these bytes, which lie beyond all others. `packs` have the last of them.
+    pub fn splice(&self, from: &str, packs: &[PackName], range: Range<Offset>) -> io::Result<()> {
+        let Shelf { disk, dir, .. } = &*self.shelf;
         let (last, name) = (self.state().last_segment(), Name::Copy(range.clone()));
         if last.start == range.start {
             last.free_from(last.start)?;
         }
-        self.shelf.disk.rename(path, &format!("{}/{name}", self.shelf.dir))?;
-        self.shelf.disk.sync_dir(&self.shelf.dir)?;
+        // A part of an extent would read as damage, and no rename moves several files.
+        let arriving = (!packs.is_empty()).then(|| format!("{dir}/{ARRIVING}{}", range.start));
+        if let Some(path) = &arriving {
+            disk.create(path)?;
+            disk.sync_dir(dir)?;
+        }
+        for pack in packs {
+            disk.rename(&format!("{from}/{pack}"), &format!("{dir}/{}", pack.placed_in(&range)))?;
+        }
+        disk.rename(&format!("{from}/{COPIED_RECORDS}"), &format!("{dir}/{name}"))?;
+        disk.sync_dir(dir)?;
+        if let Some(path) = &arriving {
+            disk.remove(path)?;
+            disk.sync_dir(dir)?;
+        }
         let (copy, segment) = (self.raw(&name), self.raw(&Name::Segment(range.end)));
         let mut state = self.state_mut();
         state.holders.extend([(range.start, Holder::Raw(copy)), (range.end, Holder::Raw(segment))]);
+        for name in packs.iter().map(|pack| pack.placed_in(&range)) {
+            state.holders.insert(name.range.start, Holder::Pack(Pack::new(self.shelf.clone(), name)));
+        }
         state.extents.insert(range.end, range.start);
         self.last_start.store(range.end, Ordering::Relaxed);
         Ok(())

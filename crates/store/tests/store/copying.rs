@@ -7,7 +7,7 @@ use instep_model::{Change, Digest, Prefix, Root, SpaceId};
 use instep_store::{Built, Entry, Error, Export, Logged, Pace, Records, Result, Store, Tally, verify};
 
 use crate::{
-    deletions::{cutoff, delete_durably, log_edit},
+    deletions::{cutoff, delete_durably, live_batches, log_edit, save_batch},
     node::catch_up,
     world::*,
 };
@@ -152,6 +152,55 @@ fn a_deletion_during_a_copy_does_not_restart_it_and_comes_with_it() {
         assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
     }
     assert!(came >= 5, "{came}");
+}
+
+/// Batches of changes that shrink well, with about this many `megabytes` in the log.
+fn with_batches(megabytes: u64) -> Store {
+    let mut store = node(&SimDisk::new(0), 1 << 20);
+    for number in 0..100 * megabytes {
+        let roots = [0, 1, 2].map(|offset| root(&ty("a"), (number + offset) % 50));
+        save_batch(&mut store, &roots.each_ref(), &"x".repeat(3000));
+    }
+    store
+}
+
+#[test]
+fn a_copy_that_fits_only_as_packs_arrives_as_packs() {
+    let (mut from, disk) = (with_batches(10), SimDisk::new(1));
+    let mut to = node(&disk, 16 << 10);
+    save(&mut to, &Root { space: OTHER, ..root(&ty("a"), 0) }, 100);
+    disk.set_capacity(Some(4 << 20));
+    copy(&mut from, &mut to).unwrap();
+    assert!(to.packs().count() > 2 && live_batches(&to)[1..] == live_batches(&from));
+    assert_alike(&to, &from);
+    drop(to);
+    disk.power_loss();
+    assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+    assert_alike(&node(&disk, 16 << 10), &from);
+}
+
+#[test]
+fn a_crash_leaves_all_the_packs_of_a_copy_or_none() {
+    let mut from = with_batches(3);
+    for writes in 0.. {
+        let disk = SimDisk::new(writes);
+        let mut to = node(&disk, 16 << 10);
+        disk.set_capacity(Some(2 << 20));
+        let built = build(&mut from, &mut to, |_, _| {}).unwrap();
+        disk.crash_after(writes / 2);
+        let is_installed = install(&mut to, built).is_ok();
+        drop(to);
+        if writes % 2 == 0 {
+            disk.kill()
+        } else {
+            disk.power_loss()
+        }
+        let to = node(&disk, 16 << 10);
+        assert!(to.log_end() == 0 && !is_installed || live_batches(&to) == live_batches(&from), "{:?}", disk.files());
+        if is_installed {
+            return assert_eq!(to.packs().count(), 2);
+        }
+    }
 }
 
 #[test]

@@ -108,7 +108,7 @@ impl BlockWriter {
 
     /// Appends the block, which stands for all up to `end`, and begins the next there.
     pub fn finish(&mut self, end: Offset, out: &mut Vec<u8>) {
-        put_varint(out, self.range.start);
+        put_varint(out, self.range.start - self.origin);
         put_varint(out, end - self.range.start);
         put_section(out, &self.plain, None);
         for section in [&self.numbers, &self.payloads] {
@@ -148,15 +148,15 @@ fn read_section(input: &mut Reader<'_>) -> Result<Vec<u8>, Malformed> {
     inflated.ok().filter(|bytes| bytes.len() == len).ok_or(Malformed("a section does not inflate"))
 }
 
-fn read_range(input: &mut Reader<'_>) -> Result<Range<Offset>, Malformed> {
-    let start = input.varint()?;
+fn read_range(input: &mut Reader<'_>, origin: Offset) -> Result<Range<Offset>, Malformed> {
+    let start = origin.saturating_add(input.varint()?);
     Ok(start..start.saturating_add(input.varint()?))
 }
 
 /// The offsets that the block at the start of `bytes` claims to stand for, and its length.
-pub fn peek(bytes: &[u8]) -> Result<(Range<Offset>, usize), Malformed> {
+pub fn peek(bytes: &[u8], origin: Offset) -> Result<(Range<Offset>, usize), Malformed> {
     let input = &mut Reader::new(bytes);
-    let range = read_range(input)?;
+    let range = read_range(input, origin)?;
     for _ in 0..3 {
         stored_section(input)?;
     }
@@ -291,7 +291,7 @@ impl Block {
     /// Inflates the block that is to stand for `range`, whose offsets count from an `origin` that is not beyond it.
     pub fn read(bytes: &[u8], range: Range<Offset>, origin: Offset) -> Result<Self, Malformed> {
         let input = &mut Reader::new(bytes);
-        if read_range(input)? != range {
+        if read_range(input, origin)? != range {
             return Err(Malformed("a block is in another's place"));
         }
         let (plain, numbers, payloads) = (read_section(input)?, read_section(input)?, read_section(input)?);

@@ -50,19 +50,20 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub(super) fn new(disk: Arc<dyn Disk>, dir: String, salt: u64) -> Arc<Self> {
+    pub fn new(disk: Arc<dyn Disk>, dir: String, salt: u64) -> Arc<Self> {
         let (mended_blocks, is_salvaged, opened) = Default::default();
         Arc::new(Self { disk, dir, salt, mended_blocks, is_salvaged, opened })
     }
 
     /// What seeds the checksums of the pack with this range and generation. Its trailer is bound to all of its name.
     fn salt_of(&self, name: &PackName) -> u64 {
+        let name = name.within_extent();
         let numbers = [name.range.start, name.range.end, name.generation].map(u64::to_le_bytes);
         xxh3_64_with_seed(numbers.as_flattened(), self.salt)
     }
 
     fn trailer_seed(&self, name: &PackName) -> u64 {
-        xxh3_64_with_seed(name.to_string().as_bytes(), self.salt)
+        xxh3_64_with_seed(name.within_extent().to_string().as_bytes(), self.salt)
     }
 }
 
@@ -181,7 +182,7 @@ impl Pack {
         let (mut index, mut bytes) = (BlockIndex::new(self.name.range.start), vec![0; self.file_bytes()? as usize]);
         self.file.read(0, &mut bytes)?;
         while let (in_log, in_file) = index.end()
-            && let Ok((range, len)) = block::peek(&bytes[in_file as usize..])
+            && let Ok((range, len)) = block::peek(&bytes[in_file as usize..], self.name.origin())
             && let Some(sealed) = bytes[in_file as usize..].get(..len + CHECK_BYTES as usize)
             && unseal(sealed, self.salt ^ in_file).is_some()
             && range.start == in_log
@@ -223,8 +224,7 @@ impl Pack {
             return Ok(block.clone());
         }
         let (range, bytes) = opened.index.find(offset).ok_or(Error::Damaged("a pack has lost its end"))?;
-        let origin = self.name.extent.as_ref().map_or(0, |extent| extent.start);
-        let block = Arc::new(Block::read(&self.read(opened.len, &self.piece(bytes))?, range, origin)?);
+        let block = Arc::new(Block::read(&self.read(opened.len, &self.piece(bytes))?, range, self.name.origin())?);
         *locked(&opened.last_block) = Some(block.clone());
         Ok(block)
     }

@@ -9,7 +9,7 @@ use super::{CHECK_BYTES, Contents, Pack, Shelf, TRAILER_BYTES, block::BlockWrite
 use crate::{
     Offset, Result,
     log::{
-        HEADER_BYTES, NodeFiles, STRIPE_BYTES,
+        HEADER_BYTES, STRIPE_BYTES,
         names::{DRAFT, PackName},
         parity,
     },
@@ -61,9 +61,8 @@ pub struct Written {
 
 impl PackWriter {
     /// Begins the pack of this name, whose reliance grows with what it omits. A block takes about `block_bytes` of the log.
-    pub fn new(files: &NodeFiles, name: PackName, block_bytes: usize) -> Result<Self> {
-        let shelf = files.shelf.clone();
-        let (salt, origin) = (shelf.salt_of(&name), name.extent.as_ref().map_or(0, |extent| extent.start));
+    pub fn new(shelf: Arc<Shelf>, name: PackName, block_bytes: usize) -> Result<Self> {
+        let (salt, origin) = (shelf.salt_of(&name), name.origin());
         let (block, index) = (BlockWriter::new(name.range.start, origin), BlockIndex::new(name.range.start));
         let draft = Draft { file: shelf.disk.create(&Draft::path(&shelf))?, shelf };
         let (contents, unwritten, parity) = Default::default();
