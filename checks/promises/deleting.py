@@ -45,7 +45,8 @@ class Deleting(Moves):
         self.rig.must("select", "--all", *where)
         files = self.rig.folder / f"{name}.files"
         markers, write = self._fill(files, where), ("put", "--type", "order", files / "0", *where)
-        self.rig.must(*write)
+        with self._devices_offline():
+            self.rig.must(*write)
         wait_for("three owners", lambda: len(self.cluster.owners(space)) == 3)
         rewound, *others = self.random.sample(self.cluster.owners(space), 3)
         wait_for("the third copy", lambda: bool(_files_with(rewound, markers[:1])))

@@ -31,6 +31,7 @@ pub fn code_of(error: &anyhow::Error) -> Option<Code> {
 fn other_exit_code(error: &anyhow::Error) -> u8 {
     let is_bad_file = error.downcast_ref().is_some_and(|error| !matches!(error, FileError::Write(..)));
     match error.downcast_ref() {
+        Some(ClientError::Deleted(_)) => 3,
         Some(ClientError::Refused(_, Refusal::NotPermitted)) => 5,
         _ if is_bad_file || error.is::<MapError>() => 2,
         _ if error.is::<Unprinted>() => 7,

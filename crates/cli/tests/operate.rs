@@ -389,6 +389,42 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
 }
 
 #[test]
+fn a_space_is_deleted_only_by_its_typed_name_or_with_yes_and_its_name_is_not_used_again() {
+    let cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let tablet = shell.run("device init t --cluster c/cluster.toml");
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space grant north {} --role admin {ACCESS}", tablet.trim()));
+    fs::write(shell.path("note"), "{}").unwrap();
+    for line in ["select --all -d t -s north", "put -t note note -d t --wait"] {
+        shell.run(line);
+    }
+    let delete = format!("space delete north {ACCESS}");
+    let answered = |answer: &str| {
+        fs::write(shell.path("answer"), answer).unwrap();
+        shell.command(&delete).stdin(fs::File::open(shell.path("answer")).unwrap()).output().unwrap().status.code()
+    };
+    shell.fails(
+        2,
+        "space delete north --yes --cluster c/cluster.toml --admin t/device.key",
+        "only the cluster's admin",
+    );
+    shell.fails(3, &format!("space delete nroth --yes {ACCESS}"), "does not exist");
+    assert_eq!(["", "y\n"].map(answered), [Some(2); 2]);
+    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
+    assert_eq!(answered("north\n"), Some(0));
+    shell.run(&format!("{delete} --yes"));
+
+    assert_eq!(shell.json(&format!("space list {ACCESS}")), json!([]));
+    assert_eq!(shell.json(&format!("space list --deleted {ACCESS}"))[0]["name"], "north");
+    shell.fails(3, &format!("space create north {ACCESS}"), "its name cannot be used again");
+    shell.fails(3, &format!("space members north {ACCESS}"), "has been deleted");
+    shell.fails(5, "sync -d t", "the space has been deleted");
+    shell.fails(5, "put -t note note -d t", "the space has been deleted");
+    assert_eq!(shell.json("status -d t")["deleted"], true);
+}
+
+#[test]
 fn an_old_list_does_not_let_a_revoked_device_in_again() {
     let cluster = TestCluster::start(3);
     let (shell, space) = (Shell::beside(&cluster), cluster.create_space("north"));

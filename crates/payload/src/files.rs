@@ -193,9 +193,9 @@ impl Files {
         self.reserve.release(&*self.disk);
     }
 
-    /// The same for a disk that is known to be full.
-    pub fn give_up_reserve(&self) {
-        self.reserve.remove(&*self.disk);
+    /// The same for a disk that is known to be full. Returns how much that frees.
+    pub fn give_up_reserve(&self) -> u64 {
+        self.reserve.give_up(&*self.disk)
     }
 
     /// Makes the reserve, if that is missing and leaves enough room. It is slow.

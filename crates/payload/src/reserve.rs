@@ -67,7 +67,14 @@ impl Reserve {
         }
     }
 
-    pub fn remove(&self, disk: &dyn Disk) {
+    /// Removes the file, and returns its length.
+    pub fn give_up(&self, disk: &dyn Disk) -> u64 {
+        let Ok(bytes) = disk.open(PATH).and_then(|file| file.len()) else { return 0 };
+        self.remove(disk);
+        bytes
+    }
+
+    fn remove(&self, disk: &dyn Disk) {
         // If this fails, the next failed write brings another try.
         _ = disk.remove(PATH);
         self.is_there.store(false, Ordering::SeqCst);

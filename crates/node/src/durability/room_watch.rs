@@ -21,6 +21,8 @@ struct Look {
     /// How much of the log was on the disk by then.
     synced: Offset,
     at: Now,
+    /// The size of the reserve, if it has just been given up.
+    released_bytes: u64,
 }
 
 pub(crate) struct RoomWatch {
@@ -28,14 +30,16 @@ pub(crate) struct RoomWatch {
     files: Files,
     last: Look,
     job: Option<Ticket<Look>>,
+    /// What the reserve has freed. It does not count as room, or ordinary changes would use it up.
+    released_bytes: u64,
     /// A write has failed although the disk showed room. A new reserve would take what is left of that quota.
     has_met_quota: bool,
 }
 
 impl RoomWatch {
     pub fn new(disk: Arc<dyn Disk>, files: Files, log: &Log, now: Now) -> Self {
-        let last = Look { room: disk.room(), synced: log.synced(), at: now };
-        Self { disk, files, last, job: None, has_met_quota: false }
+        let last = Look { room: disk.room(), synced: log.synced(), at: now, released_bytes: 0 };
+        Self { disk, files, last, job: None, released_bytes: 0, has_met_quota: false }
     }
 
     /// Tells the log how full the disk is, and gives the next job that looks, if that is due.
@@ -43,18 +47,15 @@ impl RoomWatch {
         if let Some(look) = self.job.as_ref().and_then(Ticket::take) {
             self.job = None;
             self.last = look;
+            self.released_bytes += look.released_bytes;
         }
-        let Look { room, synced, at } = self.last;
-        let fullness = Fullness::of(Room { free_bytes: room.free_bytes.saturating_sub(log.end() - synced), ..room });
-        match (std::mem::replace(&mut log.fullness, fullness), fullness) {
-            (Fullness::Roomy, Fullness::Roomy) => {}
-            (Fullness::Roomy, _) => {
-                tracing::warn!("the disk is nearly full; taking only deletions and edits of members")
-            }
-            (_, Fullness::Roomy) => tracing::info!("the disk has room again"),
-            _ => {}
+        let Look { room, synced, at, .. } = self.last;
+        let free_bytes = room.free_bytes.saturating_sub(log.end() - synced + self.released_bytes);
+        log.fullness = Fullness::of(Room { free_bytes, ..room });
+        let is_roomy = log.fullness == Fullness::Roomy;
+        if is_roomy {
+            self.released_bytes = 0;
         }
-        let is_roomy = fullness == Fullness::Roomy;
         self.has_met_quota = is_roomy && (self.has_met_quota || is_disk_failing);
         let pause = if is_roomy && log.end() == synced { IDLE_PAUSE } else { BUSY_PAUSE };
         if self.job.is_some() || now < at + pause {
@@ -63,13 +64,16 @@ impl RoomWatch {
         let (disk, files, synced, has_met_quota) =
             (self.disk.clone(), self.files.clone(), log.synced(), self.has_met_quota);
         let (job, ticket) = Job::new("look at the room", move || {
-            let room = disk.room();
-            if Fullness::of(room) == Fullness::Brimful {
-                files.give_up_reserve();
+            let (room, mut released_bytes) = (disk.room(), 0);
+            // Some file systems fail writes while they still show a little room.
+            let needs_reserve =
+                if is_disk_failing { room.spare_bytes() == 0 } else { Fullness::of(room) == Fullness::Brimful };
+            if needs_reserve {
+                released_bytes = files.give_up_reserve();
             } else if room.free_bytes < AMPLE_BYTES && !has_met_quota {
                 files.keep_reserve();
             }
-            Look { room, synced, at: now }
+            Look { room: disk.room(), synced, at: now, released_bytes }
         });
         self.job = Some(ticket);
         Some(job)
