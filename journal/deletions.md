@@ -56,9 +56,37 @@ It found one order that the design had not named. A stream that omits a parent c
 A reader keeps the durable mark that it began with, so it omits whole histories although the list grows under it. The scan has to know whether a batch has a later live record before it gives the last one.
 Holding records back would need a copy of each. It reads the rest of the batch a second time instead, and only in spaces that have deletions.
 
-Left to do before intake may take a deletion:
+## Overtaking
 
-- No stream sends a deletion ahead of its turn. One that meets records whose deletion lies ahead fails, and does not skip them.
-- A copy brings its deletions' records, but does not list them in the taker's index.
-- Nothing closes a segment or rewrites a pack because it has dead records, though `Store::repack_job` can.
-- Feeds, payloads and devices do not act on deletions. The list keeps purges that a cutoff has overtaken, and `changes` the entries of erased long histories.
+The list in the index is sorted by where each record ends, and the first plan was a mark in it for each stream. That is wrong: spaces are saved at their own pace, so a deletion can be listed behind the mark.
+A stream counts deletions in the order of their listing instead.
+
+The design had the shipper send the edits of the members that a deletion needs. The follower already fetches a tree whose parent is missing, so only the deletion goes.
+It is logged as a backfill, since no position in the shipper's log stands for it. With the shipper's tag, the next `Ship`, made earlier, would have told the third owner's stream to leave it out.
+
+A check of each gap's reliance against what had been sent looked necessary, since a pack can be replaced while a job reads. It is not: a deletion is listed before any pack relies on it, and all listed ones go before each part.
+
+## What a tablet does
+
+| option | why not |
+|---|---|
+| the deletion comes in the feed | the node lists no types then, which a tablet takes for a restored cluster, and it may begin to bring everything back |
+| the session ends with a reason | any node could make a tablet refuse its writes for good |
+| **the session ends with the signed change** | chosen. The cluster's key has signed it, so it needs no parents, and it is stored in one record |
+
+The tablet keeps its copy, as a revoked one does, until the app leaves the space. Refused edits mean little without their objects. That is the cheaper choice too: dropping types on a device is needed for periods anyway, and is not built.
+
+The first version answered `Gone` to anybody. A seed showed a tablet with no role, which is never told of the deletion, offering its writes for ever. Such a sender is refused now.
+
+## Left for periods and erasure
+
+Intake refuses both (`is_unsupported` in `intake/deciding.rs`). For a cutoff, streams, copies, the census, packs and a node's payloads already act on whole types, though only the store's tests play one.
+
+- After any deletion `Saver::reveal` resets the space's sessions. That suits a cutoff, but not thousands of purges. Relays' caches on disk are not checked by any test.
+- A device drops no type, pin, key, cursor or payload. On `Gone` it rests the batch, and does not take the dead changes out and offer the rest.
+- A write that follows a logged but unsaved deletion gets `Gone` only for a deleted space (`members.is_deleted()` in `decide`).
+- A purge during a copy makes it start again: `with_remains` in `copy/import.rs` is set only for whole types. It also waives the count of histories for all of that copy.
+- `payloads/dead.rs` removes whole types. A purge needs `Sweep::remove` by tree. A dead type's empty folder stays, and has that job run every 30 s.
+- Each purge would start a pass over all footers (`deletions_mark`), which cannot see purged bytes. Only a sweep finds those, so erasing within 2 minutes needs the purged history's files marked as due.
+- The list keeps purges that a cutoff has overtaken, twice in memory, and each new link goes through all of it. `Deletions` frames have no window. `changes` keeps the entries of erased long histories.
+- The status lists no former owner's copy that still has erased bytes.

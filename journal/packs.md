@@ -73,7 +73,13 @@ Otherwise the last sweep passed: 2,030 seeds that pack, and 3,016 that also dama
 Three nodes of 0.8.0 took 83,000 changes of 14 kB, which crossed the first gibibyte, and one was wiped on the way, so that it had an extent of 342 MiB. The new program packed all three logs, from 1,136 MiB to 480,
 in 38 s and through 24 kills. `verify` found the two that it was run on sound, a wiped node refilled from the packs, and a new device got every object.
 
-## A false alarm that is left
+## A false alarm
 
 The simulator's check that packing changes no later file failed in one seed of 12,000 (209943, which has since shifted). The next segment had been damaged half a second before, and the first bytes that differed were
-exactly the first damaged ones. So the job seems to have read into that file, and parity mended it. The check has to tell mending from a change, and does not yet.
+exactly the first damaged ones. So the job seems to have read into that file, and parity mended it. The simulated disk now remembers what each flipped byte was, and the check allows only that byte to be put back.
+
+## Copies as packs
+
+A copy took twice the room of the log that it came from. Packing all of it as it arrives would cost 6 µs a change, in order, so only what comes after an eighth of the free space is packed. The result looks like a long copy
+that is being packed from its end, which readers already knew. Two things had to change. A pack in an extent is bound to offsets within it, since its place is not known yet. And many renames are not atomic,
+while a part of an extent reads as damage, so a marker file disowns the extent until all are done. In the test, a copy of 10 MB arrives on a disk of 4 MiB.
