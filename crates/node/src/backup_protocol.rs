@@ -2,7 +2,7 @@
 //!
 //! A *pass* reads the log once for many spaces. The command asks for each piece of it, so a slow disk at that end queues nothing here.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use instep_model::{Deletion, SpaceId};
@@ -34,8 +34,13 @@ pub enum BackupRequest {
 /// What the node answers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupReply {
-    /// What the pass will have of each space.
-    Begun(Vec<(SpaceId, Coverage)>),
+    /// The pass has begun.
+    Begun {
+        /// What it will have of each space.
+        coverage: Vec<(SpaceId, Coverage)>,
+        /// Where a later backup can begin with a space that is new by then.
+        horizon: Horizon,
+    },
     /// Some bytes of an encoded [`Parcel`], since one batch can be longer than a frame.
     Piece {
         /// The bytes.
@@ -47,6 +52,15 @@ pub enum BackupReply {
     Chunk(Option<Bytes>),
     /// The pass has ended early, for this reason.
     Failed(String),
+}
+
+/// A place in a log, before which it has only some spaces. Without this, each new space would have all of the log read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// The place.
+    pub position: Position,
+    /// The spaces.
+    pub spaces: BTreeSet<SpaceId>,
 }
 
 /// What a pass has of one space.

@@ -28,7 +28,8 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
     for id in world.record.saved[..saved_before].iter().filter(|_| !world.record.cluster_restored) {
         let written = &world.record.changes[id];
         if !done.failed.contains_key(&written.author.space) {
-            assert!(held.contains(id), "the backup lacks {id:?}, which was saved before it began");
+            let is_covered = held.contains(id) || world.deletion_of(*id).is_some_and(|it| held.contains(&it));
+            assert!(is_covered, "the backup lacks {id:?}, which was saved before it began");
         }
     }
     Ok(done)

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_disk::Disk;
-use instep_model::{Deletion, DeviceId, SpaceId};
+use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId};
+use instep_node::backup_protocol::Horizon;
 use instep_wire::{Cut, PayloadKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,6 +25,8 @@ pub(crate) struct Catalog {
     pub packs: Vec<Pack>,
     pub next_pack: u64,
     pub spaces: BTreeMap<SpaceId, Progress>,
+    /// Each node's last, with only the spaces that had no progress then.
+    pub horizons: BTreeMap<NodeIndex, Horizon>,
     /// The large payloads that changes in the packs name, and that are not here yet.
     pub lacking: BTreeSet<PayloadKey>,
     /// The deletions whose data is still kept, oldest first.
@@ -96,6 +99,15 @@ impl Catalog {
             _ => None,
         };
         catalog.map(Some).ok_or_else(|| Error::Damaged(path.into()))
+    }
+
+    /// Where the next run goes on with a space that has these `owners`.
+    pub fn cut(&self, space: &SpaceId, owners: &[NodeIndex]) -> Cut {
+        if let Some(progress) = self.spaces.get(space) {
+            return progress.cut.clone();
+        }
+        let horizons = owners.iter().filter_map(|owner| self.horizons.get(owner));
+        Cut(horizons.filter(|horizon| !horizon.spaces.contains(space)).map(|horizon| horizon.position).collect())
     }
 
     /// Has every space begin afresh.

@@ -104,7 +104,7 @@ pub fn back_up(
     }
     let task = |space: &SpaceId| {
         // The owner that has made a cut repeats nothing after it.
-        let first = catalog.spaces.get(space).and_then(|progress| Some(progress.cut.0.first()?.node));
+        let first = catalog.cut(space, &network.map().owners(space)).0.first().map(|position| position.node);
         (*space, Task { first, failures: 0, is_cut_unknown: false, failing_since: None, due: Now::ZERO })
     };
     let waiting = spaces.iter().map(task).collect();
@@ -150,9 +150,9 @@ impl Backup<'_> {
             let first = owners.iter().position(|owner| Some(*owner) == task.first).unwrap_or(0);
             let node = owners[(first + task.failures) % OWNERS];
             let starts_afresh = task.is_cut_unknown && task.failures >= OWNERS;
-            let progress = self.archive.catalog.spaces.get(space).filter(|_| !starts_afresh);
+            let cut = if starts_afresh { Cut::default() } else { self.archive.catalog.cut(space, &owners) };
             if !self.passes.contains_key(&node) {
-                begun.entry(node).or_default().push((*space, progress.map(|it| it.cut.clone()).unwrap_or_default()));
+                begun.entry(node).or_default().push((*space, cut));
             }
         }
         for (node, cuts) in begun {
@@ -180,8 +180,10 @@ impl Backup<'_> {
             (BackupReply::Chunk(chunk), _) => {
                 self.payloads.hear(self.network, self.archive, node, chunk, &mut self.outcome)?
             }
-            (BackupReply::Begun(coverage), Some(pass)) if coverage.len() == pass.spaces.len() => {
+            (BackupReply::Begun { coverage, mut horizon }, Some(pass)) if coverage.len() == pass.spaces.len() => {
                 pass.has_begun = true;
+                horizon.spaces.retain(|space| !self.archive.catalog.spaces.contains_key(space));
+                self.archive.catalog.horizons.insert(node, horizon);
                 for (space, coverage) in coverage {
                     self.note_coverage(node, space, coverage);
                 }
@@ -198,7 +200,9 @@ impl Backup<'_> {
                 }
             }
             (BackupReply::Failed(why), _) => self.leave(node, &why),
-            (BackupReply::Begun(_) | BackupReply::Piece { .. }, _) => self.leave(node, "it has answered out of turn"),
+            (BackupReply::Begun { .. } | BackupReply::Piece { .. }, _) => {
+                self.leave(node, "it has answered out of turn")
+            }
         }
         Ok(())
     }

@@ -186,3 +186,35 @@ fn a_wrong_folder_is_named_and_left_alone() {
     assert_eq!(shell.json("cluster backup c b")["changes"], 1);
     shell.run("verify b");
 }
+
+#[test]
+fn a_space_that_was_deleted_after_the_backup_stays_so_except_in_a_separate_cluster_of_an_earlier_time() {
+    let shell = Shell::new();
+    let up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let object = put(&shell, "ada", b"needed after all");
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    let before = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    shell.run(&format!("space delete north --yes {ACCESS}"));
+    shell.fails(2, "cluster restore c b --yes", "deleted");
+
+    let copy = Shell::new();
+    in_shell(&shell, &format!("mkdir {0}; cp -a c/*.* c/journal {0}", copy.path("c").display()));
+    let ports = [(); 3].map(|()| reserve_port());
+    copy.run(&format!("cluster rebuild c {} {} {} --separate", ports[0].1, ports[1].1, ports[2].1));
+    let _separate = copy.start("cluster up c", "ready");
+    copy.run(&format!("cluster restore c {} --until {before} --yes", shell.path("b").display()));
+    copy.run("cluster open c");
+    enrol(&copy, "rescuer", "north");
+    assert_eq!(copy.run(&format!("get {object} --device rescuer")), "needed after all");
+
+    drop(up);
+    shell.run(&format!("cluster rebuild c {}", addresses(&shell).join(" ")));
+    let _up = shell.start("cluster up c", "ready");
+    shell.run("cluster restore c b --yes");
+    once_recovered(&shell, "c");
+    shell.run("cluster open c");
+    assert_eq!(shell.json(&format!("space list {ACCESS}")), json!([]));
+}

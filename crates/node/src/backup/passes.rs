@@ -17,7 +17,7 @@ use instep_wire::{ConnId, Cut, Now, PayloadPart, Position};
 
 use super::parcels::ParcelBuilder;
 use crate::{
-    backup_protocol::{BackupReply, BackupRequest, Coverage, OPEN_CHUNKS, OPEN_PIECES, Parcel},
+    backup_protocol::{BackupReply, BackupRequest, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel},
     ledger::Ledger,
     log::{Log, record_of},
     protocol::Round,
@@ -136,7 +136,8 @@ impl Backups {
                 && awaiting.advance(log, ledger, replication, barriers)
             {
                 let pass = Pass::new(ledger, replication, awaiting.map_stage, awaiting.ranges(ledger));
-                replies.push((conn, BackupReply::Begun(std::mem::take(&mut awaiting.coverage))));
+                let horizon = Horizon { position: ledger.position(log.synced()), spaces: log.spaces() };
+                replies.push((conn, BackupReply::Begun { coverage: std::mem::take(&mut awaiting.coverage), horizon }));
                 *stage = Stage::Reading(pass);
             }
             while let Stage::Reading(pass) = stage

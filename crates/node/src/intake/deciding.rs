@@ -100,7 +100,8 @@ impl Intake {
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
                     let is_lacking = |key: &_| self.restorers.lacks(conn, key);
-                    let large = batch.iter().filter_map(|record| record.large_payload(space));
+                    let live = batch.iter().filter(|it| !is_restore || !log.store.is_dead(space, &it.ty, &it.change));
+                    let large = live.filter_map(|record| record.large_payload(space));
                     let large = Vec::from_iter(large.filter(|key| !is_lacking(key)));
                     let taken = if large.is_empty() || !second_copies.is_empty() {
                         let logged = run.log(log, payloads, &new, is_lacking).map_err(|_| Rebuff::Unavailable);

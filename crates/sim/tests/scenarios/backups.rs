@@ -6,7 +6,7 @@ use instep_backup::{Archive, BackedUp, BackupOptions, Pruned};
 use instep_disk::SimDisk;
 use instep_model::{ChangeId, SpaceId};
 use instep_replica::Target;
-use instep_sim::{Crash, Host, Meanwhile, Options, Tablet, World, back_up, restore, secs};
+use instep_sim::{Crash, Host, Meanwhile, Options, Tablet, World, back_up, restore, restore_until, secs};
 
 use crate::{cluster, fill};
 
@@ -186,4 +186,81 @@ fn a_full_run_of_a_cluster_that_has_lost_data_never_replaces_the_earlier_ones() 
     assert_eq!(run(&mut world, &dest, 2).changes, 22);
     prune(&dest, 100);
     assert_eq!(world.changes_in_backup(&dest).len(), 27);
+}
+
+#[test]
+fn a_new_space_has_no_more_of_the_log_read_than_is_new() {
+    let (mut world, _, owners, _, dest) = site(Options { recent_bytes: Some(0), ..Options::large(10) });
+    run(&mut world, &dest, 0);
+    world.create_space();
+    // A pass that reads the old records fails.
+    for node in owners {
+        for (path, _) in world.disk(node).files().into_iter().filter(|(path, _)| path.starts_with("store/log/")) {
+            world.disk(node).fail_reads(&path, 0..100);
+        }
+    }
+    let began = world.now();
+    assert_eq!(run(&mut world, &dest, 1).changes, 1);
+    assert!(world.now() < began + secs(1));
+}
+
+/// A backup with 21 objects from day 0, and their space's deletion from day 1.
+fn deleted_site() -> (World, SpaceId, SimDisk) {
+    let (mut world, space, _, writer, dest) = site(Options::small(11));
+    fill(&mut world, writer, "order", 1, Some(20_000));
+    run(&mut world, &dest, 0);
+    let deletion = world.delete_space(space);
+    world.wait_saved(deletion);
+    run(&mut world, &dest, 1);
+    world.crash(writer, Crash::Kill);
+    (world, space, dest)
+}
+
+#[test]
+fn a_deleted_space_stays_deleted_in_a_restore_unless_that_ends_before_the_deletion() {
+    let (mut world, space, dest) = deleted_site();
+    assert_eq!(prune(&dest, 7), Pruned::default());
+    let nodes = world.rebuild(3);
+    restore(&mut world, &[&dest]).unwrap();
+    assert_eq!(nodes.iter().find_map(|node| world.file_with_content(*node, space)), None);
+    world.rebuild(3);
+    assert!(restore_until(&mut world, &[&dest], DAY_MS - 1).unwrap().lacking_payloads.is_empty());
+    assert_eq!(objects(&world, space), 21);
+}
+
+#[test]
+fn deleted_data_leaves_the_backup_after_the_time_to_undo_it_although_that_is_killed_at_any_write() {
+    let (mut world, _, dest) = deleted_site();
+    let before = dest.snapshot();
+    for writes in 0.. {
+        dest.rewind(&before);
+        dest.crash_after(writes);
+        let outcome = Archive::open(dest.shared()).and_then(|mut archive| archive.prune(8 * DAY_MS, UNDO));
+        dest.power_loss();
+        world.changes_in_backup(&dest);
+        run(&mut world, &dest, 8);
+        prune(&dest, 8);
+        dest.power_loss();
+        assert_eq!(world.changes_in_backup(&dest).len(), 3, "only the edits of the members stay");
+        assert!(dest.used_bytes() < 2000, "{:?}", dest.files());
+        if outcome.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_pass_that_omits_what_is_deleted_after_its_barrier_brings_that_deletion() {
+    let (mut world, space, _, _, dest) = site(Options::small(12));
+    let mut deletion = None;
+    let delete = |world: &mut World| {
+        if deletion.is_none() {
+            deletion = Some(world.delete_space(space));
+            world.run_for(secs(3));
+        }
+        true
+    };
+    assert!(back_up(&mut Meanwhile(&mut world, delete), &dest, &BackupOptions::at(0)).unwrap().failed.is_empty());
+    let held = world.changes_in_backup(&dest);
+    assert!(held.len() == 3 && held.contains(&deletion.unwrap()));
 }

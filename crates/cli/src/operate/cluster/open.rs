@@ -112,7 +112,7 @@ fn ensure_no_space_is_left_behind(survey: &Survey) -> Result<()> {
 }
 
 /// A survey that shows every closed space.
-async fn settled(client: &Client) -> Result<Survey> {
+pub async fn settled(client: &Client) -> Result<Survey> {
     let waiting = Stopwatch::start();
     loop {
         let survey = Survey::take(client, Depth::Spaces).await;

@@ -16,6 +16,7 @@ use instep_net::{Client, ClusterFolder};
 use instep_wire::Record;
 
 use super::listing::Listing;
+use super::open::settled;
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
@@ -92,6 +93,10 @@ pub async fn run(restore: Restore) -> Result<()> {
     let deleted = show_plan(&client, &plan, &journal).await?;
     plan.spaces.retain(|space, _| !deleted.contains(space));
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
+    ensure!(
+        !spaces.is_empty(),
+        bad_input("nothing was restored: a deleted space comes back only in a cluster from `cluster rebuild --separate`")
+    );
     if !restore.yes {
         note(format_args!(
             "This closes {} to devices, until `instep cluster open`. Go on? [y/N]",
@@ -112,7 +117,10 @@ pub async fn run(restore: Restore) -> Result<()> {
     }
     journal::replay(&folder, &client, |space| spaces.contains(space)).await?;
     Unfinished::clear(&folder)?;
-    Listing::of(&Survey::take(&client, Depth::Spaces).await).keep_only(&spaces, &folder);
+    // What was shown above counts as their listing, once two owners serve each.
+    if let Ok(survey) = settled(&client).await {
+        Listing::of(&survey).keep_only(&spaces, &folder);
+    }
     report(&restored, spaces.len())
 }
 
