@@ -17,6 +17,8 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
     let world = stage.world();
     world.trace(OPERATOR, format_args!("BACKUP"));
     let (spaces, saved_before) = (world.spaces.clone(), world.record.saved.len());
+    // Threads would reach the disk in no fixed order.
+    let options = &BackupOptions { payloads_at_once: 1, ..options.clone() };
     let outcome = Archive::open_or_create(dest.shared(), world.admin.id()).and_then(|mut archive| {
         instep_backup::back_up(&mut Command::start(stage), &mut archive, &spaces, options, &mut |_| ())
     });

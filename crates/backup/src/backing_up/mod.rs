@@ -30,6 +30,8 @@ pub struct BackupOptions {
     pub is_full: bool,
     /// A run commits after so many bytes of records, so that one which is killed need not begin again.
     pub commit_bytes: u64,
+    /// How many large payloads are fsynced side by side.
+    pub payloads_at_once: usize,
     /// For how long a space is tried that no owner gives.
     pub patience: Duration,
 }
@@ -37,7 +39,13 @@ pub struct BackupOptions {
 impl BackupOptions {
     /// An incremental run at this time.
     pub fn at(time_ms: u64) -> Self {
-        Self { time_ms, is_full: false, commit_bytes: 64 << 20, patience: Duration::from_secs(20) }
+        Self {
+            time_ms,
+            is_full: false,
+            commit_bytes: 64 << 20,
+            payloads_at_once: 64,
+            patience: Duration::from_secs(20),
+        }
     }
 }
 
@@ -132,6 +140,7 @@ impl Backup<'_> {
                 Some(_) => {}
                 None => self.leave_silent_nodes(),
             }
+            self.payloads.store(self.network, self.archive, self.options.payloads_at_once, &mut self.outcome)?;
             if self.archive.uncommitted_bytes() >= self.options.commit_bytes {
                 self.archive.commit()?;
             }
@@ -177,9 +186,7 @@ impl Backup<'_> {
 
     fn hear(&mut self, node: NodeIndex, reply: BackupReply) -> Result<()> {
         match (reply, self.passes.get_mut(&node)) {
-            (BackupReply::Chunk(chunk), _) => {
-                self.payloads.hear(self.network, self.archive, node, chunk, &mut self.outcome)?
-            }
+            (BackupReply::Chunk(chunk), _) => self.payloads.hear(self.network, self.archive, node, chunk)?,
             (BackupReply::Begun { coverage, mut horizon }, Some(pass)) if coverage.len() == pass.spaces.len() => {
                 pass.has_begun = true;
                 horizon.spaces.retain(|space| !self.archive.catalog.spaces.contains_key(space));

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io::Write,
+    thread,
 };
 
 use bytes::Bytes;
@@ -22,6 +23,8 @@ use crate::{
 
 /// With so many waiting, no further changes are asked for.
 const MOST_WAITING: usize = 4096;
+/// About the most that a killed run has fetched in vain.
+const UNSYNCED_BYTES: u64 = 64 << 20;
 
 struct Wanted {
     key: PayloadKey,
@@ -47,6 +50,8 @@ struct Line {
 #[derive(Default)]
 pub(super) struct Payloads {
     lines: BTreeMap<NodeIndex, Line>,
+    /// Those that have come whole, and have yet to be fsynced.
+    arrived: Vec<(Wanted, Writer)>,
     given_up: Vec<Wanted>,
     checks_stored: bool,
 }
@@ -62,7 +67,7 @@ impl Payloads {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.lines.values().all(|line| line.queue.is_empty())
+        self.arrived.is_empty() && self.lines.values().all(|line| line.queue.is_empty())
     }
 
     pub fn is_far_behind(&self) -> bool {
@@ -100,7 +105,6 @@ impl Payloads {
         archive: &mut Archive,
         node: NodeIndex,
         chunk: Option<Bytes>,
-        outcome: &mut BackedUp,
     ) -> Result<()> {
         let Some(line) = self.lines.get_mut(&node).filter(|line| line.unanswered > 0) else { return Ok(()) };
         line.heard = network.now();
@@ -118,15 +122,40 @@ impl Payloads {
         };
         line.asked -= 1;
         line.answered_chunks = 0;
-        let PayloadKey { space, ref ty, tree, hash, len } = wanted.key;
-        match line.draft.take().map(Writer::finish).transpose()? {
-            Some(draft) if draft.payload() == (Payload::Large { len, hash }) => {
-                draft.keep(space, ty, tree)?;
+        match line.draft.take() {
+            Some(draft) => self.arrived.push((wanted, draft)),
+            None => self.try_next_owner(network, wanted),
+        }
+        Ok(())
+    }
+
+    /// Makes those that have come durable, once they are `at_once` or the last. Each takes two fsyncs, which a disk can share among threads.
+    pub fn store(
+        &mut self,
+        network: &dyn Network,
+        archive: &mut Archive,
+        at_once: usize,
+        outcome: &mut BackedUp,
+    ) -> Result<()> {
+        let bytes: u64 = self.arrived.iter().map(|(wanted, _)| wanted.key.len).sum();
+        let is_more_coming = self.lines.values().any(|line| !line.queue.is_empty());
+        if self.arrived.len() < at_once && bytes < UNSYNCED_BYTES && is_more_coming {
+            return Ok(());
+        }
+        let (wanted, drafts): (Vec<_>, Vec<_>) = std::mem::take(&mut self.arrived).into_iter().unzip();
+        let kept = thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(wanted.iter().zip(drafts).map(|(it, draft)| scope.spawn(|| keep(&it.key, draft))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect("keeping a payload does not panic")))
+        });
+        for (wanted, is_kept) in wanted.into_iter().zip(kept) {
+            if is_kept? {
                 archive.catalog.lacking.remove(&wanted.key);
                 outcome.payloads += 1;
-                outcome.payload_bytes += len;
+                outcome.payload_bytes += wanted.key.len;
+            } else {
+                self.try_next_owner(network, wanted);
             }
-            _ => self.try_next_owner(network, wanted),
         }
         Ok(())
     }
@@ -165,4 +194,14 @@ impl Payloads {
         }
         Ok(())
     }
+}
+
+/// Returns false if the bytes are not that payload's.
+fn keep(key: &PayloadKey, writer: Writer) -> Result<bool> {
+    let draft = writer.finish()?;
+    let is_sound = draft.payload() == Payload::Large { len: key.len, hash: key.hash };
+    if is_sound {
+        draft.keep(key.space, &key.ty, key.tree)?;
+    }
+    Ok(is_sound)
 }

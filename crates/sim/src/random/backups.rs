@@ -47,7 +47,7 @@ impl Run {
             is_full: self.chance(10),
             commit_bytes: self.pick(&[1, 1 << 20]),
             patience: secs(1),
-            time_ms: self.world.now.as_millis() as u64,
+            ..BackupOptions::at(self.world.now.as_millis() as u64)
         };
         let risk = self.pick(&[0, 100]);
         _ = back_up(&mut Busy { run: self, risk, writes_left: 4 }, dest, &options);

@@ -95,7 +95,9 @@ pub async fn run(restore: Restore) -> Result<()> {
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
     ensure!(
         !spaces.is_empty(),
-        bad_input("nothing was restored: a deleted space comes back only in a cluster from `cluster rebuild --separate`")
+        bad_input(
+            "nothing was restored: a deleted space comes back only in a cluster from `cluster rebuild --separate`"
+        )
     );
     if !restore.yes {
         note(format_args!(
