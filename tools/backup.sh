@@ -28,10 +28,19 @@ digests() {
     xargs curl -fsS | grep -o '"digest":"[^"]*"'
 }
 
+# The clock ticks for which each thread of the nodes has run.
+thread_times() {
+  for node in $(pgrep -P "$cluster"); do cat /proc/"$node"/task/*/stat; done | awk '{ print $1, $2, $14 + $15 }'
+}
+
 timed() {
   local TIMEFORMAT="$1: %R s, of which the command ran for %U + %S"
   shift
+  thread_times >threads
   time "$@" 2>>commands.log
+  thread_times | awk 'NR == FNR { before[$1] = $3; next }
+    { used = ($3 - before[$1]) / 100; all += used; if (used > most) { most = used; name = $2 } }
+    END { print "  the nodes ran for " all " s, and their busiest thread " name " for " most + 0 }' threads -
 }
 
 start

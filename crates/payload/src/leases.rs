@@ -246,6 +246,13 @@ impl Files {
         self.sweep_under(&path(key)).remove(key)
     }
 
+    /// Removes payloads, durably.
+    pub fn remove_all(&self, keys: &[PayloadKey]) -> io::Result<()> {
+        keys.iter().try_for_each(|key| self.remove(key))?;
+        let folders = BTreeSet::from_iter(keys.iter().map(|key| type_folder(key.space, &key.ty)));
+        folders.iter().try_for_each(|folder| self.disk.sync_dir(folder))
+    }
+
     /// [`Sweep::remove_space`], now.
     pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
         self.sweep().remove_space(space)

@@ -59,13 +59,12 @@ impl Archive {
         for pack in self.catalog.packs.clone() {
             pruned.changes += self.rewrite(&pack, &dead, &fresh_starts)?;
         }
-        for key in self.files.whole_keys().iter().filter(|key| dead.has_payload(key)) {
-            self.files.remove(key)?;
-            pruned.payloads += 1;
-        }
-        if pruned.payloads > 0 {
-            self.files.sync_folders();
-        }
+        let mut payloads = self.files.whole_keys();
+        payloads.retain(|key| dead.has_payload(key));
+        self.files.remove_all(&payloads)?;
+        // A run that was killed may have removed others.
+        self.files.sync_folders();
+        pruned.payloads = payloads.len() as u64;
         self.catalog.lacking.retain(|key| !dead.has_payload(key));
         self.catalog.undoable.retain(|it| !is_due(it.time_ms));
         for progress in self.catalog.spaces.values_mut() {

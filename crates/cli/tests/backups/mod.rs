@@ -81,6 +81,7 @@ fn a_cluster_is_backed_up_under_load_and_rebuilt_elsewhere_and_only_its_revoked_
     shell.fails(1, &format!("cluster rebuild c {}", elsewhere.join(" ")), "still answers");
     drop(nodes);
     in_shell(&shell, "rm -r d0 d1 d2");
+    put(&shell, "stolen", b"from a thief");
 
     let _nodes = rebuild(&shell, &elsewhere, &start);
     assert_eq!(once_recovered(&shell, "c")["closed"], true);
@@ -93,7 +94,6 @@ fn a_cluster_is_backed_up_under_load_and_rebuilt_elsewhere_and_only_its_revoked_
     // The tablets still have the old cluster file.
     sync(&shell, "ben");
     assert_eq!(shell.run(&format!("get {only_in_backup} --device ben")).as_bytes(), photo);
-    put(&shell, "stolen", b"from a thief");
     shell.fails(5, "sync --timeout 60 --device stolen", "");
     sync(&shell, "ada");
     wait_for("the later work to come back", || {
