@@ -60,6 +60,7 @@ What is worse than in 0.8.0: a restore closes every space that it is given, also
 | 1,000 spaces, 221,000 changes | 1.25 s | 176,000 | 1.7 µs | |
 | the same with nothing new | 0.05; 0.2 s | | | |
 | 3,000 payloads of 100 kB, fsynced in turn | 24.5 s | 12 MB/s | 4.4 s | |
+| the same, fsynced 64 side by side, as now (a dev build, at a load of 150) | 5.5 s | 52 MB/s | 3.5 s | |
 | restore: one space | 14.5 s; 11.7 s for 527,000 | 41,000; 45,000 | 3.3 µs | 50 µs, of which 6 on the busiest thread |
 | 1,000 spaces | 8.2 s | 27,000 | 6.9 µs | |
 | those payloads | 7.2 s | 42 MB/s | 0.7 s | |

@@ -4,9 +4,9 @@ import time
 
 from catalogue import HERE, Seen, case
 from network import Link
-from processes import HOST, Node
+from processes import HOST, Node, Process
 from rig import Rig
-from waits import NEVER, need, side_by_side, waited
+from waits import NEVER, need, side_by_side, until, waited
 
 
 @case(20)
@@ -92,21 +92,26 @@ def half_of_a_restore_is_opened_in_silence(rig: Rig) -> Seen:
     for node in rig.nodes:
         node.wipe()
     gone.restore()
-    link = Link(kbit=8_000)
-    for place, node in enumerate(staying[:-1]):
-        link.carry(node, staying[place + 1 :])
     for node in staying:
         node.start()
     rig.ready()
     restore = ("cluster", "restore", rig.cluster, gone.data, "--yes")
-    if not rig.is_control:
-        need(rig.attempt(*restore, limit=4).code != 0, "the restore is under way")
-    link.shape(0)
+
+    def count() -> int:
+        return max(int(node.space(space).get("objects", 0)) for node in staying)
+
     if rig.is_control:
         rig.instep(*restore)
+    else:
+        command = Process(rig.program, rig.folder / "restore")
+        Link(kbit=8_000).carry(command, staying)
+        command.spawn(*restore)
+        until(count, "the restore is under way")
+        command.kill()
+        need(count() < 3000, "the restore was cut short")
     is_open = any(rig.attempt("cluster", "open", rig.cluster).code == 0 for _ in range(4))
     if not is_open:
         rig.instep(*restore)
         rig.open()
-    objects = max(int(node.space(space).get("objects", 0)) for node in staying)
+    objects = count()
     return objects < 3000, f"the cluster opened at once: {is_open}; objects of 3000: {objects}"
