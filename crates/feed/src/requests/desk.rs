@@ -102,7 +102,7 @@ impl Desk {
             match source.store(key.0) {
                 Err(_) => ended.push((key, waiters, false)),
                 Ok(store) if waiters.iter().any(&is_waiting) => {
-                    let page = PageSource::new(store, key.clone());
+                    let page = PageSource::new(store, key.clone(), self.pages.remove(&key));
                     self.paging.start((key, waiters), now, move || page.build(max_bytes));
                 }
                 Ok(_) => {}

@@ -3,6 +3,7 @@
 use instep_model::TreeId;
 use instep_node::FeedConfig;
 use instep_sim::{Crash, Host, Options, Tablet, Traffic, World, ms, secs};
+use instep_wire::ToDevice;
 
 use crate::{cluster, fill, link};
 
@@ -155,6 +156,32 @@ fn a_slow_device_gets_in_step_although_the_history_moves_on_past_its_goal() {
     }
     night.finish(0);
     assert!(night.runs().walks > 1, "the history has moved on past the first walk");
+}
+
+#[test]
+fn a_run_that_was_made_for_a_later_goal_stops_at_an_earlier_one() {
+    let mut night = Night::new(1);
+    let (owner, reader) = (night.owners[0], night.readers[0]);
+    let mut goal = None;
+    night.world.intercept(reader, move |message| match message {
+        ToDevice::Goal { goal: told, .. } => goal = Some(told.cut.clone()),
+        ToDevice::Beat { .. } => goal = None,
+        ToDevice::Feed { cursor, is_for_goal: true, .. } => {
+            assert!(goal.as_ref().is_none_or(|goal| goal.reaches(&cursor.heads)), "{cursor:?} is beyond {goal:?}");
+        }
+        _ => {}
+    });
+    // The first walk ends before these edits, and the reader's goal lies after them. The second walk goes far beyond that.
+    night.world.set_link(reader, link(0.2, 60));
+    night.bring_back(0);
+    night.world.wait_until("runs are made", secs(10), |world| !world.cached_files(owner).is_empty());
+    night.edit_all(1);
+    let token = night.world.start_sync(reader).unwrap();
+    night.world.run_for(ms(300));
+    night.world.edit(night.writer, night.objects[0]);
+    night.edit_all(3);
+    night.world.wait_until("it is in step", secs(60), |world| world.has_synced(reader, token));
+    night.finish(0);
 }
 
 #[test]
