@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_wire::Now;
+use instep_wire::{End, Now};
 
 use super::state::{Feed, Output};
 use crate::{port::PULSE, requests::Desk, space::FLUSH};
@@ -48,6 +48,8 @@ impl Feed {
     }
 
     pub(super) fn tidy(&mut self) {
+        // Their runs go too, since those name types by places that a new start of the history would give out again.
+        self.reset(self.spaces.abandoned(self.now).into_iter().map(|space| (space, End::Unavailable)));
         let Self { config, spaces, runs, desk: Desk { pages, .. }, .. } = self;
         runs.tidy(config.run_cache_bytes, self.now);
         runs.stored.tidy(config, self.now);

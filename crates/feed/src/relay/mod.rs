@@ -2,8 +2,8 @@
 //!
 //! Its owners invite idler nodes into a [pool](pool) of relays, and hand them most of the devices. A relay keeps a
 //! [copy](copy) of the space's recent history in memory, from one owner's [stream](supply), and serves it as an owner
-//! would. If that owner fails, the [relay](mirror) turns to the next and keeps its devices. It stores nothing and never
-//! votes. Barriers, pulls and payloads go on to the owner, pages are cached, and a device that must compare is sent there.
+//! would. If that owner fails, the [relay](mirror) turns to the next and keeps its devices. It never votes.
+//! Barriers, pulls and payloads go on to the owner, pages and stored runs are cached, and a device that must compare is sent there.
 //!
 //! Those parts own their state. The feed's `pooling` joins them to its sessions.
 

@@ -119,9 +119,13 @@ impl Spaces {
         }
     }
 
-    /// Drops the spaces that nobody has followed for a while, and shrinks the largest histories until all fit.
+    /// The spaces that nobody has followed for a while.
+    pub fn abandoned(&self, now: Now) -> Vec<SpaceId> {
+        self.spaces.values().filter(|space| now >= space.followed_at + LINGER).map(|space| space.id).collect()
+    }
+
+    /// Shrinks the largest histories until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
-        self.untold.extend(self.spaces.extract_if(.., |_, space| now >= space.followed_at + LINGER).map(|(id, _)| id));
         for space in self.spaces.values_mut() {
             space.cuts.sweep(now);
             let oldest_cut = space.cuts.oldest().map_or(0, |mark| mark.offset);

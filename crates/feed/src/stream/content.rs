@@ -118,12 +118,14 @@ impl Track {
             let run = self.run(turn, &key)?;
             let through = piece_after(&run, rest.from).through;
             let is_writer = turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes));
-            key = match key.form {
+            let better = match key.form {
                 _ if through <= rest.from => open.clone(),
                 _ if through > rest.to => rest.clone(),
                 Form::Stored(log, None) if is_writer => Key { form: Form::Stored(log, turn.reader), ..key },
                 _ => return Ok(run),
             };
+            assert_ne!(better, key, "a stored run lies within its key");
+            key = better;
         }
     }
 

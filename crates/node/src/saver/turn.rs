@@ -342,7 +342,7 @@ impl Saver {
     }
 
     fn on_beat(&mut self) {
-        if self.timers.is_disk_failing() || self.payloads.fetcher.lacks_room() {
+        if self.timers.is_disk_failing() || self.payloads.fetcher.wants_room() {
             self.tell(instep_feed::Notice::LacksRoom);
         }
         let now = self.now;

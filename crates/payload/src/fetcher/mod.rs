@@ -376,7 +376,12 @@ impl Fetcher {
 
     /// Whether the disk has room for no payload at all, or lately had none for one, and is not known to have it now.
     pub fn turns_payloads_away(&self) -> bool {
-        self.lacks_room() || self.budget.has_refused() || self.files.disk.room().spare_bytes() == 0
+        self.wants_room() || self.files.disk.room().spare_bytes() == 0
+    }
+
+    /// Whether a payload waits for room, or has lately been turned away for want of it.
+    pub fn wants_room(&self) -> bool {
+        self.lacks_room() || self.budget.has_refused()
     }
 
     /// Whether this fetch waits for room.

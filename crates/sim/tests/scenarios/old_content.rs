@@ -15,9 +15,15 @@ const BLOCK_CHANGES: usize = 32;
 /// About how many runs those fill.
 const BLOCKS: u64 = (OBJECTS * EDITS / BLOCK_CHANGES) as u64;
 
-/// Nodes that remember a few dozen changes.
+/// Nodes that remember a few dozen changes. Their frames have the size that a new link starts with, since each size has its runs.
 pub fn forgetful() -> FeedConfig {
-    FeedConfig { history_bytes: 4096, block_changes: BLOCK_CHANGES, codebook_changes: 256, ..FeedConfig::default() }
+    FeedConfig {
+        frame_bytes: 32 << 10,
+        history_bytes: 4096,
+        block_changes: BLOCK_CHANGES,
+        codebook_changes: 256,
+        ..FeedConfig::default()
+    }
 }
 
 struct Night {
@@ -130,6 +136,40 @@ fn a_disk_that_is_rolled_back_brings_no_cached_run_with_it() {
     night.world.run_for(secs(5));
     assert_eq!(night.world.cached_files(owner).len() as u64, night.runs().made, "only those made since the start");
     night.catch_up(1);
+}
+
+#[test]
+fn a_history_that_is_begun_again_with_its_types_in_another_order_gets_no_run_of_the_last() {
+    let (mut world, space, [owner, ..]) = cluster(Options { feed: forgetful(), ..Options::large(1) });
+    let devices = [&["order", "asset"][..], &["order"], &["asset"]].map(|types| world.join(space, types));
+    let [writer, of_orders, of_assets] = devices;
+    let visit = |world: &mut World, device: Tablet| {
+        world.reconnect(device);
+        world.reach_only(device, owner);
+        world.call(device, |replica, now| replica.wake(now));
+        world.sync(device);
+        world.isolate(device);
+        world.drop_connections(device, None);
+    };
+    // Assets come after orders, and sort before them.
+    for ty in ["order", "asset"] {
+        world.create(writer, ty);
+        for device in devices {
+            visit(&mut world, device);
+        }
+    }
+    for ty in ["order", "asset"].repeat(100) {
+        world.create(writer, ty);
+    }
+    visit(&mut world, writer);
+    world.run_for(secs(2));
+    visit(&mut world, of_orders);
+    assert!(!world.cached_files(owner).is_empty());
+    world.run_for(secs(21 * 60));
+    let before = world.traffic(of_assets);
+    visit(&mut world, of_assets);
+    assert_eq!(world.traffic(of_assets).comparisons, before.comparisons);
+    world.check_content(of_assets);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use instep_node::{FeedConfig, StoredRuns};
 use instep_sim::{Crash, Tablet, ms, secs};
 
 use super::HotSpace;
-use crate::{link, old_content::forgetful};
+use crate::old_content::forgetful;
 
 /// The first readers stay, and keep the space hot.
 const STAYING: usize = 12;
@@ -81,17 +81,17 @@ fn a_relay_whose_owner_dies_with_its_runs_unmade_gets_them_from_the_next() {
     for dying in 0..3 {
         let mut shift = Shift::away();
         let owner = shift.hot.world.owners(shift.hot.space)[dying];
-        for reader in &shift.returning {
-            shift.hot.world.set_link(*reader, link(0.3, 20));
-        }
-        shift.hot.bring_readers_back();
-        shift.hot.write_for(1);
         shift.hot.world.hold_jobs(owner, Some("make a run from the store"));
-        shift.hot.write_for(1);
+        shift.hot.bring_readers_back();
+        shift.hot.world.run_for(ms(400));
+        let mut relayed = shift.hot.relayed();
+        relayed.retain(|(reader, _)| shift.returning.contains(reader));
+        assert!(relayed.len() >= RETURNING / 3);
         shift.hot.world.crash(owner, Crash::Kill);
-        let died_at = shift.hot.world.now();
-        shift.hot.write_for(3);
+        shift.hot.world.run_for(secs(1));
+        for (reader, relay) in relayed {
+            assert!(shift.hot.node_of(reader) == Some(relay) && shift.hot.world.status(reader).in_step);
+        }
         shift.finish_by_the_feed_alone();
-        assert!(shift.hot.world.now() < died_at + secs(15), "{:?}", shift.hot.world.now() - died_at);
     }
 }
