@@ -61,7 +61,9 @@ class Site:
             self.enrol(space, space)
 
     def run(self, *words: str, given: str = "", check: bool = True) -> str:
-        done = subprocess.run([self.options.instep, *words], cwd=self.work, input=given, text=True, capture_output=True)
+        done = subprocess.run(
+            [self.options.instep, *words], cwd=self.work, input=given, text=True, capture_output=True, check=False
+        )
         if check and done.returncode != 0:
             raise SystemExit(f"{' '.join(words)}: {done.stderr}")
         return done.stdout.strip()

@@ -59,7 +59,10 @@ class Deleting(Moves):
             node.stop()
             node.start()
         self.cluster.wait_until_whole()
-        self.random.choice([rewound.wipe, lambda: rewound.put_back(NEW_COPY)])()
+        if self.random.random() < 0.5:
+            rewound.wipe()
+        else:
+            rewound.put_back(NEW_COPY)
         rewound.start()
         self.cluster.wait_until_whole()
 
