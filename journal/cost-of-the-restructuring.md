@@ -19,3 +19,11 @@ The ranges of the crowd's p99 overlap, so no gain is claimed, and the target of 
 
 The nodes use 3 to 18% more CPU, and the whole run takes 14% longer. Packing the loaded log is the likely cause of both, but no run had packing off, so the changes' shares are unknown.
 Widening reads old changes, which takes 21 µs from a pack against 3. That has not been measured on a crowd.
+
+## Without packing
+
+A log of under 1 GiB is not packed. So both versions played 90 s of `targets/headline-tenth.toml` with JSON and 2,000 changes a second, once, side by side on an overloaded machine.
+The nodes took 74 core-seconds before and 73 after, and no function's share of the profile differed by a point. So the restructuring itself costs nothing that this run could show.
+
+That leaves packing, at [6 µs for each change and owner](packs.md). For the 450,000 changes of the full run's play that comes to 8 core-seconds, or 4%, and more if the loaded log is still being packed.
+That share is computed, not measured. It is the price of half the disk space, and has not been won back.
