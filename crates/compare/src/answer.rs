@@ -73,6 +73,7 @@ fn missing(
         ControlFlow::Continue(())
     })?;
     let mut batch = BatchWriter::default();
+    let mut root_of = index.roots();
     for bucket in entries.chunk_by(|a, b| a.0 == b.0) {
         let at = bucket[0].0;
         if at >= done || batch.len() >= BATCH_BYTES {
@@ -87,7 +88,7 @@ fn missing(
             }
             if by_prefix {
                 batch.heads(TreeRef::Prefix(tree.prefix()), heads);
-            } else if let Some(root) = index.root(*tree)? {
+            } else if let Some(root) = root_of(*tree)? {
                 batch.root(&root.author, &root.nonce, heads);
             }
         }

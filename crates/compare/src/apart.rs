@@ -77,7 +77,8 @@ impl Rooted for Question {
         outcome
     }
 
-    fn root(&self, tree: TreeId) -> Result<Option<Root>> {
-        self.roots.seeker().root(tree).map(Some)
+    fn roots(&self) -> impl FnMut(TreeId) -> Result<Option<Root>> {
+        let mut roots = self.roots.seeker();
+        move |tree| roots.root(tree).map(Some)
     }
 }

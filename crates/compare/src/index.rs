@@ -22,8 +22,8 @@ pub trait Rooted: Index {
     /// [`Index::scan`], with roots.
     fn scan_with_roots(&self, from: Prefix, visit: impl FnMut(&TreeId, &Heads, &Root) -> ControlFlow<()>)
     -> Result<()>;
-    /// One tree's root.
-    fn root(&self, tree: TreeId) -> Result<Option<Root>>;
+    /// A way to find the roots of some trees, in order of id.
+    fn roots(&self) -> impl FnMut(TreeId) -> Result<Option<Root>>;
 }
 
 /// One type of a store.

@@ -95,8 +95,8 @@ impl Rooted for Memory {
         Ok(())
     }
 
-    fn root(&self, tree: TreeId) -> Result<Option<Root>> {
-        Ok(self.entries.get(&tree).map(|entry| self.root_of(entry)))
+    fn roots(&self) -> impl FnMut(TreeId) -> Result<Option<Root>> {
+        |tree| Ok(self.entries.get(&tree).map(|entry| self.root_of(entry)))
     }
 }
 

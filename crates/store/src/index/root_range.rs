@@ -9,6 +9,9 @@ use crate::{
     table::{Cursor, Excerpt},
 };
 
+/// Reading on through this many entries costs about what a search of every run does.
+const NEAR_ENTRIES: usize = 512;
+
 /// One type's roots in a range of prefixes, as they were at [`Store::root_range`].
 #[derive(Debug)]
 pub struct RootRange {
@@ -52,16 +55,35 @@ impl RootSeeker<'_> {
     /// [`Store::root`].
     pub fn find(&mut self, tree: TreeId) -> Result<Option<Root>> {
         let RootRange { space, ty, entries: Some((excerpt, number)) } = self.range else { return Ok(None) };
-        let (key, is_new) = (tree_key(*number, tree), self.cursor.is_none());
-        let cursor = self.cursor.get_or_insert_with(|| excerpt.scan(&number.to_be_bytes(), &key));
-        // After a miss the cursor is at a later tree already.
-        let mut has_entry = if is_new { cursor.advance()? } else { cursor.value().is_some() };
-        while has_entry && cursor.key() < &key[..] {
-            has_entry = cursor.advance()?;
+        let key = tree_key(*number, tree);
+        let mut near = self.cursor.take();
+        if let Some(cursor) = &mut near
+            && !walk_to(cursor, &key)?
+        {
+            near = None;
         }
+        let cursor = match near {
+            Some(cursor) => self.cursor.insert(cursor),
+            None => {
+                let cursor = self.cursor.insert(excerpt.scan(&number.to_be_bytes(), &key));
+                cursor.advance()?;
+                cursor
+            }
+        };
         let root = cursor.value().and_then(<[u8]>::split_first_chunk).and_then(|(author, nonce)| {
             Some(Root { space: *space, ty: ty.clone(), author: DeviceId(*author), nonce: nonce.try_into().ok()? })
         });
         Ok(root.filter(|root| root.id() == tree))
     }
+}
+
+/// Moves a cursor on to `key`, and says whether that was near. After a miss it is at a later tree already.
+fn walk_to(cursor: &mut Cursor<'_>, key: &[u8]) -> Result<bool> {
+    for _ in 0..NEAR_ENTRIES {
+        if cursor.value().is_none() || cursor.key() >= key {
+            return Ok(true);
+        }
+        cursor.advance()?;
+    }
+    Ok(false)
 }
