@@ -75,7 +75,7 @@ pub enum AllTypes {
 pub enum Types {
     /// Every type.
     All(AllTypes),
-    /// These types. With none, the device keeps heads alone.
+    /// These types, whose backlogs come in this order. With none, the device keeps heads alone.
     #[schema(value_type = Vec<Type>)]
     Only(Vec<String>),
 }

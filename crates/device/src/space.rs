@@ -26,7 +26,7 @@ const PIN_PATIENCE: Duration = Duration::from_secs(10);
 /// The most that are looked up.
 const LOOK_UP_STEP: usize = 128;
 
-/// The selection of these types. With none, a device keeps heads alone; [`Selection::All`] keeps everything.
+/// The selection of these types, whose backlogs come in this order. With none, a device keeps heads alone; [`Selection::All`] keeps everything.
 pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selection> {
     names.into_iter().map(|name| Ok(TypeName::new(name.as_ref())?)).collect()
 }

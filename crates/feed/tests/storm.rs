@@ -101,7 +101,7 @@ fn node_and_feed() -> (Node, Feed) {
 }
 
 fn subscription(channel: Channel, space: SpaceId, selection: Selection, opening: Opening) -> ToNode {
-    ToNode::Subscribe { channel, space, selection, beat_ms: 1000, cursors: Vec::new(), opening }
+    ToNode::Subscribe { channel, space, selection, beat_ms: 1000, cursors: Vec::new(), opening: Box::new(opening) }
 }
 
 fn open(feed: &mut Feed, conn: ConnId, device: DeviceId) -> Arc<Port> {

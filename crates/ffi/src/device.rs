@@ -58,7 +58,7 @@ impl Device {
         self.0.space_id(name).to_string()
     }
 
-    /// Joins a space, or changes its selection. Null selects all types, and an empty list none.
+    /// Joins a space, or changes its selection. Null selects all types, and an empty list none. Backlogs come in its order.
     pub fn join(&self, space_id: &str, types: Option<Vec<String>>) -> Result<Space> {
         Ok(Space(self.0.join(space_id.parse()?, selection(types)?)?, self.1.clone()))
     }

@@ -39,7 +39,7 @@ impl Space {
         self.0.id().to_string()
     }
 
-    /// Changes the selection. Null selects all types, and an empty list none. Works offline.
+    /// Changes the selection. Null selects all types, and an empty list none. Backlogs come in the order of the list. Works offline.
     pub fn select(&self, types: Option<Vec<String>>) -> Result<()> {
         Ok(self.0.select(selection(types)?)?)
     }

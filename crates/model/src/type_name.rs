@@ -1,7 +1,8 @@
 //! Object types, and a device's choice among them.
 
-use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
+use std::{fmt, str::FromStr, sync::Arc};
 
+use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::TYPE_NAME_BYTES;
@@ -131,12 +132,23 @@ impl fmt::Debug for TypeName {
 }
 
 /// The types whose content a device keeps.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Eq, Serialize, Deserialize)]
 pub enum Selection {
     /// Every type, future ones included.
     All,
-    /// These types. With none, the device keeps heads alone.
-    Only(BTreeSet<TypeName>),
+    /// These types, in the order in which their backlogs are to come. With none, the device keeps heads alone.
+    Only(IndexSet<TypeName>),
+}
+
+/// The order counts.
+impl PartialEq for Selection {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::All, Self::All) => true,
+            (Self::Only(own), Self::Only(types)) => own.as_slice() == types.as_slice(),
+            _ => false,
+        }
+    }
 }
 
 impl Selection {
@@ -147,6 +159,14 @@ impl Selection {
             Self::Only(types) => {
                 ty.is_members() || types.contains(ty) || ty.period_end_ms() > 0 && types.contains(&ty.plain())
             }
+        }
+    }
+
+    /// How many types come before `ty`. Those that are not named have no order.
+    pub fn rank(&self, ty: &TypeName) -> usize {
+        match self {
+            Self::All => 0,
+            Self::Only(types) => types.get_index_of(&ty.plain()).unwrap_or(0),
         }
     }
 

@@ -50,6 +50,8 @@ impl Cut {
 }
 
 /// How far a device has followed a type. The node works it out, and the device stores it with each frame.
+///
+/// One that is all empty says that the place is lost. In any other, an empty cut is the start of every log.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// Every tree has its heads up to here.

@@ -25,7 +25,7 @@ pub enum ToNode {
         /// type that is left out flows from now.
         cursors: Vec<(TypeName, Cursor)>,
         /// What the first round is for.
-        opening: Opening,
+        opening: Box<Opening>,
     },
     /// Answers `WantSamples`.
     Samples {
@@ -226,6 +226,8 @@ pub struct Opening {
     pub is_at_home: bool,
     /// The version of the device's map. It is sent only a later one.
     pub map_version: u64,
+    /// Whether a type without a cursor is sent from its start. Otherwise only its state is, and what follows.
+    pub is_replica: bool,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

@@ -56,7 +56,7 @@ fn a_later_subscription_and_a_later_hello_are_read_without_what_they_add() {
         selection: Selection::All,
         beat_ms: 1000,
         cursors: Vec::new(),
-        opening: Opening::default(),
+        opening: Box::<Opening>::default(),
     };
     assert_eq!(ToNode::read(&encode(&(&subscribe, Some("a label")))), Ok(Some(subscribe)));
     let capabilities = Capabilities::bit(3).and(Capabilities::bit(63));

@@ -25,7 +25,7 @@ Examples:
 #[derive(Args)]
 #[command(group = ArgGroup::new("choice").required(true))]
 pub struct Select {
-    /// The types to keep, in place of those kept so far
+    /// The types to keep, most urgent first, in place of those kept so far
     #[arg(value_name = "TYPE", group = "choice")]
     types: Vec<String>,
     /// Keep every type, future ones included

@@ -141,11 +141,14 @@ impl History {
         if older_bytes == 0 {
             return self.count(from, to);
         }
+        let trees = self.states.back().map_or(0, |(_, state)| state.trees);
         let older = match self.count(self.from, self.changed) {
             entries @ SAMPLE_ENTRIES.. => older_bytes / ((self.changed - self.from) / entries).max(1),
-            _ => (older_bytes / SMALLEST_RECORD_BYTES).min(self.states.back().map_or(0, |(_, state)| state.trees)),
+            _ => (older_bytes / SMALLEST_RECORD_BYTES).min(trees),
         };
-        older.max(1) + self.count(from, to)
+        // The type may have been far busier once.
+        let least = if from == 0 { trees } else { 1 };
+        (older.max(1) + self.count(from, to)).max(least)
     }
 
     /// The earliest offset from which the history has all up to the cut at `to`, within so many `entries`.

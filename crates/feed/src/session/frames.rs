@@ -81,7 +81,8 @@ impl Session {
                 && track.has_news(&space.types[*place], walk.goal.offset, walk.aim)
         };
         let earlier = if walk.aim == Aim::Content { 0..walk.place.min(self.tracks.len()) } else { 0..0 };
-        let next = (walk.place..self.tracks.len()).chain(earlier).find(has_news);
+        let mut due = (walk.place..self.tracks.len()).chain(earlier).filter(has_news);
+        let next = if walk.aim == Aim::Content { self.most_wanted(space, &walk.goal, due) } else { due.next() };
         (walk.place, walk.is_through) = (next.unwrap_or(self.tracks.len()), next.is_none());
         next.is_some()
     }
@@ -159,21 +160,17 @@ impl Session {
                     round.is_to_share = false;
                     continue;
                 }
+                if round.walk.aim == Aim::Content && self.is_listing_due(turn, round) {
+                    return self.listing_frame(turn, round);
+                }
                 if let Some(frame) = self.overtaking_frame(turn, round).transpose() {
                     return frame.map(Some);
                 }
                 if !self.is_flowing() {
                     return Ok(None);
                 }
-                let Walk { goal, aim, place, .. } = &round.walk;
-                let piece_bytes = round.piece_bytes(turn.config.frame_bytes);
-                let mut frame = self.frame(turn, (*place, goal, *aim), piece_bytes)?;
-                if let Some(ToDevice::Feed { batch, is_for_goal, state, .. }) = &mut frame {
-                    // An earlier span may have had to end first.
-                    *is_for_goal = state.is_none() || self.tracks[*place].heads >= goal.offset;
-                    round.account(batch.len());
-                    round.walk.pass_turn(true);
-                }
+                let frame = self.frame_for_goal(turn, round, round.walk.place, round.walk.aim)?;
+                round.walk.pass_turn(frame.is_some());
                 return Ok(frame);
             }
             if round.walk.aim == Aim::Heads {
@@ -187,6 +184,24 @@ impl Session {
             }
             round.aim_at(goal, Aim::Heads);
         }
+    }
+
+    /// The next frame of a type on its way to the round's goal.
+    pub(super) fn frame_for_goal(
+        &mut self,
+        turn: &mut Turn<'_, '_>,
+        round: &mut Round,
+        place: usize,
+        aim: Aim,
+    ) -> Framed {
+        let goal = &round.walk.goal;
+        let mut frame = self.frame(turn, (place, goal, aim), round.piece_bytes(turn.config.frame_bytes))?;
+        if let Some(ToDevice::Feed { batch, is_for_goal, state, .. }) = &mut frame {
+            // An earlier span may have had to end first.
+            *is_for_goal = state.is_none() || self.tracks[place].heads >= goal.offset;
+            round.account(batch.len());
+        }
+        Ok(frame)
     }
 
     /// Whether the heads are to run ahead of the content that is still owed. While the space goes on changing, they do so

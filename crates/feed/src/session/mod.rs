@@ -7,6 +7,7 @@
 mod doubt;
 mod frames;
 mod grouping;
+mod ordering;
 mod overtaking;
 mod pausing;
 mod riding;

@@ -1,7 +1,7 @@
 //! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
 
 use instep_model::TypeName;
-use instep_wire::{Cut, End, Goal, Now, Sample, ToDevice};
+use instep_wire::{Cursor, Cut, End, Goal, Now, Sample, ToDevice};
 
 use super::{
     grouping::Agreed,
@@ -129,7 +129,9 @@ impl Session {
         for (place, cursor) in cursors.filter_map(|(ty, cursor)| Some((space.place(ty)?, cursor))) {
             let content = self.selection.contains(&space.types[place].ty);
             let oldest = cursor.content.as_ref().filter(|_| content).unwrap_or(&cursor.heads);
-            reaches.push((place, origin.locate(space, oldest).map(|cursor| Reach { cursor, content })));
+            let is_joining = oldest.0.is_empty() && *cursor != Cursor::default();
+            let offset = if is_joining { Some(0) } else { origin.locate(space, oldest) };
+            reaches.push((place, offset.map(|cursor| Reach { cursor, content })));
         }
         // Only an owner can place a device by its samples.
         if let Some(why) = origin.relays.get(self.space).map(Mirror::to_owner)
@@ -187,14 +189,15 @@ impl Session {
         })
     }
 
-    /// Starts each type at the device's cursor, or without one at its end. Gives the goal that the device came with.
+    /// Starts each type at the device's cursor, or without one at either end. Gives the goal that the device came with.
     fn place_tracks(&mut self, origin: &Origin<'_>, space: &Space) -> Option<Goal> {
         let newest = space.cuts.newest()?.offset;
-        self.add_tracks(space, |history| history.changed.min(newest));
         let (cursors, opening) = self.opening.take()?;
+        self.add_tracks(space, |history| if opening.is_replica { 0 } else { history.changed.min(newest) });
         for (ty, cursor) in cursors {
             let Some(place) = space.place(&ty) else { continue };
             let end = space.types[place].changed.min(newest);
+            self.tracks[place].heads = end;
             self.tracks[place].resume(cursor, |cut| Some(origin.locate(space, cut)?.min(end)));
         }
         for (track, history) in self.tracks.iter_mut().zip(&space.types) {

@@ -119,7 +119,7 @@ pub(crate) struct Subscription {
     pub selection: Selection,
     pub beat: Duration,
     pub cursors: Vec<(TypeName, Cursor)>,
-    pub opening: Opening,
+    pub opening: Box<Opening>,
 }
 
 impl Session {
@@ -145,7 +145,7 @@ impl Session {
             token: 0,
             told_token: None,
             is_awaited: opening.is_awaited,
-            opening: Some((cursors, opening)),
+            opening: Some((cursors, *opening)),
             failed_relays,
             is_far: false,
             agreed: None,

@@ -35,7 +35,8 @@ impl SourceLog {
 
     /// The place in the log of a reader that is at `offset` here, and has this `cursor`.
     pub fn place_of_reader(&self, offset: Offset, cursor: &Cut) -> Option<Offset> {
-        self.place_of(offset).or_else(|| locate(cursor, self.id.node, &self.boots))
+        let is_at_start = offset == 0 && cursor.0.is_empty();
+        self.place_of(offset).or(is_at_start.then_some(0)).or_else(|| locate(cursor, self.id.node, &self.boots))
     }
 }
 

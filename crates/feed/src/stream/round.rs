@@ -91,6 +91,8 @@ pub(crate) struct Round {
     /// Whether the device has yet to be told the goal.
     pub is_untold: bool,
     pub overtaking: Overtaking,
+    /// In a join, the bytes of the index that the content has yet to match.
+    pub listing_lead_bytes: usize,
     pace: Option<Pace>,
 }
 
@@ -111,6 +113,7 @@ impl Round {
             resumes_at,
             is_untold,
             overtaking: Overtaking::default(),
+            listing_lead_bytes: 0,
             pace,
         }
     }
@@ -157,6 +160,7 @@ impl Round {
     pub fn account(&mut self, bytes: usize) {
         self.sent_bytes += bytes;
         self.overtaking.lead_bytes = self.overtaking.lead_bytes.saturating_sub(bytes);
+        self.listing_lead_bytes = self.listing_lead_bytes.saturating_sub(bytes);
         if let Some(pace) = self.pace.as_mut().filter(|_| self.walk.aim == Aim::Heads) {
             pace.allowance_bytes -= bytes as isize;
         }

@@ -105,7 +105,8 @@ impl Track {
 
     /// Goes on from a device's `cursor`, if `locate` finds it.
     pub fn resume(&mut self, mut cursor: Cursor, locate: impl Fn(&Cut) -> Option<Offset>) {
-        let Some(heads) = locate(&cursor.heads) else { return };
+        let locate = |cut: &Cut| if cut.0.is_empty() { Some(0) } else { locate(cut) };
+        let Some(heads) = locate(&cursor.heads).filter(|_| cursor != Cursor::default()) else { return };
         self.partial = cursor.partial.as_ref().and_then(|(prefix, cut)| Some((*prefix, locate(cut)?.max(heads))));
         self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.selected).map(|at| at.min(heads));
         cursor.partial.take_if(|_| self.partial.is_none());

@@ -163,7 +163,7 @@ pub fn clock_ms() -> u64 {
 }
 
 fn subscribe(session: &mut Session, space: SpaceId) {
-    let (selection, cursors, opening) = (Selection::Only(BTreeSet::new()), Vec::new(), Default::default());
+    let (selection, cursors, opening) = (Selection::from_iter([]), Vec::new(), Default::default());
     session.send(&ToNode::Subscribe { channel: CHANNEL, space, selection, beat_ms: 60_000, cursors, opening });
 }
 

@@ -240,9 +240,7 @@ impl Following {
     }
 
     pub(super) fn tell_selection(&mut self, core: &mut Core, trees: &Trees) {
-        let selection = followed(trees, core);
-        let is_listed = |(ty, followed): (&TypeName, &Followed)| followed.has_heads() || !selection.contains(ty);
-        self.subscription.select(core, selection, || trees.was_index_complete() || self.types.iter().all(is_listed));
+        self.subscription.select(core, followed(trees, core));
     }
 
     pub(super) fn fetch(&mut self, core: &mut Core, trees: &Trees, guesses: &mut Guesses) -> Result<()> {

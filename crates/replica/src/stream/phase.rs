@@ -1,6 +1,6 @@
 //! A session with one node. Each phase has only the state that means something in it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, Selection, SpaceId, TypeName};
@@ -99,7 +99,7 @@ pub(super) struct Subscription {
 
 /// The types whose changes the node is to send. Without room for content, heads alone keep the digest right.
 pub(super) fn followed<'a>(trees: &'a Trees, core: &Core) -> &'a Selection {
-    static HEADS_ONLY: Selection = Selection::Only(BTreeSet::new());
+    static HEADS_ONLY: LazyLock<Selection> = LazyLock::new(|| Selection::from_iter([]));
     if core.room.level() == Level::Content { trees.selection() } else { &HEADS_ONLY }
 }
 
@@ -138,9 +138,9 @@ impl Subscription {
         }
     }
 
-    /// Tells the node of a `selection` that is new to it, if the device `is_ready` for that.
-    pub fn select(&mut self, core: &mut Core, selection: &Selection, is_ready: impl FnOnce() -> bool) {
-        if self.selection != *selection && is_ready() {
+    /// Tells the node of a `selection` that is new to it.
+    pub fn select(&mut self, core: &mut Core, selection: &Selection) {
+        if self.selection != *selection {
             self.selection = selection.clone();
             self.line.send(core, &ToNode::Select { channel: self.line.channel, selection: selection.clone() });
         }
@@ -182,9 +182,7 @@ impl Opening {
         let (groups, claims) = claims::of(&core.store, space);
         let mut cursors = position.all_cursors(core, trees);
         cursors.retain(|ty, _| groups.is_empty() || ty.is_members());
-        // Changes to trees that are not listed yet would be thrown away, so a new device begins with heads alone.
-        let is_new = !trees.was_index_complete() && trees.members().name().is_none();
-        let selection = if is_new { Selection::from_iter([]) } else { followed(trees, core).clone() };
+        let selection = followed(trees, core).clone();
         let unplaced =
             Vec::from_iter(cursors.keys().filter(|ty| !position.has_cursor(ty) && !ty.is_members()).cloned());
         let subscribe = ToNode::Subscribe {
@@ -193,7 +191,12 @@ impl Opening {
             selection: selection.clone(),
             beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
             cursors: fitting(cursors),
-            opening: instep_wire::Opening { has_samples: !unplaced.is_empty(), groups, ..terms },
+            opening: Box::new(instep_wire::Opening {
+                has_samples: !unplaced.is_empty(),
+                groups,
+                is_replica: true,
+                ..terms
+            }),
         };
         // The cursors of most types are the same.
         line.send_frame(core, subscribe.pack());
@@ -228,7 +231,7 @@ impl Opening {
     /// Says false once the node has had its time to begin the stream.
     pub fn keep_waiting(&mut self, core: &mut Core, trees: &Trees) -> bool {
         if !self.subscription.inbox.is_empty() || !core.clock.due(self.start_by(core)) {
-            self.subscription.select(core, followed(trees, core), || trees.was_index_complete());
+            self.subscription.select(core, followed(trees, core));
             return true;
         }
         // The list of thousands of types is long on its way over a thin link.

@@ -14,6 +14,9 @@ use crate::{
     upgrade,
 };
 
+/// A join that is cut off within a type's first frame leaves it no cursor, and at most about this many trees.
+const FIRST_FRAME_TREES: u64 = 4096;
+
 #[derive(Debug)]
 pub(super) struct Position {
     space: SpaceId,
@@ -53,7 +56,8 @@ impl Position {
     /// Each type's cursor. One that has been listed and has none gets an empty one, for the node to place.
     pub fn all_cursors(&self, core: &Core, trees: &Trees) -> BTreeMap<TypeName, Cursor> {
         let mut cursors = self.cursors.clone();
-        for (ty, _) in core.store.types(self.space).filter(|_| trees.was_index_complete()) {
+        let types = core.store.types(self.space);
+        for (ty, _) in types.filter(|(_, summary)| trees.was_index_complete() || summary.trees > FIRST_FRAME_TREES) {
             cursors.entry(ty.clone()).or_default();
         }
         cursors

@@ -194,7 +194,7 @@ impl Tablet {
 
     fn subscribe(&mut self, link: Link, space: SpaceId, cursors: Cursors) {
         let selection = TYPES[..SELECTED].iter().map(|(ty, ..)| ty.parse().expect("a type name")).collect();
-        let opening = Opening { is_awaited: true, ..Opening::default() };
+        let opening = Box::new(Opening { is_awaited: true, ..Opening::default() });
         self.link = Some(link);
         self.renew(0);
         self.send(encode(&ToNode::Subscribe { channel: 1, space, selection, beat_ms: 1000, cursors, opening }));

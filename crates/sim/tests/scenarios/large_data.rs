@@ -165,7 +165,7 @@ fn among_many_types_a_return_to_any_owner_costs_only_those_near_a_change() {
             world.sync(writer);
         });
         assert!(cost.bytes_down + cost.bytes_up < 5000, "{cost:?}");
-        assert_eq!(cost.comparisons + cost.pulls, usize::from(turn == 1), "only a new type is listed");
+        assert_eq!(cost.comparisons + cost.pulls, 0);
         // A type that had no frame is still followed.
         let change = world.edit(writer, objects[100 + turn]);
         world.wait_until("it arrives", secs(3), |world| world.heads(tablet, objects[100 + turn]).has(&change));

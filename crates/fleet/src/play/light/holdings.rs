@@ -54,7 +54,7 @@ struct Followed {
     is_trailing: bool,
     /// Whether the feed has more to send.
     is_flowing: bool,
-    /// Whether the last frame left nothing to come but the state.
+    /// Whether the feed has brought anything since the last state.
     awaits_state: bool,
     /// The bytes that the feed has brought before its first state.
     first_bytes: u64,
@@ -84,7 +84,7 @@ pub struct Holdings {
     /// The types whose content it has asked the feed for.
     selected: TypeSet,
     /// Whether it counts as having all that the node has, as it does until its first beat if it starts in step.
-    is_given_all: bool,
+    pub is_given_all: bool,
     /// Types that the feed has just passed over.
     stale: Vec<Stale>,
     pub downloads: Downloads<Stale>,
@@ -109,7 +109,7 @@ impl Holdings {
             space: plan.spaces[device.space].id,
             chronicle,
             types: plan.types.iter().map(|_| Followed::default()).collect(),
-            selected: if is_empty { TypeSet::NONE } else { device.types },
+            selected: device.types,
             is_given_all: !is_empty,
             stale: Vec::new(),
             downloads: Downloads::new(last_request),
@@ -136,11 +136,6 @@ impl Holdings {
                 followed.pending.add(Lack::All);
             }
         }
-    }
-
-    /// Whether it has been told of each of `types`, and has no comparison of them ahead of it.
-    pub fn has_heads(&self, types: TypeSet) -> bool {
-        types.iter(self.types.len()).all(|kind| self.types[kind].heads_at.is_some() && !self.is_comparing(kind))
     }
 
     fn is_comparing(&self, kind: usize) -> bool {
@@ -209,7 +204,7 @@ impl Holdings {
         }
         followed.partial = cursor.partial.as_ref().map_or(Prefix::MIN, |(prefix, _)| *prefix);
         followed.is_flowing = behind > 0;
-        followed.awaits_state = state.is_none() && behind == 0 && (followed.awaits_state || !batch.is_empty());
+        followed.awaits_state = state.is_none() && (followed.awaits_state || !batch.is_empty());
         Ok(())
     }
 

@@ -114,8 +114,6 @@ struct Actor {
     awaited: Option<u64>,
     /// How many of its own changes have to be saved for that.
     awaited_saves: u64,
-    /// A new device selects nothing until it has the heads of the types that it wants.
-    is_joining: bool,
     /// Whether it must lose its cursors before it next connects.
     forgetful: bool,
     catching_up: bool,
@@ -138,7 +136,6 @@ impl Actor {
             token: 0,
             awaited: None,
             awaited_saves: 0,
-            is_joining,
             forgetful: false,
             catching_up: false,
             is_in_last_round: false,
@@ -207,8 +204,7 @@ impl Actor {
 
     fn tell_selection(&mut self) {
         let (stage, types) = (&self.station.stage, self.station.types());
-        self.is_joining &= !self.holdings.has_heads(types) || !self.is_started();
-        if !self.is_joining && self.holdings.selected() != types {
+        if self.holdings.selected() != types {
             self.holdings.select(types, stage.recorder.now());
             self.lines.send(&ToNode::Select { channel: self.stream.channel, selection: stage.plan.selection(types) });
         }
@@ -251,14 +247,15 @@ impl Actor {
             selection: plan.selection(self.holdings.selected()),
             beat_ms: DEFAULT_BEAT.as_millis() as u32,
             cursors: self.cursors.clone().into_iter().collect(),
-            opening: Opening {
+            opening: Box::new(Opening {
                 token: self.token,
                 is_awaited: self.catching_up,
                 goal: self.goal.clone(),
                 has_samples: !unplaced.is_empty(),
                 failed_relays: self.lines.slow_relays(),
+                is_replica: !self.holdings.is_given_all,
                 ..self.lines.opening()
-            },
+            }),
         });
         if !unplaced.is_empty() {
             self.send_samples(&unplaced);
@@ -328,7 +325,7 @@ impl Actor {
         while let Some(request) = self.holdings.next_request(self.stream.channel)? {
             self.lines.send(&request);
         }
-        let is_whole = self.stream.covered && !self.is_joining && self.holdings.is_whole();
+        let is_whole = self.stream.covered && self.holdings.is_whole();
         if !self.catching_up || !is_whole || !self.outbox.has_saved(self.awaited_saves) {
             return Ok(());
         }

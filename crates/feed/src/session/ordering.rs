@@ -1,0 +1,54 @@
+//! What goes first when a device is far behind: the app's types in its order, and in a join soon the index beside them.
+
+use instep_wire::ToDevice;
+
+use super::{frames::Framed, state::Session};
+use crate::{
+    space::{Mark, Space},
+    stream::{Aim, Round, Turn},
+};
+
+/// A type that lacks at most this many changes waits for no other's backlog.
+const FEW_CHANGES: u64 = 256;
+
+impl Session {
+    /// Which of the types that are `due` sends content next. Equals go in the order given, and so take turns.
+    pub(super) fn most_wanted(&self, space: &Space, goal: &Mark, due: impl Iterator<Item = usize>) -> Option<usize> {
+        let mut best: Option<(usize, usize)> = None;
+        for place in due {
+            let (track, history) = (&self.tracks[place], &space.types[place]);
+            let rank = self.selection.rank(&history.ty);
+            if rank == 0 || history.estimate(track.trailing.unwrap_or(track.heads), goal.offset) <= FEW_CHANGES {
+                return Some(place);
+            }
+            if best.is_none_or(|(least, _)| rank < least) {
+                best = Some((rank, place));
+            }
+        }
+        best.map(|(_, place)| place)
+    }
+
+    /// Whether a join's next frame is of the skipped types' index, although content is owed. The whole index takes long, and a
+    /// digest must not wait for that and for the content.
+    pub(super) fn is_listing_due(&self, turn: &Turn<'_, '_>, round: &Round) -> bool {
+        turn.now >= round.began + turn.config.content_patience
+            && round.listing_lead_bytes == 0
+            && self.unlisted(turn.space, &round.walk.goal).is_some()
+    }
+
+    /// The first skipped type of which the device has yet to get every tree.
+    fn unlisted(&self, space: &Space, goal: &Mark) -> Option<usize> {
+        let mut types = self.tracks.iter().zip(&space.types);
+        types.position(|(track, history)| !track.selected && track.heads == 0 && history.has_changed(0, goal.offset))
+    }
+
+    /// That frame.
+    pub(super) fn listing_frame(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
+        let Some(place) = self.unlisted(turn.space, &round.walk.goal) else { return Ok(None) };
+        let frame = self.frame_for_goal(turn, round, place, Aim::Heads)?;
+        if let Some(ToDevice::Feed { batch, .. }) = &frame {
+            round.listing_lead_bytes = batch.len();
+        }
+        Ok(frame)
+    }
+}
