@@ -25,10 +25,10 @@ pub struct Config {
     pub directory_bytes: usize,
     /// The most changes in a run that is made of those.
     pub block_changes: usize,
-    /// The memory for recent history. A device whose cursor is older than fits has to compare.
+    /// The memory for recent history. Older cursors are served from the store.
     pub history_bytes: usize,
-    /// The most trees whose changes are read from the log when a history is rebuilt, which devices wait for.
-    pub reread_trees: usize,
+    /// A run of heads is made from at most about this many entries. That bounds a job, and what one device keeps in the cache.
+    pub slice_entries: u64,
     /// A type with fewer trees than this is compared, and not sampled, if a device has no cursor for it.
     pub sampled_trees: u64,
     /// A round with this many changes moves its goal to one that a crowd shares.
@@ -47,14 +47,6 @@ pub struct Config {
     pub home_devices: u64,
 }
 
-impl Config {
-    /// Sets the memory for history, and scales how much of it may be read again from the log.
-    pub fn resize_history(&mut self, bytes: usize) {
-        self.reread_trees = (self.reread_trees as f64 * bytes as f64 / self.history_bytes as f64).round() as usize;
-        self.history_bytes = bytes;
-    }
-}
-
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -69,7 +61,7 @@ impl Default for Config {
             directory_bytes: 128 << 20,
             block_changes: 2048,
             history_bytes: 512 << 20,
-            reread_trees: 100_000,
+            slice_entries: 8192,
             sampled_trees: 64,
             long_round_changes: 16_384,
             codebook_changes: 2048,

@@ -75,11 +75,6 @@ impl<W: Work> Jobs<W> {
         self.running.len() >= W::JOBS
     }
 
-    /// Whether anybody waits for this piece of work.
-    pub fn is_awaited(&self, key: &W::Key) -> bool {
-        self.waiters.contains_key(key)
-    }
-
     pub fn has_line(&self) -> bool {
         !self.line.is_empty()
     }

@@ -34,8 +34,6 @@ pub struct Totals {
     pub pages: u64,
     /// Pages that had to be built, not being cached.
     pub pages_built: u64,
-    /// Scans of a type, to build the older part of its history again.
-    pub histories_rebuilt: u64,
     /// Runs of the feed that were encoded in jobs.
     pub runs_encoded: u64,
     /// Trees in pages and pulls.

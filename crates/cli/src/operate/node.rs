@@ -155,7 +155,7 @@ fn options(run: &Run) -> Result<Options> {
         options.config.feed.serve_bytes_per_s = u64::from(mbit_s.get()) * 1_000_000 / 8;
     }
     if let Some(kib) = run.history_kib {
-        options.config.feed.resize_history((kib.get() as usize).saturating_mul(1024));
+        options.config.feed.history_bytes = (kib.get() as usize).saturating_mul(1024);
     }
     Ok(options)
 }

@@ -32,7 +32,7 @@ impl Feed {
             widening += usize::from(connection.is_widening(self.now));
         }
         let Self { spaces, runs, desk, .. } = self;
-        let Totals { sent_bytes, turns, visiting_turns, histories_rebuilt, .. } = self.totals;
+        let Totals { sent_bytes, turns, visiting_turns, .. } = self.totals;
         Stats {
             connections: self.connections.len(),
             subscriptions,
@@ -52,7 +52,6 @@ impl Feed {
                 sent_bytes,
                 turns,
                 visiting_turns,
-                histories_rebuilt,
                 runs_encoded: runs.made_in_jobs,
                 ..desk.totals
             },

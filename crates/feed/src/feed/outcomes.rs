@@ -28,12 +28,6 @@ impl Feed {
         });
     }
 
-    pub(crate) fn tend_histories(&mut self, source: &impl Source) {
-        let (awaited, has_begun) = self.extending.tend(&mut self.spaces, source, &self.config, self.now);
-        self.totals.histories_rebuilt += u64::from(has_begun);
-        self.pass_on(awaited, |feed, conn, channel, ()| feed.wake(conn, channel));
-    }
-
     pub(crate) fn tend_samples(&mut self, source: &mut impl Source) {
         let awaited = self.placing.tend(source, self.now);
         self.pass_on(awaited, |feed, conn, channel, places| {

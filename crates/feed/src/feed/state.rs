@@ -22,7 +22,7 @@ use crate::{
     runs::Runs,
     seam::Notice,
     session::Doubts,
-    space::{Extending, Placing, Spaces},
+    space::{Placing, Spaces},
     stats::Totals,
 };
 
@@ -55,7 +55,6 @@ pub struct Feed {
     pub(super) config: Config,
     pub(super) map: ClusterMap,
     pub(super) spaces: Spaces,
-    pub(super) extending: Jobs<Extending>,
     pub(super) placing: Jobs<Placing>,
     pub(super) runs: Runs,
     pub(super) rings: Rings,
@@ -92,7 +91,7 @@ pub struct Feed {
 impl Feed {
     /// A feed with no connections. It caches runs on the node's `disk`.
     pub fn new(config: Config, map: ClusterMap, disk: Arc<dyn Disk>) -> Self {
-        let (spaces, extending, placing, rings, desk, totals) = Default::default();
+        let (spaces, placing, rings, desk, totals) = Default::default();
         let (relays, connections, scheduler, visitors, errands) = Default::default();
         let (awake, leavers, waiting, outputs, now, flushed_at, next_flush, tidied_at) = Default::default();
         let (is_stirred, is_flush_due, is_tidying_due) = Default::default();
@@ -102,7 +101,6 @@ impl Feed {
             config,
             map,
             spaces,
-            extending,
             placing,
             rings,
             desk,
@@ -222,7 +220,6 @@ impl Feed {
         self.desk.forget(|space| spaces.contains_key(space));
         self.runs.forget(|space| spaces.contains_key(space));
         self.placing.forget(|key| spaces.contains_key(&key.0));
-        self.extending.forget(|key| spaces.contains_key(&key.0));
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
             let sessions = connection.sessions.iter();
             sessions.filter_map(|(channel, session)| Some((*conn, *channel, spaces.get(&session.space)?)))

@@ -30,8 +30,8 @@ impl Feed {
             self.tidy();
         }
         loop {
-            let Self { runs, placing, extending, desk, .. } = self;
-            let unstarted = [&mut runs.jobs.unstarted, &mut placing.unstarted, &mut extending.unstarted];
+            let Self { runs, placing, desk, .. } = self;
+            let unstarted = [&mut runs.jobs.unstarted, &mut placing.unstarted];
             let job = || {
                 unstarted
                     .into_iter()

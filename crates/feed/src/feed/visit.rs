@@ -55,7 +55,6 @@ impl Feed {
             self.visitors.charge(class, bytes);
         }
         self.tend_samples(source);
-        self.tend_histories(source);
         self.tend_pages(source);
         self.tend_parts();
         self.tend_runs(source);
@@ -104,7 +103,7 @@ impl Feed {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         let Some(session) = connection.sessions.get_mut(&channel).filter(|it| it.awaits_barrier()) else { return };
         let (space, origin) = (session.space, &mut Origin { node: source, relays: &mut self.relays });
-        match session.pass_barriers(origin, (&mut self.spaces, &mut self.extending, &self.config), self.now) {
+        match session.pass_barriers(origin, &mut self.spaces, &self.config, self.now) {
             Ok(messages) => {
                 // A device on a relay offers its writes to the owners, so it must know them.
                 if !messages.is_empty() && self.relays.get(space).is_some() {

@@ -1,6 +1,6 @@
 //! A type's entries in log order, in chunks that never change once they are full. Any thread can read an excerpt.
 //!
-//! Each entry has a serial number, which it keeps when older ones are dropped or put before it.
+//! Each entry has a serial number, which it keeps when older ones are dropped.
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
@@ -72,13 +72,6 @@ impl Chunks {
         if last.entries.len() == 1 << PLACE_BITS || last.content_bytes >= CHUNK_CONTENT_BYTES {
             last.seal();
         }
-    }
-
-    /// Puts `older` entries in front.
-    pub fn prepend(&mut self, older: Self) {
-        let shift = self.serials().start - older.next;
-        older.chunks.into_iter().rev().for_each(|(first, end, it)| self.chunks.push_front((first + shift, end, it)));
-        self.memory_bytes += older.memory_bytes;
     }
 
     /// Drops the entries that end at or before `offset`.

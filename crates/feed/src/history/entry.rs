@@ -27,7 +27,7 @@ pub(crate) struct Entry {
     pub replaced: u8,
     /// Whether another tree has the same prefix.
     pub ambiguous: bool,
-    /// Whether the change has a large payload, and whether its batch has others. Neither is known of a rebuilt entry.
+    /// Whether the change has a large payload, and whether its batch has others.
     pub has_large_payload: bool,
     pub is_tied: bool,
     /// Of a first change.
@@ -39,7 +39,7 @@ pub(crate) struct Entry {
 /// A tree's heads just after a change.
 #[derive(Debug, Clone)]
 pub(crate) enum Tips {
-    /// The entry was rebuilt from the index, and the tree has a later one.
+    /// The entry was read from a record that leaves them out.
     Unknown,
     One(ChangeId),
     Several(Arc<Heads>),

@@ -22,38 +22,11 @@ pub(crate) const SMALLEST_RECORD_BYTES: u64 = 256;
 /// It takes this many entries to tell how often a type changes.
 const SAMPLE_ENTRIES: u64 = 64;
 
-/// For how many sweeps what has proved too much is not tried again.
-const REFUSAL_SWEEPS: u32 = 60;
-
-/// How far back a reader needs a history.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Reach {
-    pub cursor: Offset,
-    pub content: bool,
-}
-
 /// What a reader wants of each entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Detail {
     Heads,
     Content,
-}
-
-/// Rebuilding for cursors before these has proved too much, and is not tried again for each device of a crowd.
-#[derive(Debug, Default)]
-pub(super) struct Refusal {
-    pub heads_before: Offset,
-    pub content_before: Offset,
-    pub sweeps: u32,
-}
-
-impl Refusal {
-    pub fn sweep(&mut self) {
-        self.sweeps += 1;
-        if self.sweeps > REFUSAL_SWEEPS {
-            *self = Self::default();
-        }
-    }
 }
 
 #[derive(Debug)]
@@ -62,15 +35,10 @@ pub(crate) struct History {
     pub ty: TypeName,
     /// Whether it is a relay's copy, whose offsets mean nothing in this node's store.
     pub is_copy: bool,
-    /// Every tree created or changed after this offset has its entries here.
+    /// Every change after this offset has an entry.
     pub(super) from: Offset,
-    /// Every change after this offset has an entry. Never less than `from`.
+    /// The changes themselves are at hand after this offset. Only on a relay can it be later than `from`.
     pub(super) content_from: Offset,
-    /// The entries up to the first offset were rebuilt from the index as it was at the second, and fit no earlier cut.
-    pub(super) rebuilt: (Offset, Offset),
-    /// Whether an older part is being built, and still fits in front.
-    pub(super) is_extending: bool,
-    pub(super) refusal: Refusal,
     /// Where the type's last change ends.
     pub changed: Offset,
     /// Every change after the first offset has a large payload. None after the second has one, or shares its batch.
@@ -84,23 +52,9 @@ pub(crate) struct History {
 impl History {
     /// An empty history of a type whose last change ends at `changed`.
     pub fn new(space: SpaceId, ty: TypeName, changed: Offset, is_copy: bool) -> Self {
-        let (rebuilt, is_extending, refusal, entries, states) = Default::default();
+        let (entries, states) = Default::default();
         let [from, content_from, only_large_from, only_light_from] = [changed; 4];
-        Self {
-            space,
-            ty,
-            is_copy,
-            from,
-            content_from,
-            rebuilt,
-            is_extending,
-            refusal,
-            changed,
-            only_large_from,
-            only_light_from,
-            entries,
-            states,
-        }
+        Self { space, ty, is_copy, from, content_from, changed, only_large_from, only_light_from, entries, states }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -109,7 +63,6 @@ impl History {
 
     /// Called every second or so, with the offset of the oldest cut.
     pub fn sweep(&mut self, oldest_cut: Offset) {
-        self.refusal.sweep();
         let outdated = self.states.partition_point(|(changed, _)| *changed <= oldest_cut).saturating_sub(1);
         self.states.drain(..outdated);
     }
@@ -151,11 +104,6 @@ impl History {
         (older.max(1) + self.count(from, to)).max(least)
     }
 
-    /// The earliest offset from which the history has all up to the cut at `to`, within so many `entries`.
-    pub fn earliest_edge(&self, to: Offset, entries: u64) -> Offset {
-        self.earlier(to, entries, Detail::Heads).max(self.rebuilt.0)
-    }
-
     /// Whether the type has changed after `from`, and no later than `to`, or may have.
     pub fn has_changed(&self, from: Offset, to: Offset) -> bool {
         from < self.changed.min(to) && (to >= self.changed || from < self.from || self.count(from, to) > 0)
@@ -166,14 +114,9 @@ impl History {
         cursor >= if detail == Detail::Heads { self.from } else { self.content_from }
     }
 
-    /// Whether what [reaches](History::reaches) `cursor` also fits this earlier cut.
-    pub fn fits(&self, cursor: Offset, cut: Offset) -> bool {
-        cursor >= self.rebuilt.0 || cut >= self.rebuilt.1
-    }
-
-    /// The least offset that stands for the same entries, and that the history reaches and fits just as well.
+    /// The least offset that stands for the same entries, and that the history reaches just as well.
     pub fn least(&self, offset: Offset) -> Offset {
-        let bounds = [self.from, self.content_from, self.rebuilt.0, self.rebuilt.1, self.changed];
+        let bounds = [self.from, self.content_from, self.changed];
         let end = self.entries.end_before(self.entries.after(offset));
         bounds.into_iter().filter(|bound| *bound <= offset).chain(end).max().unwrap_or(offset)
     }
@@ -182,7 +125,7 @@ impl History {
     pub fn shared_start(&self, cursor: Offset, cut: Offset) -> Offset {
         let step = 1 << (self.count(cursor, cut) / SPARE_SHARE).max(1).ilog2();
         let start = self.entries.end_before(self.entries.after(cursor).div_euclid(step) * step);
-        start.filter(|start| self.fits(*start, cut)).unwrap_or_else(|| self.least(cursor))
+        start.unwrap_or_else(|| self.least(cursor))
     }
 
     /// Where the content that follows `cursor` is next divided, on the way to `cut`. Devices with different cursors soon
@@ -215,6 +158,20 @@ impl History {
     /// How many entries end at or before `offset`, counted from a start that stays when older ones come or go.
     pub fn serial(&self, offset: Offset) -> i64 {
         self.entries.after(offset)
+    }
+
+    /// The earliest cursor that it reaches.
+    pub fn begins(&self) -> Offset {
+        self.from
+    }
+
+    /// On a relay, begins anew at `offset`, since the entries just before that will not come.
+    pub fn skip_to(&mut self, offset: Offset) {
+        self.entries.drop_through(self.changed);
+        self.changed = self.changed.max(offset);
+        for bound in [&mut self.from, &mut self.content_from, &mut self.only_large_from, &mut self.only_light_from] {
+            *bound = self.changed;
+        }
     }
 
     /// On a relay, notes that the entries up to `offset` have come without their changes.
@@ -262,6 +219,7 @@ impl History {
     fn drop_before(&mut self, serial: Serial) {
         let Some(end) = self.entries.end_before(serial) else { return };
         self.entries.drop_through(end);
-        (self.from, self.content_from, self.is_extending) = (end, self.content_from.max(end), false);
+        self.from = end;
+        self.content_from = self.content_from.max(end);
     }
 }

@@ -22,6 +22,8 @@ use crate::{
 #[derive(Debug, Default)]
 struct Pending {
     from: Offset,
+    /// Where the last stretch ends whose entries were left out.
+    gap_through: Option<Offset>,
     entries: Vec<Entry>,
     /// Where the last entry ends that was sent without its content.
     bare_through: Offset,
@@ -79,10 +81,12 @@ impl Copy {
     /// Takes the next entries. They wait for a cut, except in a new copy, which nobody reads yet.
     pub(crate) fn take(&mut self, space: &mut Space, parts: Vec<Part>) -> Result<(), Malformed> {
         let stint = self.next.as_mut().or(self.stints.last()).ok_or(Malformed("entries before the stream began"))?;
-        for Part { ty, from, has_content, entries, state } in parts {
+        for Part { ty, from, follows_gap, has_content, entries, state } in parts {
+            let gap_through = follows_gap.then(|| stint.shift(from));
             // A type that is new to a later stint has come into being during it.
             let from = if stint.base == 0 { from } else { 0 };
             let pending = self.pending.entry(ty).or_insert_with(|| Pending { from, ..Pending::default() });
+            pending.gap_through = gap_through.or(pending.gap_through);
             let input = &mut Reader::new(&entries);
             while !input.is_empty() {
                 let mut entry = copy_in(input)?;
@@ -123,8 +127,11 @@ impl Copy {
         // The membership has the first place among a space's types.
         let members = self.pending.remove_entry(&TypeName::members());
         for (ty, pending) in members.into_iter().chain(std::mem::take(&mut self.pending)) {
-            let Pending { from, entries, bare_through, state } = pending;
+            let Pending { from, gap_through, entries, bare_through, state } = pending;
             let history = space.copy_of(&ty, from);
+            if let Some(offset) = gap_through {
+                history.skip_to(offset);
+            }
             for entry in entries {
                 if ty.is_members() {
                     self.members.apply(entry.change.as_deref().ok_or(Malformed("a membership change is missing"))?);

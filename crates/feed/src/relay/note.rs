@@ -119,6 +119,8 @@ pub(crate) struct Part {
     pub ty: TypeName,
     /// The offset that they follow.
     pub from: Offset,
+    /// Whether the owner no longer has the entries just before that. The relay then serves those from stored runs.
+    pub follows_gap: bool,
     pub has_content: bool,
     pub entries: Bytes,
     /// Given if they reach the cut.

@@ -41,6 +41,8 @@ pub(crate) struct Supply {
     made: VecDeque<Down>,
     /// For each type, how far it has been sent, and whether its state there has.
     cursors: Vec<(Offset, bool)>,
+    /// Up to where the relay has been sent the membership as a whole.
+    members_at: Offset,
     /// The cut that is being gone to, with its token and the type whose turn it is.
     goal: Option<(Arc<Mark>, u64, usize)>,
     /// The last cut that was reached, and whether the newest is to follow.
@@ -52,8 +54,6 @@ pub(crate) struct Supply {
     pub read_bytes: u64,
     sent_at: Now,
     pub heard_at: Now,
-    /// How often it has had histories built again before its start.
-    pub rebuilds: u8,
 }
 
 impl Supply {
@@ -68,6 +68,7 @@ impl Supply {
             token,
             made,
             cursors,
+            members_at: 0,
             goal,
             reached,
             is_due,
@@ -77,7 +78,6 @@ impl Supply {
             read_bytes,
             sent_at,
             heard_at,
-            rebuilds: 0,
         }
     }
 
@@ -136,17 +136,12 @@ impl Supply {
         let after = self.opening.take().flatten();
         let from = after.map(|cut| source.locate(&cut).ok_or(End::Unavailable)).transpose()?;
         let begins = from.unwrap_or(begins);
-        let cursor = |history: &History| {
-            // A relay checks devices' roles itself, so it must have every change to them.
-            let detail = if history.ty.is_members() { Detail::Content } else { Detail::Heads };
-            match from {
-                Some(from) => history.reaches(from, detail).then_some(from).ok_or(End::Unavailable),
-                None => Ok(history.earlier(begins, SPARE_ENTRIES, detail)),
-            }
-        };
-        self.cursors = space.types.iter().map(|history| Ok((cursor(history)?, false))).collect::<Result<_, End>>()?;
+        let cursor = |history: &History| from.unwrap_or_else(|| history.earlier(begins, SPARE_ENTRIES, Detail::Heads));
+        self.cursors = space.types.iter().map(|history| (cursor(history), false)).collect();
         self.made.push_back(Down::Started { from: from.unwrap_or(0), boots: source.boots() });
-        if from.is_none() {
+        // A relay checks devices' roles itself, so it must have every change to them, or else what they come to.
+        if from.is_none_or(|from| !space.types[MEMBERS].reaches(from, Detail::Content)) {
+            self.members_at = space.types[MEMBERS].changed;
             let mut members: Bytes = instep_wire::encode(&source.members(space.id, None).ok_or(End::Unavailable)?);
             while !members.is_empty() {
                 let piece = members.split_to(members.len().min(STRETCH_BYTES));
@@ -200,10 +195,6 @@ impl Supply {
             } else if room_bytes == 0 {
                 self.goal = Some((goal, token, place));
                 return Ok(Some(Down::Stretch(parts, None)));
-            } else if !history.fits(from, goal.offset) {
-                // Its older part has been built again since, and fits only a later cut.
-                self.is_due = true;
-                return Ok(Some(Down::Stretch(parts, None)));
             } else {
                 let part = self.part(source, (history, place), goal.offset, room_bytes)?;
                 room_bytes = room_bytes.saturating_sub(part.entries.len());
@@ -222,8 +213,10 @@ impl Supply {
         goal: Offset,
         room_bytes: usize,
     ) -> Result<Part, End> {
-        let (from, store) = (self.cursors[place].0, source.store(history.space)?);
-        if !history.reaches(from, Detail::Heads) {
+        let (cursor, store) = (self.cursors[place].0, source.store(history.space)?);
+        let from = cursor.max(history.begins());
+        let follows_gap = from > cursor;
+        if follows_gap && (from > goal || history.ty.is_members() && from > self.members_at) {
             return Err(End::Unavailable);
         }
         let has_content = self.content.contains(&history.ty) && history.reaches(from, Detail::Content);
@@ -244,6 +237,6 @@ impl Supply {
         }
         let state = is_there.then(|| history.state_at(goal).ok_or(End::Unavailable)).transpose()?;
         self.cursors[place] = (through, is_there);
-        Ok(Part { ty: history.ty.clone(), from, has_content, entries: entries.into(), state })
+        Ok(Part { ty: history.ty.clone(), from, follows_gap, has_content, entries: entries.into(), state })
     }
 }

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     config::Config,
     failure::Failure,
-    history::{Detail, Entry, History},
+    history::{Entry, History},
     jobs::{Awaited, Ended, Jobs, Work},
     origin::Visit,
     seam::Source,
@@ -280,6 +280,8 @@ impl Runs {
 
     fn begin_jobs(&mut self, spaces: &Spaces, source: &impl Source, released: &mut Released, now: Now) {
         while let Some((key, waiters)) = self.jobs.next_in_line() {
+            // If its entries have been trimmed away while it was in line, its sessions choose another run.
+            let gone = Some((key.clone(), Weak::new()));
             if let Some(stubs_key) = key.stubs() {
                 let Some(stubs) = self.merging.stubs_for(&key).or_else(|| self.kept.get(&stubs_key).cloned()) else {
                     self.stored.want(stubs_key.clone(), None);
@@ -288,23 +290,18 @@ impl Runs {
                 };
                 match spaces.peek(key.space).and_then(|space| merging::plan(&key, space, stubs)) {
                     Some(work) => self.jobs.start((key, waiters), now, work),
-                    None => release(released, waiters, None),
+                    None => release(released, waiters, gone),
                 }
                 continue;
             }
             let history = spaces.peek(key.space).and_then(|space| space.types.get(key.place));
-            // Its entries may have been trimmed away while it was in line.
-            let is_whole = |history: &&History| match key.form.detail() {
-                Detail::Heads => history.reaches(key.from, Detail::Heads) && history.fits(key.from, key.to),
-                detail => history.reaches(key.from, detail),
-            };
-            match history.filter(is_whole) {
+            match history.filter(|history| history.reaches(key.from, key.form.detail())) {
                 Some(history) => {
                     let codebook = self.codebooks.for_run(&key, now);
                     let work = plan(key.clone(), history, source.store(key.space).ok(), codebook);
                     self.jobs.start((key, waiters), now, work);
                 }
-                None => release(released, waiters, None),
+                None => release(released, waiters, gone),
             }
         }
     }

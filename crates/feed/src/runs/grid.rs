@@ -6,8 +6,11 @@
 use instep_model::Prefix;
 use instep_store::Offset;
 
-use super::key::{Form, Key, SLICE_ENTRIES, Slice, Stubs};
-use crate::{history::SMALLEST_RECORD_BYTES, space::Space};
+use super::key::{Form, Key, Slice, Stubs};
+use crate::{
+    history::{Detail, SMALLEST_RECORD_BYTES},
+    space::Space,
+};
 
 /// A span may start this share earlier than it has to, so that devices with one goal share its runs.
 const SPARE_SHARE: u64 = 32;
@@ -18,21 +21,28 @@ const MOST_SPARSENESS: u64 = 32;
 
 /// The key of the run that has the tree at `next`, for a reader that lacks the heads from the place `cursor` in the owner's log
 /// up to the cut at `goal`. `None` if that cut is gone, or is in another log.
-pub(crate) fn merged_heads(space: &Space, place: usize, cursor: Offset, goal: Offset, next: Prefix) -> Option<Key> {
+pub(crate) fn merged_heads(
+    space: &Space,
+    place: usize,
+    cursor: Offset,
+    goal: Offset,
+    next: Prefix,
+    slice_entries: u64,
+) -> Option<Key> {
     let (history, log) = (&space.types[place], &space.log);
     let trees = history.state_at(goal)?.trees;
     log.place_of(goal)?;
-    let to = if goal < history.earliest_edge(goal, 0) { goal } else { history.least(goal).max(log.base) };
+    let to = history.least(goal).max(log.base);
     // The older half of the history may be trimmed before the crowd is through.
-    let entries = (history.count(0, to) / 2).min((trees / TREES_PER_ENTRY).max(SLICE_ENTRIES));
-    let earliest = history.earliest_edge(to, entries).clamp(log.base, to);
+    let entries = (history.count(0, to) / 2).min((trees / TREES_PER_ENTRY).max(slice_entries));
+    let earliest = history.earlier(to, entries, Detail::Heads).clamp(log.base, to);
     let edge = roundest(log.place_of(earliest)?, log.place_of(to)?);
 
     let from = round_down(cursor.min(edge), edge.saturating_sub(cursor) / SPARE_SHARE);
     let stubs_from = edge.saturating_sub((edge - from).checked_next_power_of_two()?);
     let most_stubs = trees.min((edge - stubs_from) / SMALLEST_RECORD_BYTES).max(trees / MOST_SPARSENESS);
-    let stubs = Stubs { log: log.id, slice: Slice::of(next, most_stubs), from: stubs_from, to: edge };
-    let slice = Slice::of(next, most_stubs.max(history.count(log.offset_of(edge)?, to)));
+    let stubs = Stubs { log: log.id, slice: Slice::of(next, most_stubs, slice_entries), from: stubs_from, to: edge };
+    let slice = Slice::of(next, most_stubs.max(history.count(log.offset_of(edge)?, to)), slice_entries);
     Some(Key { space: space.id, place, form: Form::Merged(slice, stubs), from, to, piece_bytes: 0 })
 }
 

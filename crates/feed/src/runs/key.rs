@@ -8,9 +8,6 @@ use crate::{
     space::LogId,
 };
 
-/// A slice has at most about this many entries. That bounds a job, and what a device of its own keeps in the cache.
-pub(super) const SLICE_ENTRIES: u64 = 8192;
-
 /// What a run is made of: the entries of one type after `from`, up to `to`.
 ///
 /// A *stored* run is made from an owner's store alone. Its offsets are those of that owner's [log](Form::log), on a relay too.
@@ -100,9 +97,9 @@ impl Slice {
         (depth <= SLICE_BITS && first.0 & u64::MAX >> depth == 0).then_some(Self { first, depth })
     }
 
-    /// The slice that has `prefix`, in a span of so many `entries`.
-    pub fn of(prefix: Prefix, entries: u64) -> Self {
-        let depth = entries.div_ceil(SLICE_ENTRIES).next_power_of_two().ilog2().min(SLICE_BITS);
+    /// The slice that has `prefix`, in a span of so many `entries`, of which each slice takes at most about `slice_entries`.
+    pub fn of(prefix: Prefix, entries: u64, slice_entries: u64) -> Self {
+        let depth = entries.div_ceil(slice_entries).next_power_of_two().ilog2().min(SLICE_BITS);
         Self { first: Prefix(prefix.0 & !(u64::MAX >> depth)), depth }
     }
 

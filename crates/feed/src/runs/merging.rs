@@ -66,7 +66,7 @@ pub(super) fn plan(key: &Key, space: &Space, stubs: Arc<Run>) -> Option<impl FnO
     let &Key { form: Form::Merged(slice, name), from, to, piece_bytes, .. } = key else { return None };
     let history = space.types.get(key.place)?;
     let edge = space.log.offset_of(name.to).filter(|edge| *edge <= to && name.log.node == space.log.id.node)?;
-    if edge < to && !(history.reaches(edge, Detail::Heads) && history.fits(edge, to)) {
+    if edge < to && !history.reaches(edge, Detail::Heads) {
         return None;
     }
     let (entries, state) = (history.excerpt(edge, to), history.state_at(to));

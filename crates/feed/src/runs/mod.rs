@@ -13,9 +13,9 @@ mod merging;
 mod run;
 mod stored;
 mod stubs;
-
 #[cfg(test)]
-pub(crate) use cache::plan;
+mod tests;
+
 pub(crate) use cache::{Owed, Runs};
 pub(crate) use grid::merged_heads;
 pub(crate) use key::{Form, Key, Slice};

@@ -58,7 +58,6 @@ impl Session {
             && (track.is_at_rest() || !track.shared)
             && track.heads >= history.only_light_from
             && history.reaches(track.heads, Detail::Content)
-            && history.fits(track.heads, goal.offset)
             && (1..=PASSING_CHANGES).contains(&history.count(track.heads, goal.offset))
             && bytes() <= PASSING_BYTES
     }

@@ -9,17 +9,13 @@ use super::{
 };
 use crate::{
     config::Config,
-    history::{History, Reach},
-    jobs::Jobs,
+    history::History,
     origin::Origin,
     relay::Mirror,
     seam::Standing,
-    space::{Extending, MEMBERS, Space, Spaces},
+    space::{MEMBERS, Space, Spaces},
     stream::{Aim, Round, Track},
 };
-
-/// How often a session waits for histories to be rebuilt. Once is not enough if a job had begun without its cursor.
-const MOST_REBUILD_WAITS: u8 = 4;
 
 impl Session {
     /// Whether it was waiting for samples, which it now has.
@@ -39,24 +35,25 @@ impl Session {
 
     /// Keeps it from starting until [`Session::preparation_ended`].
     pub fn hold(&mut self) {
-        self.preparing.0 += 1;
+        self.preparing += 1;
     }
 
     pub fn awaits_barrier(&self) -> bool {
-        !self.barriers.is_empty() && self.preparing.0 == 0
+        !self.barriers.is_empty() && self.preparing == 0
     }
 
     /// One of the jobs that its start waits for has ended. After the last, gives the barrier that is to be looked at again.
     pub fn preparation_ended(&mut self) -> Option<u64> {
-        self.preparing.0 = self.preparing.0.checked_sub(1)?;
-        self.barriers.front().filter(|_| self.preparing.0 == 0).map(|(_, barrier)| *barrier)
+        self.preparing = self.preparing.checked_sub(1)?;
+        self.barriers.front().filter(|_| self.preparing == 0).map(|(_, barrier)| *barrier)
     }
 
     /// Looks at the barriers, and gives what the device is to be told when the first has passed.
     pub fn pass_barriers(
         &mut self,
         origin: &mut Origin<'_>,
-        (spaces, extending, config): (&mut Spaces, &mut Jobs<Extending>, &Config),
+        spaces: &mut Spaces,
+        config: &Config,
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let mut started = Vec::new();
@@ -72,7 +69,7 @@ impl Session {
             } else {
                 self.admit(origin)?;
                 self.doubt = None;
-                started = self.start(origin, (spaces, extending, config), now)?;
+                started = self.start(origin, spaces, config, now)?;
                 if !self.is_started() {
                     break;
                 }
@@ -107,11 +104,12 @@ impl Session {
             && self.admit(origin) == Err(End::NotAMember)
     }
 
-    /// Gives `Started`, unless it has to wait for cursors or samples, or for histories to be rebuilt.
+    /// Gives `Started`, unless it has to wait for cursors or samples.
     fn start(
         &mut self,
         origin: &mut Origin<'_>,
-        (spaces, extending, config): (&mut Spaces, &mut Jobs<Extending>, &Config),
+        spaces: &mut Spaces,
+        config: &Config,
         now: Now,
     ) -> Result<Vec<ToDevice>, End> {
         let space = spaces.follow(|space| origin.node.last_changes(space), self.space, now);
@@ -125,40 +123,27 @@ impl Session {
             }
         }
         let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
-        let mut reaches = Vec::new();
-        for (place, cursor) in cursors.filter_map(|(ty, cursor)| Some((space.place(ty)?, cursor))) {
-            let content = self.selection.contains(&space.types[place].ty);
-            let oldest = cursor.content.as_ref().filter(|_| content).unwrap_or(&cursor.heads);
+        let mut unplaced = Vec::new();
+        for (ty, cursor) in cursors.filter(|(ty, _)| space.place(ty).is_some()) {
+            let oldest = cursor.content.as_ref().filter(|_| self.selection.contains(ty)).unwrap_or(&cursor.heads);
             let is_joining = oldest.0.is_empty() && *cursor != Cursor::default();
-            let offset = if is_joining { Some(0) } else { origin.locate(space, oldest) };
-            reaches.push((place, offset.map(|cursor| Reach { cursor, content })));
+            if !is_joining && origin.locate(space, oldest).is_none() {
+                unplaced.push(ty);
+            }
         }
         // Only an owner can place a device by its samples.
         if let Some(why) = origin.relays.get(self.space).map(Mirror::to_owner)
-            && reaches.iter().any(|(_, reach)| reach.is_none())
+            && !unplaced.is_empty()
         {
             origin.relays.send_back(self.space, self.device);
             return Err(why);
         }
-        let unplaced = reaches.iter().filter(|(_, reach)| reach.is_none()).map(|(place, _)| &space.types[*place].ty);
         let is_large = |ty: &&TypeName| origin.is_worth_sampling(self.space, ty, config);
-        let types: Vec<_> = unplaced.filter(is_large).take(Sample::TYPES).cloned().collect();
+        let types: Vec<_> = unplaced.into_iter().filter(is_large).take(Sample::TYPES).cloned().collect();
         if self.sampling == Sampling::NotAsked && !types.is_empty() {
-            (self.sampling, self.preparing.0) = (Sampling::Asked, 1);
+            self.sampling = Sampling::Asked;
+            self.hold();
             return Ok(vec![ToDevice::WantSamples { channel: self.channel, types }]);
-        }
-        for (history, reach) in reaches.iter().filter_map(|(place, reach)| Some((&space.types[*place], (*reach)?))) {
-            if let Some(reach) = history.lacks(reach).filter(|_| self.preparing.1 < MOST_REBUILD_WAITS) {
-                if extending.is_crowded() {
-                    return Err(End::Unavailable);
-                }
-                extending.wait((self.space, history.ty.clone()), (Some((self.conn, self.channel)), reach));
-                self.preparing.0 += 1;
-            }
-        }
-        if self.preparing.0 > 0 {
-            self.preparing.1 += 1;
-            return Ok(Vec::new());
         }
         let newest = origin.take_cut(space, now)?;
         let goal = self.place_tracks(origin, space);
@@ -215,9 +200,7 @@ impl Session {
     fn resumed_round(&self, space: &Space, goal: &Goal, now: Now) -> Option<Round> {
         let mark = space.cuts.first_reaching(&goal.cut)?;
         let fits = |(track, history): (&Track, &History)| {
-            !history.has_changed(mark.offset, track.furthest())
-                && history.fits(track.trailing.unwrap_or(track.heads), mark.offset)
-                && history.state_at(mark.offset).is_some()
+            !history.has_changed(mark.offset, track.furthest()) && history.state_at(mark.offset).is_some()
         };
         // The membership is always sent up to its end.
         self.tracks.iter().zip(&space.types).skip(MEMBERS + 1).all(fits).then(|| {

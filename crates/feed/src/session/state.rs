@@ -61,8 +61,8 @@ pub(crate) struct Session {
     pub(super) agreed: Option<Agreed>,
     /// Set until a barrier has shown the device to be a member, unless it was known for one.
     pub doubt: Option<Doubt>,
-    /// For how many jobs it is waiting before it can start, and how often it has waited.
-    pub(super) preparing: (usize, u8),
+    /// For how many answers and jobs it is waiting before it can start.
+    pub(super) preparing: usize,
     pub(super) sampling: Sampling,
     /// Barriers that have not passed, oldest first, with their tokens. At most two.
     pub(super) barriers: VecDeque<(u64, u64)>,
@@ -139,7 +139,7 @@ impl Session {
             selection,
             beat: beat.max(SHORTEST_BEAT),
             long_round_changes: config.long_round_changes,
-            preparing: (opening.has_samples.into(), 0),
+            preparing: opening.has_samples.into(),
             sampling: if opening.has_samples { Sampling::Asked } else { Sampling::NotAsked },
             barriers: VecDeque::from([(opening.token, barrier)]),
             token: 0,

@@ -42,7 +42,7 @@ pub(crate) struct Space {
 }
 
 impl Space {
-    pub(super) fn new(id: SpaceId, now: Now) -> Self {
+    pub fn new(id: SpaceId, now: Now) -> Self {
         let (types, places, cuts, unstated, reordered_at, ready_until) = Default::default();
         Self {
             id,

@@ -1,14 +1,12 @@
 //! The spaces that devices follow: their histories and cuts, and the jobs that find where a device's cursors lie in those.
 
 mod cuts;
-mod extending;
 mod followed;
 mod log;
 mod placing;
 mod spaces;
 
 pub(crate) use cuts::{FLUSH, Mark};
-pub(crate) use extending::Extending;
 pub(crate) use followed::{MEMBERS, Space};
 pub(crate) use log::{LogId, SourceLog, locate};
 pub(crate) use placing::Placing;

@@ -11,14 +11,14 @@ use instep_wire::Now;
 
 use super::followed::Space;
 use crate::{
-    history::{Entry, History, Older},
+    history::{Entry, History},
     seam::{Recorder, Source},
 };
 
 /// How long a space's history is kept up after its last device has left, for when they return.
 const LINGER: Duration = Duration::from_secs(20 * 60);
 /// Histories that nobody has followed here get one part in this many of the budget. A device goes back to the node that it
-/// left, so they serve those whose own node has failed. A job builds the rest if someone does want it.
+/// left, so they serve those whose own node has failed. The store has the rest, if someone does want it.
 const UNFOLLOWED_SHARE: usize = 6;
 
 #[derive(Debug, Default)]
@@ -26,7 +26,7 @@ pub(crate) struct Spaces {
     spaces: BTreeMap<SpaceId, Space>,
     /// The followed spaces that have changed since the last flush.
     changed: BTreeSet<SpaceId>,
-    /// As of the last [`Spaces::tidy`], plus what rebuilding has added since.
+    /// As of the last [`Spaces::tidy`].
     pub memory_bytes: usize,
     /// The large spaces whose histories the next visit begins.
     pub large: BTreeSet<SpaceId>,
@@ -70,20 +70,6 @@ impl Spaces {
             let recorded = std::sync::Arc::make_mut(&mut recorder.spaces);
             _ = if self.spaces.contains_key(&id) { recorded.insert(id) } else { recorded.remove(&id) };
         }
-    }
-
-    pub fn history(&mut self, id: SpaceId, ty: &TypeName) -> Option<&mut History> {
-        let space = self.get(id)?;
-        space.place(ty).map(|place| &mut space.types[place])
-    }
-
-    /// [`History::extend`].
-    pub fn extend(&mut self, id: SpaceId, ty: &TypeName, older: Older) {
-        let Some(history) = self.history(id, ty) else { return };
-        let before = history.memory_bytes();
-        history.extend(older);
-        let after = history.memory_bytes();
-        self.memory_bytes = (self.memory_bytes + after).saturating_sub(before);
     }
 
     /// [`Spaces::follow`], on a relay.
@@ -240,7 +226,7 @@ mod tests {
         spaces.tidy(usize::MAX, Now::ZERO);
         spaces.tidy(spaces.memory_bytes / 2, Now::ZERO);
         for ty in &types {
-            let history = spaces.history(id, ty).unwrap();
+            let history = spaces.get(id).unwrap().copy_of(ty, 0);
             assert!(history.reaches(5_700, Detail::Content) && !history.reaches(4_900, Detail::Heads), "{ty}");
         }
     }

@@ -63,17 +63,19 @@ impl Track {
             return Ok((Bytes::new(), Some(self.heads)));
         }
         let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
-        span.bounds.take_if(|(from, to)| !history.reaches(*from, Detail::Heads) || !history.fits(*from, *to));
-        let key = if history.reaches(self.heads, Detail::Heads) && history.fits(self.heads, goal.offset) {
+        span.bounds.take_if(|(from, _)| !history.reaches(*from, Detail::Heads));
+        let slice_entries = turn.config.slice_entries;
+        let key = if history.reaches(self.heads, Detail::Heads) {
             let bounds = || (history.shared_start(self.heads, goal.offset), history.least(goal.offset));
             let (from, to) = *span.bounds.get_or_insert_with(bounds);
             span.changes = history.count(from, to);
-            let form = Form::Heads(Slice::of(next, span.changes));
+            let form = Form::Heads(Slice::of(next, span.changes, slice_entries));
             Key { space: turn.space.id, place, form, from, to, piece_bytes }
         } else {
             span.changes = history.estimate(self.heads, goal.offset);
             let cursor = turn.space.log.place_of_reader(self.heads, &self.cursor.heads);
-            let key = cursor.and_then(|cursor| merged_heads(turn.space, place, cursor, goal.offset, next));
+            let key =
+                cursor.and_then(|cursor| merged_heads(turn.space, place, cursor, goal.offset, next, slice_entries));
             Key { piece_bytes, ..key.ok_or(End::Unavailable)? }
         };
         let run = self.run(turn, &key)?;

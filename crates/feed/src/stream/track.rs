@@ -151,7 +151,6 @@ impl Track {
         piece_bytes: usize,
     ) -> Result<Fed, Halt> {
         let history = &turn.space.types[place];
-        let has_content = |from| history.reaches(from, Detail::Content) && history.fits(from, goal.offset);
         let is_content = match self.trailing {
             _ if !self.selected || self.span.is_some() || self.partial.is_some() => false,
             // A device takes content that trails only within heads whose digest it has checked.
@@ -163,7 +162,7 @@ impl Track {
             None => true,
         };
         let mut content = None;
-        let is_in_memory = has_content(self.trailing.unwrap_or(self.heads));
+        let is_in_memory = !self.is_before(history);
         let stored = if is_content && !is_in_memory { self.stored_key(turn, (place, goal), piece_bytes) } else { None };
         let (batch, stated) = match stored {
             Some(stored) => self.stored_content(turn, &stored, goal, &mut content)?,

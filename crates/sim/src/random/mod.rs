@@ -97,12 +97,13 @@ fn options_of(seed: u64, sizes: [usize; 5], trace: bool) -> Options {
     let usual = instep_node::FeedConfig { home_devices: [1, usual.home_devices][(seed / 37 % 2) as usize], ..usual };
     let feed = match seed % 3 {
         0 => usual,
-        1 => instep_node::FeedConfig { frame_bytes: 200, page_bytes: 500, ..usual },
+        1 => instep_node::FeedConfig { frame_bytes: 200, page_bytes: 500, slice_entries: 8, ..usual },
         _ => instep_node::FeedConfig {
             frame_bytes: 1,
             page_bytes: 1,
             link_bytes: 100,
-            history_bytes: 4096,
+            history_bytes: [4096, 600][(seed / 6 % 2) as usize],
+            slice_entries: [2, 5, usual.slice_entries][(seed / 3 % 3) as usize],
             block_changes: 1 + (seed / 3 % 5) as usize,
             run_cache_bytes: [16 << 10, usual.run_cache_bytes][(seed / 15 % 2) as usize],
             directory_bytes: [2000, usual.directory_bytes][(seed / 30 % 2) as usize],

@@ -8,7 +8,6 @@ use instep_wire::{End, Fetch, PayloadMessage, RequestId, ToDevice};
 use super::relaying::is_closed;
 use crate::{
     feed::Feed,
-    history::Reach,
     relay::{Asked, Down, Note, StreamId, Supply, Up},
     requests::{Asker, look_up},
     seam::Source,
@@ -16,9 +15,6 @@ use crate::{
 
 /// A new copy starts this far in the log before where most devices are, so that it can take them a little later too.
 const BACKLOG_BYTES: Offset = 12 << 20;
-
-/// How often a stream waits for histories to be built again.
-const MOST_REBUILDS: u8 = 2;
 
 /// A space, and a node that relays it.
 type Key = (SpaceId, NodeIndex);
@@ -83,33 +79,11 @@ impl Feed {
         self.spaces.follow(|id| source.last_changes(id), id, self.now);
         let after = supply.after().map(|cut| source.locate(cut).ok_or(End::Unavailable)).transpose()?;
         let needed = after.unwrap_or_else(|| self.most_devices_reached(id));
-        if self.rebuilds_for(key, needed) {
-            return Ok(());
-        }
         // An owner with room to spare goes back as far as it has cuts, for the devices that are away.
         let oldest_cut = self.spaces.peek(id).and_then(|space| space.cuts.oldest()).filter(|_| !self.is_swamped(id));
         let begins = oldest_cut.map_or(needed, |mark| mark.offset.min(needed)).min(source.frontier(id));
         let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
         supply.start(source, space, begins.saturating_sub(BACKLOG_BYTES))
-    }
-
-    /// Has the histories built again that do not reach a stream's `cursor`, as after a restart. Says whether it is to wait.
-    fn rebuilds_for(&mut self, key: Key, cursor: Offset) -> bool {
-        let Some((supply, space)) = self.relays.supplies.get_mut(&key).zip(self.spaces.peek(key.0)) else {
-            return false;
-        };
-        let lacking = space.types.iter().filter_map(|history| {
-            let reach = history.lacks(Reach { cursor, content: supply.content.contains(&history.ty) })?;
-            Some(((key.0, history.ty.clone()), reach))
-        });
-        let lacking: Vec<_> = lacking.collect();
-        if lacking.iter().any(|(job, _)| self.extending.is_awaited(job)) {
-            return true;
-        }
-        let is_due = !lacking.is_empty() && supply.rebuilds < MOST_REBUILDS;
-        supply.rebuilds += u8::from(is_due);
-        lacking.into_iter().filter(|_| is_due).for_each(|(job, reach)| self.extending.wait(job, (None, reach)));
-        is_due
     }
 
     /// Where a new copy must begin if it is to take seven of this node's devices in eight.

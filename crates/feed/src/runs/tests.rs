@@ -1,4 +1,4 @@
-//! A history that is trimmed and rebuilt at any moment, against the index and one that has recorded everything.
+//! Runs of heads between any two cuts, from a history that is trimmed at any moment and from one that has recorded everything.
 
 use std::collections::BTreeMap;
 
@@ -12,8 +12,11 @@ use instep_wire::TypeState;
 use instep_wire::{BatchReader, Told, TreeRef};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{recent::Refusal, *};
-use crate::runs::{Form, Key, Slice, plan};
+use super::{Form, Key, Slice, cache::plan, merged_heads, merging, stubs};
+use crate::{
+    history::{Entry, History},
+    space::Space,
+};
 
 const SPACE: SpaceId = SpaceId([1; 32]);
 
@@ -22,7 +25,8 @@ type Index = BTreeMap<TreeId, Heads>;
 struct Twins {
     store: Store,
     whole: History,
-    trimmed: History,
+    /// Its only type is the same.
+    trimmed: Space,
     index: Index,
     /// The index at some earlier offsets.
     earlier: Vec<(Offset, Index)>,
@@ -33,7 +37,9 @@ impl Twins {
     fn new(seed: u64) -> Self {
         let config = Config { overlay_bytes: 16 << 10, ..Config::node(0) };
         let store = Store::open(SimDisk::new(0).shared(), config).unwrap();
-        let [whole, trimmed] = [(); 2].map(|()| History::new(SPACE, TypeName::new("order").unwrap(), 0, false));
+        let whole = History::new(SPACE, TypeName::new("order").unwrap(), 0, false);
+        let mut trimmed = Space::new(SPACE, Default::default());
+        trimmed.copy_of(&whole.ty, 0);
         let (index, earlier) = (Index::new(), vec![(0, Index::new())]);
         Self { store, whole, trimmed, index, earlier, random: SmallRng::seed_from_u64(seed) }
     }
@@ -63,7 +69,7 @@ impl Twins {
         let logged = store.log_change(SPACE, &ty, Some(&root), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
         store.log_sync_job().into_iter().for_each(Job::run);
         self.whole.push(Entry::of(store, &logged));
-        self.trimmed.push(Entry::of(store, &logged));
+        self.trimmed.types[0].push(Entry::of(store, &logged));
         store.index_change(&logged).unwrap();
         store.commit().unwrap();
         store.run_jobs();
@@ -73,23 +79,41 @@ impl Twins {
     fn write_or_trim(&mut self) {
         (0..self.random.random_range(0..60)).for_each(|_| self.write());
         let state = TypeState { digest: Default::default(), trees: self.index.len() as u64 };
-        [&mut self.whole, &mut self.trimmed].into_iter().for_each(|history| history.note_state(state));
+        [&mut self.whole, &mut self.trimmed.types[0]].into_iter().for_each(|history| history.note_state(state));
         self.earlier.push((self.whole.changed, self.index.clone()));
         if self.random.random_ratio(1, 4) {
-            (0..self.random.random_range(0..20)).for_each(|_| self.trimmed.shrink());
+            (0..self.random.random_range(0..20)).for_each(|_| self.trimmed.types[0].shrink());
         }
     }
 
-    fn batches(&self, history: &History, form: Form, (from, to): (Offset, Offset)) -> Vec<Bytes> {
-        let key = Key { space: SPACE, place: 0, form, from, to, piece_bytes: 1 << 10 };
-        plan(key, history, Some(&self.store), None)().pieces.into_iter().map(|piece| piece.batch).collect()
+    fn batches_from_history(&self, from: Offset, to: Offset) -> Vec<Bytes> {
+        let form = Form::Heads(Slice::of(Prefix::MIN, 4, 1));
+        let first = Key { space: SPACE, place: 0, form, from, to, piece_bytes: 1 << 10 };
+        let runs = std::iter::successors(Some(first), Key::next_slice).map(|key| plan(key, &self.whole, None, None)());
+        runs.flat_map(|run| run.pieces).map(|piece| piece.batch).collect()
     }
 
-    /// What a device with `index` makes of the heads in a span.
-    fn apply(&self, history: &History, mut index: Index, span: (Offset, Offset), expected: &Index) -> Index {
-        let slices = [0, 1, 2, 3].map(|quarter| Form::Heads(Slice::of(Prefix(quarter << 62), 30_000)));
-        for batch in slices.into_iter().flat_map(|form| self.batches(history, form, span)) {
-            let mut items = BatchReader::new(&batch, SPACE, &history.ty).unwrap();
+    /// The space goes on changing, and its history shrinking, between the slices.
+    fn batches_from_index(&mut self, from: Offset, to: Offset) -> Vec<Bytes> {
+        let (mut batches, mut next) = (Vec::new(), Some(0));
+        while let Some(prefix) = next {
+            let key = merged_heads(&self.trimmed, 0, from, to, Prefix(prefix), 200).unwrap();
+            let Form::Merged(_, name) = key.form else { panic!("{key:?}") };
+            let stubs = stubs::plan(name, SPACE, &self.whole.ty, &self.store)().unwrap();
+            let run = merging::plan(&Key { piece_bytes: 1 << 10, ..key }, &self.trimmed, stubs.into()).unwrap()();
+            next = run.pieces.last().unwrap().through.checked_add(1);
+            batches.extend(run.pieces.into_iter().filter(|piece| piece.through >= prefix).map(|piece| piece.batch));
+            if self.random.random_ratio(1, 8) {
+                self.write_or_trim();
+            }
+        }
+        batches
+    }
+
+    /// What a device with `index` makes of some heads.
+    fn apply(&self, mut index: Index, batches: Vec<Bytes>) -> Index {
+        for batch in batches {
+            let mut items = BatchReader::new(&batch, SPACE, &self.whole.ty).unwrap();
             let trees: Vec<_> = index.keys().copied().collect();
             let own: Vec<_> = trees.iter().map(TreeId::prefix).collect();
             let named = items.brief.take().map(|brief| brief.resolve(&own)).unwrap_or_default();
@@ -101,9 +125,7 @@ impl Twins {
                 };
                 let heads = match item.told {
                     Told::Heads(heads) => heads,
-                    // The index does not say what a rebuilt entry did to many heads, so such a tree is compared.
-                    Told::Difference(_) if span.0 < history.rebuilt.0 => expected[&tree].clone(),
-                    Told::Difference(difference) => difference.apply(&index[&tree]).unwrap(),
+                    Told::Difference(difference) => difference.apply(&index[&tree]).unwrap_or(index[&tree].clone()),
                     other => panic!("{other:?}"),
                 };
                 index.insert(tree, heads);
@@ -114,44 +136,25 @@ impl Twins {
 
     /// From any earlier state, and with a cursor that is older still, a span leads exactly to the state at its cut.
     fn assert_spans_hold(&mut self) {
-        let mut picks: Vec<_> = (0..3).map(|_| self.earlier.choose(&mut self.random).unwrap()).collect();
+        let mut picks = [(); 3].map(|()| self.earlier.choose(&mut self.random).unwrap().clone());
         picks.sort_by_key(|(offset, _)| *offset);
-        let [(from, _), (_, had), (to, expected)] = picks[..] else { unreachable!() };
-        for history in [&self.whole, &self.trimmed] {
-            if history.reaches(*from, Detail::Heads) && history.fits(*from, *to) {
-                assert!(self.apply(history, had.clone(), (*from, *to), expected) == *expected, "from {from} to {to}");
-            }
+        let [(from, _), (_, had), (to, expected)] = picks;
+        for batches in [self.batches_from_history(from, to), self.batches_from_index(from, to)] {
+            assert!(self.apply(had.clone(), batches) == expected, "from {from} to {to}");
         }
-        let span = (self.trimmed.content_from, self.whole.changed);
-        let [whole, trimmed] = [&self.whole, &self.trimmed].map(|history| {
-            let batches = self.batches(history, Form::Content(None), span);
-            let items = batches.iter().flat_map(|batch| BatchReader::new(batch, SPACE, &history.ty).unwrap());
-            items.map(|item| item.unwrap().body().unwrap().time_ms).collect::<Vec<_>>()
-        });
-        assert_eq!(whole, trimmed);
     }
 }
 
 #[test]
-fn a_span_leads_to_the_heads_at_its_cut_whatever_is_trimmed_and_rebuilt_meanwhile() {
-    let mut reached = 0;
+fn a_span_leads_to_the_heads_at_its_cut_whatever_is_written_and_trimmed_meanwhile() {
     for seed in 0..6 {
         let mut twins = Twins::new(seed);
-        for _ in 0..50 {
+        for _ in 0..40 {
             twins.write_or_trim();
-            let Twins { random, trimmed, store, .. } = &mut twins;
-            let reach = Reach { cursor: random.random_range(0..=trimmed.changed), content: random.random() };
-            trimmed.refusal = Refusal::default();
-            let plan = trimmed.plan(store, vec![reach], *[0, 20_000, 200_000, 2_000_000].choose(random).unwrap());
-            twins.write_or_trim();
-            if let Some(plan) = plan {
-                let is_joined = twins.trimmed.is_extending;
-                twins.trimmed.extend(plan.build(usize::MAX / 2).unwrap());
-                assert!(!is_joined || twins.trimmed.lacks(reach).is_none(), "it would be scanned for again");
-                reached += usize::from(twins.trimmed.reaches(reach.cursor, Detail::Heads));
+            for _ in 0..3 {
+                twins.assert_spans_hold();
             }
-            (0..4).for_each(|_| twins.assert_spans_hold());
         }
+        assert!(twins.index.values().any(|heads| heads.len() > 32), "no record leaves out its heads");
     }
-    assert!(reached > 30, "{reached}");
 }

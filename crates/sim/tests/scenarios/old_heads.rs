@@ -1,14 +1,11 @@
-//! Cursors from before a node's start, for which a job builds the history again while changes keep coming.
-
-use std::collections::BTreeMap;
+//! Cursors from before a node's start, for which jobs scan the index while changes keep coming.
 
 use instep_model::TreeId;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
-use instep_wire::{BatchReader, ToDevice, Told};
 
 use crate::{cluster, fill};
 
-const JOB: &str = "rebuild a history";
+const JOB: &str = "make a run from the store";
 
 struct Story {
     world: World,
@@ -21,11 +18,11 @@ struct Story {
 }
 
 impl Story {
-    /// Readers of orders, who left one after another and missed changes to orders and photos. Then every owner restarted.
+    /// Readers of heads alone, who left one after another and missed changes to orders and photos. Then every owner restarted.
     fn new(readers: usize) -> Self {
         let (mut world, space, owners) = cluster(Options::small(1));
         let writer = world.join(space, &["order", "photo"]);
-        let readers: Vec<_> = (0..readers).map(|_| world.join(space, &["order"])).collect();
+        let readers: Vec<_> = (0..readers).map(|_| world.join(space, &["note"])).collect();
         let make = |world: &mut World| ["order", "photo"].map(|ty| fill(world, writer, ty, 10, None)).concat();
         let mut objects = make(&mut world);
         world.settle();
@@ -44,22 +41,20 @@ impl Story {
         Self { world, owners, writer, readers, objects, comparisons }
     }
 
-    fn rebuilt(&self) -> u64 {
-        self.world.node(self.owners[0]).feed_stats().totals.histories_rebuilt
+    fn scans(&self) -> u64 {
+        self.world.node(self.owners[0]).feed_stats().totals.stored.made
     }
 
     /// Brings the last reader back to the first owner, whose jobs for it begin and do not end.
     fn begin_slow_jobs(&mut self) {
-        let (reader, before) = (self.readers[self.readers.len() - 1], self.rebuilt());
+        let reader = self.readers[self.readers.len() - 1];
         self.world.hold_jobs(self.owners[0], Some(JOB));
         self.bring_back(reader);
         // It may be in the middle of a dial to an owner that it still cannot reach.
         let owner = self.owners[0];
-        self.world.wait_until("the reader is back", secs(10), |world| {
-            world.node(owner).feed_stats().totals.histories_rebuilt > before
-        });
+        self.world.wait_until("the reader is back", secs(10), |world| world.node(owner).feed_stats().catching_up > 0);
         self.world.run_for(secs(1));
-        assert_eq!(self.rebuilt(), before + 2);
+        assert!(!self.world.status(reader).in_step);
     }
 
     fn bring_back(&mut self, reader: Tablet) {
@@ -77,31 +72,25 @@ impl Story {
 }
 
 #[test]
-fn changes_that_overtake_a_rebuild_outdate_what_it_has_read() {
+fn changes_that_overtake_a_scan_are_left_for_the_next_round() {
     let mut story = Story::new(1);
     story.begin_slow_jobs();
     let Story { world, writer, readers, objects, owners, .. } = &mut story;
+    let heads = |world: &World, tablet| Vec::from_iter(objects.iter().map(|object| world.heads(tablet, *object)));
     objects.iter().for_each(|object| _ = world.edit(*writer, *object));
+    world.create(*writer, "photo");
     world.sync(*writer);
-    // The reader's first frame is made after all these, so it must be sent no other heads than the latest.
-    let latest: BTreeMap<_, _> = objects.iter().map(|it| (it.prefix(), (*it, world.heads(*writer, *it)))).collect();
-    let space = writer.space;
-    world.intercept(readers[0], move |message| {
-        let ToDevice::Feed { ty, batch, .. } = message else { return };
-        for item in BatchReader::new(batch, space, ty).unwrap().map(Result::unwrap) {
-            let Some((_, latest)) = latest.get(&item.tree.prefix()) else { continue };
-            assert!(!matches!(&item.told, Told::Heads(heads) if heads != latest), "outdated heads");
-        }
-    });
     world.run_for(ms(500));
     world.hold_jobs(owners[0], None);
+    world.sync(readers[0]);
+    assert_eq!(heads(world, readers[0]), heads(world, *writer));
     story.catch_up_without_comparing();
 }
 
 #[test]
 fn a_crowd_with_different_cursors_shares_one_scan_of_each_type() {
     let mut story = Story::new(8);
-    let before = story.rebuilt();
+    let before = story.scans();
     story.begin_slow_jobs();
     story.readers.clone().into_iter().skip(4).for_each(|reader| story.bring_back(reader));
     story.world.run_for(secs(1));
@@ -110,12 +99,12 @@ fn a_crowd_with_different_cursors_shares_one_scan_of_each_type() {
         story.bring_back(reader);
         story.world.sync(reader);
     }
-    assert_eq!(story.rebuilt(), before + 2);
+    assert_eq!(story.scans(), before + 2);
     story.catch_up_without_comparing();
 }
 
 #[test]
-fn a_device_leaves_a_node_whose_rebuild_does_not_end() {
+fn a_device_leaves_a_node_whose_scan_does_not_end() {
     let mut story = Story::new(1);
     story.begin_slow_jobs();
     story.world.heal();
@@ -132,7 +121,7 @@ fn a_device_whose_stream_no_owner_starts_still_saves_at_once() {
     world.call(readers[0], |replica, now| replica.wake(now));
     let save = |_| {
         world.run_for(ms(500));
-        let made = world.create(readers[0], "order");
+        let made = world.create(readers[0], "note");
         world.wait_saved(made.change)
     };
     let slowest = (0..240).map(save).max();
