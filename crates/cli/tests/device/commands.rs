@@ -75,7 +75,7 @@ fn mistakes_say_what_to_do_next() {
 
     let unsaved = device.pipe("put - --type order --wait --timeout 0.05", "{}");
     assert!(unsaved.code == Some(6) && unsaved.notes.contains("stays queued"), "{unsaved:?}");
-    assert_eq!(device.run("select --add photo cad --json").json()["types"], json!(["cad", "order", "photo"]));
+    assert_eq!(device.run("select --add photo cad --json").json()["types"], json!(["order", "photo", "cad"]));
     assert_eq!(device.run("select --remove cad --json").json()["types"], json!(["order", "photo"]));
     device.run("select --all --space yard").text();
     device.run("ls").fails(2, "say which space");

@@ -17,6 +17,9 @@ use crate::{
 /// How many different times within a beat its rounds can begin at.
 const PHASES: u32 = 4;
 
+/// A session that is before the histories asks for the first runs of this many types at a time.
+const TYPES_AHEAD: usize = 32;
+
 pub(super) type Framed = Result<Option<ToDevice>, Failure>;
 
 impl Session {
@@ -200,6 +203,12 @@ impl Session {
             // An earlier span may have had to end first.
             *is_for_goal = state.is_none() || self.tracks[place].heads >= goal.offset;
             round.account(batch.len());
+        }
+        // Otherwise the link would stand still at the start of each type.
+        let ahead = self.foreseen_types..self.tracks.len().min(place + TYPES_AHEAD);
+        self.foreseen_types = self.foreseen_types.max(ahead.end);
+        for later in ahead.filter(|later| *later != place) {
+            self.tracks[later].foresee(turn, (later, &round.walk.goal), turn.config.frame_bytes);
         }
         Ok(frame)
     }

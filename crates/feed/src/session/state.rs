@@ -80,6 +80,8 @@ pub(crate) struct Session {
     /// What the pause keeps back, if the device is to be told, and when that is next counted.
     pub(super) withheld: (Option<Withheld>, Now),
     pub(super) tracks: Vec<Track>,
+    /// For how many of those the first stored run has been asked for.
+    pub(super) foreseen_types: usize,
     /// Since when the selected content has failed to reach a round's goal.
     pub(super) content_owed_since: Option<Now>,
     /// The membership's `changed` when the device's role was last checked.
@@ -155,6 +157,7 @@ impl Session {
             paused_at: None,
             withheld: (None, Now::ZERO),
             tracks: Vec::new(),
+            foreseen_types: 0,
             content_owed_since: None,
             admitted_at: Offset::MAX,
             flushing: None,

@@ -64,19 +64,15 @@ impl Track {
         }
         let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
         span.bounds.take_if(|(from, _)| !history.reaches(*from, Detail::Heads));
-        let slice_entries = turn.config.slice_entries;
         let key = if history.reaches(self.heads, Detail::Heads) {
             let bounds = || (history.shared_start(self.heads, goal.offset), history.least(goal.offset));
             let (from, to) = *span.bounds.get_or_insert_with(bounds);
             span.changes = history.count(from, to);
-            let form = Form::Heads(Slice::of(next, span.changes, slice_entries));
+            let form = Form::Heads(Slice::of(next, span.changes, turn.config.slice_entries));
             Key { space: turn.space.id, place, form, from, to, piece_bytes }
         } else {
             span.changes = history.estimate(self.heads, goal.offset);
-            let cursor = turn.space.log.place_of_reader(self.heads, &self.cursor.heads);
-            let key =
-                cursor.and_then(|cursor| merged_heads(turn.space, place, cursor, goal.offset, next, slice_entries));
-            Key { piece_bytes, ..key.ok_or(End::Unavailable)? }
+            self.merged_key(turn, (place, &goal), piece_bytes).ok_or(End::Unavailable)?
         };
         let run = self.run(turn, &key)?;
         foresee(turn, &key);
@@ -97,6 +93,19 @@ impl Track {
             (None, _) => self.reach(&goal),
         }
         Ok((batch.clone(), self.stated.then_some(self.heads)))
+    }
+
+    /// The key of the run with the next heads, for a track that is before the history.
+    pub(super) fn merged_key(
+        &self,
+        turn: &Turn<'_, '_>,
+        (place, goal): (usize, &Mark),
+        piece_bytes: usize,
+    ) -> Option<Key> {
+        let next = self.partial.map_or(Prefix::MIN, |(prefix, _)| prefix);
+        let cursor = turn.space.log.place_of_reader(self.heads, &self.cursor.heads)?;
+        let key = merged_heads(turn.space, place, cursor, goal.offset, next, turn.config.slice_entries)?;
+        Some(Key { piece_bytes, ..key })
     }
 }
 

@@ -181,6 +181,20 @@ impl Track {
         Ok(Fed { batch, cursor: self.cursor.clone(), behind, state: state.transpose()?, content })
     }
 
+    /// Asks ahead for what its next frame needs from the store, if anything.
+    pub fn foresee(&self, turn: &mut Turn<'_, '_>, (place, goal): (usize, &Mark), piece_bytes: usize) {
+        let key = if !self.is_before(&turn.space.types[place]) {
+            None
+        } else if self.selected {
+            self.stored_key(turn, (place, goal), piece_bytes).map(|rest| Key { to: Offset::MAX, ..rest })
+        } else {
+            self.merged_key(turn, (place, goal), piece_bytes)
+        };
+        if let Some(key) = key {
+            turn.runs.foresee(key);
+        }
+    }
+
     pub(super) fn reach(&mut self, goal: &Mark) {
         (self.heads, self.stated) = (self.heads.max(goal.offset), true);
         (self.partial, self.cursor.partial, self.span, self.run) = Default::default();
