@@ -3,13 +3,15 @@
 //! The span to the goal is split at an *edge*: stubs from the index stand for all before it, and the history for the rest. The
 //! choice follows from offsets alone, so that an owner and its relays mostly come to the same one.
 
+use std::sync::Arc;
+
 use instep_model::Prefix;
 use instep_store::Offset;
 
 use super::key::{Form, Key, Slice, Stubs};
 use crate::{
     history::{Detail, SMALLEST_RECORD_BYTES},
-    space::Space,
+    space::{Mark, Space},
 };
 
 /// A span may start this share earlier than it has to, so that devices with one goal share its runs.
@@ -44,6 +46,13 @@ pub(crate) fn merged_heads(
     let stubs = Stubs { log: log.id, slice: Slice::of(next, most_stubs, slice_entries), from: stubs_from, to: edge };
     let slice = Slice::of(next, most_stubs.max(history.count(log.offset_of(edge)?, to)), slice_entries);
     Some(Key { space: space.id, place, form: Form::Merged(slice, stubs), from, to, piece_bytes: 0 })
+}
+
+/// A recent cut, which is the same for most goals that are about as old as this one.
+pub(crate) fn shared_goal(space: &Space, goal: Offset) -> Option<&Arc<Mark>> {
+    let (log, newest) = (&space.log, space.cuts.newest()?.offset);
+    let place = roundest(log.place_of(goal.midpoint(newest))?, log.place_of(newest)?);
+    space.cuts.at_or_before(log.offset_of(place)?).filter(|mark| mark.offset > goal)
 }
 
 /// The number from `least` to `most` that the highest power of two divides.

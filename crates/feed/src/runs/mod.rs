@@ -17,7 +17,7 @@ mod stubs;
 mod tests;
 
 pub(crate) use cache::{Owed, Runs};
-pub(crate) use grid::merged_heads;
+pub(crate) use grid::{merged_heads, shared_goal};
 pub(crate) use key::{Form, Key, Slice};
 pub(crate) use run::{Piece, Run};
 pub(crate) use stored::{pack, unpack};

@@ -135,10 +135,6 @@ impl Session {
         self.tracks.iter().zip(&space.types).map(|(track, history)| history.estimate(track.heads, goal.offset)).sum()
     }
 
-    fn is_before_history(&self, space: &Space) -> bool {
-        self.tracks.iter().zip(&space.types).any(|(track, history)| track.is_before(history))
-    }
-
     /// The round's next frame, unless it has to wait or has been through all types.
     fn advance(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
         loop {
@@ -148,10 +144,7 @@ impl Session {
                 round.aim_at(shared, Aim::Content);
                 round.is_to_share = false;
             }
-            // A relay can no longer ask for what lay before a cut of its last stream.
-            if round.walk.goal.offset < turn.space.log.base && self.is_before_history(turn.space) {
-                round.aim_at(turn.space.cuts.newest().cloned().ok_or(End::Unavailable)?, Aim::Content);
-            }
+            self.renew_goal(turn.space, round);
             // A goal has to hold all that the device has been shown.
             if std::mem::take(&mut round.is_untold) && self.furthest <= round.walk.goal.offset {
                 let goal = Goal { token: round.token, cut: round.walk.goal.cut.clone() };

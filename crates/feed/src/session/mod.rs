@@ -10,6 +10,7 @@ mod grouping;
 mod ordering;
 mod overtaking;
 mod pausing;
+mod renewing;
 mod riding;
 mod starting;
 mod state;

@@ -52,8 +52,6 @@ impl Track {
         piece_bytes: usize,
     ) -> Result<(Bytes, Option<Offset>), Halt> {
         let history = &turn.space.types[place];
-        // A relay can no longer ask for what lay before a cut of its last stream.
-        self.span.take_if(|span| span.goal.offset < turn.space.log.base && !history.reaches(self.heads, Detail::Heads));
         let resumed = self.partial.map(|(prefix, _)| (prefix, false));
         let span = self.span.get_or_insert_with(|| Span::new(goal.clone(), resumed));
         let (goal, resumed) = (span.goal.clone(), span.resumed);
@@ -93,6 +91,11 @@ impl Track {
             (None, _) => self.reach(&goal),
         }
         Ok((batch.clone(), self.stated.then_some(self.heads)))
+    }
+
+    /// Lets the heads that are on their way go on to a later goal, as they would on another node.
+    pub fn drop_goal(&mut self) {
+        self.span = None;
     }
 
     /// The key of the run with the next heads, for a track that is before the history.

@@ -84,6 +84,8 @@ pub(crate) struct Round {
     pub is_awaited: bool,
     pub is_long: bool,
     pub sent_bytes: usize,
+    /// Whether it has outlasted the history, and moved its goal for that.
+    pub is_renewed: bool,
     /// Whether it is long, and has yet to move its goal to one that a crowd shares.
     pub is_to_share: bool,
     /// If it has sent all its content before that goal is known, when it will be.
@@ -109,6 +111,7 @@ impl Round {
             is_awaited,
             is_long,
             sent_bytes: 0,
+            is_renewed: false,
             is_to_share,
             resumes_at,
             is_untold,

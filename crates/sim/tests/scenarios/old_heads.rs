@@ -1,9 +1,10 @@
-//! Cursors from before a node's start, for which jobs scan the index while changes keep coming.
+//! Cursors from before a node's history, for which jobs scan the index while changes keep coming.
 
 use instep_model::TreeId;
+use instep_node::FeedConfig;
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 
-use crate::{cluster, fill};
+use crate::{cluster, fill, link};
 
 const JOB: &str = "make a run from the store";
 
@@ -128,4 +129,102 @@ fn a_device_whose_stream_no_owner_starts_still_saves_at_once() {
     assert!(slowest < Some(secs(1)), "{slowest:?}");
     owners.into_iter().for_each(|owner| world.hold_jobs(owner, None));
     world.settle();
+}
+
+/// Nodes with little history and short frames, and a writer with so many objects of some types.
+fn depot(feed: FeedConfig, types: &[(&str, usize)]) -> (World, [Host; 3], Tablet, Vec<TreeId>) {
+    let feed = FeedConfig { history_bytes: 20_000, frame_bytes: 2000, link_bytes: 4000, slice_entries: 100, ..feed };
+    let (mut world, space, owners) = cluster(Options { feed, ..Options::large(2) });
+    let writer = world.join(space, &Vec::from_iter(types.iter().map(|(ty, _)| *ty)));
+    let objects = types.iter().flat_map(|(ty, count)| fill(&mut world, writer, ty, *count, None)).collect();
+    world.run_for(secs(3));
+    (world, owners, writer, objects)
+}
+
+fn serving(world: &World, owners: [Host; 3]) -> Host {
+    owners.into_iter().find(|node| world.node(*node).feed_stats().catching_up > 0).unwrap()
+}
+
+fn known(world: &World, tablet: Tablet, ty: &str) -> u64 {
+    let counts = world.status(tablet).by_type.into_iter().find(|(other, _)| other.as_str() == ty);
+    counts.map_or(0, |(_, counts)| counts.present + counts.pending + counts.skipped)
+}
+
+/// A device that is about to join over a link of so many `megabits`.
+fn newcomer(world: &mut World, writer: Tablet, types: &[&str], megabits: f64) -> Tablet {
+    let tablet = world.add_device(writer.space);
+    let grant = world.grant(&[tablet], Some(instep_model::Role::Reader));
+    world.wait_saved(grant);
+    world.set_link(tablet, link(megabits, 20));
+    world.select(tablet, types);
+    tablet
+}
+
+#[test]
+fn a_join_whose_node_dies_half_way_through_the_index_goes_on_from_there() {
+    let (mut world, owners, writer, objects) = depot(FeedConfig::default(), &[("log", 4000)]);
+    let tablet = newcomer(&mut world, writer, &[], 0.5);
+    world.wait_until("half has come", secs(20), |world| known(world, tablet, "log") > 2000);
+    for object in objects.iter().step_by(40) {
+        world.edit(writer, *object);
+    }
+    world.crash(serving(&world, owners), Crash::Kill);
+    world.sync(tablet);
+    let traffic = world.traffic(tablet);
+    assert!(traffic.comparisons == 0 && traffic.bytes_down < 4000 * 60, "{traffic:?}");
+    world.settle();
+}
+
+#[test]
+fn backlogs_come_in_the_order_of_the_selection_and_a_small_one_waits_for_none() {
+    let (mut world, _, writer, _) = depot(FeedConfig::default(), &[("a", 1500), ("b", 1500), ("c", 5), ("log", 500)]);
+    for [first, second] in [["a", "b"], ["b", "a"]] {
+        let tablet = newcomer(&mut world, writer, &[first, second, "c"], 1.0);
+        world.wait_until("the first type has come", secs(20), |world| known(world, tablet, first) == 1500);
+        assert!(known(&world, tablet, second) < 100 && known(&world, tablet, "log") == 0);
+        assert_eq!(known(&world, tablet, "c"), 5);
+        world.sync(tablet);
+        assert_eq!(world.traffic(tablet).comparisons + world.traffic(tablet).pulls, 0);
+    }
+    world.settle();
+}
+
+#[test]
+fn a_join_gives_the_index_half_of_the_link_once_its_content_has_had_its_time() {
+    let feed = FeedConfig { content_patience: secs(2), ..FeedConfig::default() };
+    let (mut world, _, writer, objects) = depot(feed, &[("order", 4000), ("log", 1000)]);
+    let tablet = newcomer(&mut world, writer, &["order"], 0.3);
+    // A `sync` waits, and the space is never quiet, so nothing else would let heads run ahead.
+    while known(&world, tablet, "log") < 1000 {
+        world.edit(writer, objects[0]);
+        assert!(world.try_sync(tablet, ms(500)).is_none());
+    }
+    let orders = known(&world, tablet, "order");
+    assert!((500..2000).contains(&orders), "{orders}");
+    world.settle();
+}
+
+#[test]
+fn rounds_that_outlast_the_history_share_their_scans() {
+    let scans = |crowd: usize| {
+        let feed = FeedConfig { long_round_changes: 100, ..FeedConfig::default() };
+        let (mut world, owners, writer, objects) = depot(feed, &[("log", 2000), ("order", 3000)]);
+        let mut tablets = Vec::new();
+        for step in 0..200 {
+            if step % 5 == 0 && tablets.len() < crowd {
+                let tablet = newcomer(&mut world, writer, &["order"], 0.4);
+                world.reach_only(tablet, owners[0]);
+                tablets.push(tablet);
+            }
+            for object in &objects[step * 5..][..5] {
+                world.edit(writer, *object);
+            }
+            world.run_for(ms(100));
+        }
+        assert!(tablets.iter().all(|it| known(&world, *it, "log") == 2000 && world.traffic(*it).comparisons == 0));
+        world.node(owners[0]).feed_stats().totals.stored.made
+    };
+    // One scan of the logs takes 32 runs.
+    let (one, eight) = (scans(1), scans(8));
+    assert!(eight <= one + 4 * 32, "{eight} runs against {one}");
 }

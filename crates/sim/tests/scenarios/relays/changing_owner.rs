@@ -185,7 +185,7 @@ fn relays_keep_their_devices_while_all_owners_restart_and_lose_their_histories()
     let (relayed, comparisons, owners) = (hot.relayed(), hot.comparisons(), hot.world.owners(hot.space));
     let relays = BTreeSet::from_iter(relayed.iter().map(|(_, relay)| hot.world.nodes()[*relay]));
     hot.moves.take();
-    // The relays miss the last changes, so the owners must build those again.
+    // The relays miss the last changes, and have to serve those from stored runs.
     relays.iter().for_each(|relay| hot.world.separate(*relay, &owners));
     hot.write_for(1);
     owners.iter().for_each(|owner| hot.world.crash(*owner, Crash::Kill));
