@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use instep_model::{ChangeId, DeviceId, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Cut, End, Now, ToDevice};
+use instep_wire::{Cursor, Cut, End, Now, ToDevice};
 
 use crate::{
     config::Config,
@@ -108,6 +108,13 @@ impl Origin<'_> {
             Some(mirror) => Cut(mirror.copy.position(offset).into_iter().collect()),
         });
         cut
+    }
+
+    /// The offset after which follows all that a device with this `cursor` lacks, unless its place is lost.
+    pub fn locate_oldest(&self, space: &Space, cursor: &Cursor, wants_content: bool) -> Option<Offset> {
+        let oldest = cursor.content.as_ref().filter(|_| wants_content).unwrap_or(&cursor.heads);
+        let is_joining = oldest.0.is_empty() && *cursor != Cursor::default();
+        if is_joining { Some(0) } else { self.locate(space, oldest) }
     }
 
     /// The offset that a device's cursor stands for, if that says anything of how far the device has got.

@@ -50,7 +50,7 @@ impl Feed {
                 if opening.is_at_home && !is_far && self.has_outgrown_home(*space) {
                     Welcome::Spread
                 } else {
-                    self.welcome(source, (*space, guest), (conn, *channel), cursors)
+                    self.welcome(source, (*space, guest), (conn, *channel), cursors, opening.is_replica)
                 }
             }
             _ => Welcome::Serve,

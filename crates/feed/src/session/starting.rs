@@ -1,7 +1,7 @@
 //! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
 
 use instep_model::TypeName;
-use instep_wire::{Cursor, Cut, End, Goal, Now, Sample, ToDevice};
+use instep_wire::{Cut, End, Goal, Now, Sample, ToDevice};
 
 use super::{
     grouping::Agreed,
@@ -125,9 +125,7 @@ impl Session {
         let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
         let mut unplaced = Vec::new();
         for (ty, cursor) in cursors.filter(|(ty, _)| space.place(ty).is_some()) {
-            let oldest = cursor.content.as_ref().filter(|_| self.selection.contains(ty)).unwrap_or(&cursor.heads);
-            let is_joining = oldest.0.is_empty() && *cursor != Cursor::default();
-            if !is_joining && origin.locate(space, oldest).is_none() {
+            if origin.locate_oldest(space, cursor, self.selection.contains(ty)).is_none() {
                 unplaced.push(ty);
             }
         }

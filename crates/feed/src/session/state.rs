@@ -226,7 +226,7 @@ impl Session {
             return space.cuts.newest().map(|newest| newest.offset);
         }
         let reached = |(track, history): (&Track, &History)| {
-            track.shared.then(|| history.greatest(track.trailing.unwrap_or(track.heads)))
+            (track.shared || track.heads == 0).then(|| history.greatest(track.trailing.unwrap_or(track.heads)))
         };
         self.tracks.iter().zip(&space.types).map(reached).min()?
     }

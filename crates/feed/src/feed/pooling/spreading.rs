@@ -263,6 +263,7 @@ impl Feed {
         (id, guest): (SpaceId, Guest<'_>),
         (conn, channel): (ConnId, Channel),
         cursors: &[(TypeName, Cursor)],
+        is_replica: bool,
     ) -> Welcome {
         self.note_arrival(source.me(), id);
         // One who is no member may have to appeal, which a relay cannot hear, and may reach no other node.
@@ -277,11 +278,11 @@ impl Feed {
         let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id));
         let origin = Origin { node: source, relays: &mut self.relays };
         let reached = |(ty, cursor): &(TypeName, Cursor)| {
-            let offset = origin.locate(space?, cursor.content.as_ref().unwrap_or(&cursor.heads))?;
+            let offset = origin.locate_oldest(space?, cursor, true)?;
             space.map(|space| space.place(ty).map_or(Offset::MAX, |place| space.types[place].greatest(offset)))
         };
-        // With no cursors it is new, and has to list the index.
-        let reached = cursors.iter().map(reached).min().flatten();
+        // A replica with no cursors is new.
+        let reached = cursors.iter().map(reached).min().unwrap_or(is_replica.then_some(0));
         let Some(pool) = self.relays.pools.get_mut(&id) else { return Welcome::Serve };
         if let Some(relay) = reached.and_then(|_| pool.hand(guest, is_swamped, self.now)) {
             return Welcome::Redirect(relay);
