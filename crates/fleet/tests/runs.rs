@@ -93,14 +93,15 @@ fn every_event_works_beside_the_others() {
 
 #[test]
 #[ignore = "needs the instep program"]
-fn light_devices_take_what_real_ones_do_where_the_feed_falls_short() {
+fn light_devices_take_what_real_ones_do_past_the_history() {
     let folder = tempdir().unwrap();
     let report = report_of(&mut fleet("run", "tests/workloads/past-the-history.toml", &folder), &folder);
     pool::ensure_counts(&report).unwrap();
     assert_eq!(report.loads.len(), 5);
     assert!(report.loads.iter().all(|load| load.real.n > 0 && load.light.n > 0 && load.node_cpu_ms_per_mb > 0.0));
-    // Only the asks of a comparison and the pulls after it take this much.
-    assert!(report.loads[3].devices == "night" && report.loads[3].light.sent_bytes() > 6 * 100_000);
+    // A comparison, or the pulls after it, would send ten times as much.
+    let load = &report.loads[3];
+    assert!(load.devices == "night" && load.light.sent_bytes() < 6 * 10_000 && load.real.sent_bytes() < 2 * 10_000);
     let (night, new) = (&report.by_group["night"], &report.by_group["new"]);
     assert_eq!((night.fetch_ms.n, night.type_step_ms["work_order"].n, new.type_join_ms["work_order"].n), (2, 2, 1));
     assert!(night.type_step_ms["work_order"].max <= night.step_ms.max);
