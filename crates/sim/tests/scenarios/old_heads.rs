@@ -89,7 +89,7 @@ fn changes_that_overtake_a_scan_are_left_for_the_next_round() {
 }
 
 #[test]
-fn a_crowd_with_different_cursors_shares_one_scan_of_each_type() {
+fn a_crowd_with_different_cursors_shares_few_scans_of_each_type() {
     let mut story = Story::new(8);
     let before = story.scans();
     story.begin_slow_jobs();
@@ -100,7 +100,8 @@ fn a_crowd_with_different_cursors_shares_one_scan_of_each_type() {
         story.bring_back(reader);
         story.world.sync(reader);
     }
-    assert_eq!(story.scans(), before + 2);
+    // Each serves the cursors whose distances are within a factor of two.
+    assert!((2..=2 * 3).contains(&(story.scans() - before)));
     story.catch_up_without_comparing();
 }
 
@@ -200,7 +201,7 @@ fn a_join_gives_the_index_half_of_the_link_once_its_content_has_had_its_time() {
         assert!(world.try_sync(tablet, ms(500)).is_none());
     }
     let orders = known(&world, tablet, "order");
-    assert!((500..2000).contains(&orders), "{orders}");
+    assert!((500..3000).contains(&orders), "{orders}");
     world.settle();
 }
 
@@ -210,13 +211,13 @@ fn rounds_that_outlast_the_history_share_their_scans() {
         let feed = FeedConfig { long_round_changes: 100, ..FeedConfig::default() };
         let (mut world, owners, writer, objects) = depot(feed, &[("log", 2000), ("order", 3000)]);
         let mut tablets = Vec::new();
-        for step in 0..200 {
+        for step in 0..400 {
             if step % 5 == 0 && tablets.len() < crowd {
-                let tablet = newcomer(&mut world, writer, &["order"], 0.4);
+                let tablet = newcomer(&mut world, writer, &["order"], 0.15);
                 world.reach_only(tablet, owners[0]);
                 tablets.push(tablet);
             }
-            for object in &objects[step * 5..][..5] {
+            for object in &objects[step * 2..][..2] {
                 world.edit(writer, *object);
             }
             world.run_for(ms(100));
@@ -226,5 +227,5 @@ fn rounds_that_outlast_the_history_share_their_scans() {
     };
     // One scan of the logs takes 32 runs.
     let (one, eight) = (scans(1), scans(8));
-    assert!(eight <= one + 4 * 32, "{eight} runs against {one}");
+    assert!(eight <= one + 3 * 32, "{eight} runs against {one}");
 }

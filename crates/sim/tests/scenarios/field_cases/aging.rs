@@ -68,21 +68,30 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     let object = world.create(writer, "board").object;
     age(&mut world, writer, &[object], 5 * CHANGES);
 
-    let tablet = world.join(space, &["board"]);
-    world.set_link(tablet, link(10.0, 100));
-    let mut took = secs(0);
-    let served = reads(&mut world, &owners, |world| took = world.sync(tablet));
-    assert!(served < 2 * 5 * CHANGES, "{served} reads");
-    let needed_s = world.traffic(tablet).bytes_down as f64 * 8.0 / 10e6;
-    assert!(took.as_secs_f64() < 1.3 * needed_s + 1.2, "{took:?}, of which the link needs {needed_s} s");
-
-    // With the jobs that read parts held up, the thread that saves serves no more than the first.
-    let late = world.join(space, &["board"]);
-    owners.into_iter().for_each(|node| world.hold_jobs(node, Some("read a part of a history")));
+    // With the jobs that find the changes held up, the thread that saves reads next to none of them.
+    let early = world.join(space, &["board"]);
+    world.reach_only(early, owners[1]);
+    world.hold_jobs(owners[1], Some("find a type's changes in the log"));
     let served = reads(&mut world, &owners, |world| world.run_for(secs(3)));
     assert!(served < CHANGES / 2, "{served} reads");
-    owners.into_iter().for_each(|node| world.hold_jobs(node, None));
-    world.sync(late);
+    world.hold_jobs(owners[1], None);
+    world.sync(early);
+
+    // The first device at an owner pays for finding them, and the second reads none again.
+    let tablet = world.join(space, &["board"]);
+    world.reach_only(tablet, owners[0]);
+    world.set_link(tablet, link(10.0, 100));
+    let mut took = secs(0);
+    let served = reads(&mut world, &owners, |world| {
+        took = world.sync(tablet);
+        let late = world.join(space, &["board"]);
+        world.reach_only(late, owners[0]);
+        world.set_link(late, link(10.0, 100));
+        world.sync(late);
+    });
+    assert!(served < 2 * 2 * 5 * CHANGES, "{served} reads");
+    let needed_s = world.traffic(tablet).bytes_down as f64 * 8.0 / 10e6;
+    assert!(took.as_secs_f64() < 1.3 * needed_s + 1.2, "{took:?}, of which the link needs {needed_s} s");
 
     let value = |world: &World, tablet| world.replica(tablet).object(space, object).unwrap().value;
     let loans = Cell::new(0);

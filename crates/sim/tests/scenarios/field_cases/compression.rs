@@ -61,7 +61,6 @@ impl Depot {
 
     fn add_reader(&mut self) -> (Tablet, Seen) {
         let (reader, seen) = (self.world.join(self.writer.space, &["log"]), Seen::default());
-        self.world.sync(reader);
         let counted = seen.clone();
         self.world.intercept(reader, move |message| match message {
             ToDevice::Started { .. } => counted.update(|(streams, codebooks)| (streams + 1, codebooks)),
@@ -70,6 +69,8 @@ impl Depot {
             }
             _ => {}
         });
+        self.world.sync(reader);
+        seen.update(|(_, codebooks)| (0, codebooks));
         (reader, seen)
     }
 
@@ -109,6 +110,8 @@ fn a_busy_type_gets_a_codebook_that_saves_most_of_its_payloads_and_a_quiet_one_n
     };
     trickle(&mut depot);
     let (_, seen) = depot.add_reader();
+    // Its join is a backlog, which may have one.
+    seen.take();
     trickle(&mut depot);
     assert_eq!(seen.get(), (0, 0));
 }
