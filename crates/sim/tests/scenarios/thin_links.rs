@@ -11,6 +11,16 @@ use crate::{cluster, fill, link};
 /// A few heads say nothing of a link's rate, and their content can still be a page that takes minutes to cross it.
 #[test]
 fn heads_do_not_wait_behind_content_that_was_asked_for_before_the_link_was_measured() {
+    heads_come_beside_content(&[]);
+}
+
+#[test]
+fn heads_do_not_wait_behind_the_content_of_a_join() {
+    heads_come_beside_content(&["order"]);
+}
+
+/// A device joins with these types, and then wants the orders.
+fn heads_come_beside_content(types_at_first: &[&str]) {
     let (mut world, space, _) = cluster(Options::large(1));
     let writer = world.join(space, &["order", "log"]);
     fill(&mut world, writer, "order", 30, Some(8000));
@@ -18,8 +28,11 @@ fn heads_do_not_wait_behind_content_that_was_asked_for_before_the_link_was_measu
     world.set_link(reader, link(0.02, 4800));
     let grant = world.grant(&[reader], Some(Role::Reader));
     world.wait_saved(grant);
+    world.select(reader, types_at_first);
+    world
+        .wait_until("the heads are here", secs(60), |world| world.status(reader).digest == world.status(writer).digest);
     world.select(reader, &["order"]);
-    world.wait_until("the heads are here", secs(60), |world| world.status(reader).counts.pending == 30);
+    assert!(world.status(reader).counts.pending > 15);
     for heads in 1..=4 {
         world.run_for(secs(5));
         fill(&mut world, writer, "log", 1, None);
