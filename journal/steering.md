@@ -47,7 +47,9 @@ In the third run of the candidate the host took 823 s from the machine's process
 
 ## Wrong guesses
 
-- **That the measured rate could stand for what the link has shown.** It is made to fill a window, and errs high: 3.95 MB/s on a link of 2.5. The best rate is now the lower of two spans in a row.
+- **That the measured rate could stand for what the link has shown.** It is made to fill a window, and errs high: 3.95 MB/s on a link of 2.5. I then took the lower of two spans of 20 ms in a row, and the runs above have that.
+  In them real devices received 0.3 MB more than light ones, which are told their rate. On a loaded machine real ones took a link of 2.5 MB/s for 11 to 17, so any could race a sound node.
+  The race now goes by its own paces over a second, for both kinds. The price is that a device which has never had such a second leaves only a node that trickles or starts late. The runs were not repeated.
 - **That two slow spans rule out the link.** One that stalls for 400 ms in 800 has them, and then wins the race between two stalls. A late echo now voids the measurement.
 - **That the simulator could show calm on a slow link.** Each of its connections had the whole link, so every race was won. The story now has them share it. Other stories and the seeds still do not.
 - **That a node without a pool knows when it is busy.** In the simulator nobody tells it, and saturated nodes gave 155 bursts in 251 races. It now also goes by whether widening has made it late.

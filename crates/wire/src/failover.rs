@@ -75,8 +75,8 @@ pub struct Signs {
     pub received_bytes: u64,
     /// `None` while it may be the device that sets the pace.
     pub debt: Option<Debt>,
-    /// The best rate that the link is known for.
-    pub best_bytes_per_s: Option<f64>,
+    /// The highest rate that the link has seemed to have for a moment, unless that was thin.
+    pub peak_bytes_per_s: Option<f64>,
     /// Whether the [rival](StallWatch::rival) is connected.
     pub is_rival_up: bool,
     /// When the last sounding came.
@@ -85,7 +85,7 @@ pub struct Signs {
     pub is_thin: bool,
 }
 
-/// Watches over one catch-up, whichever nodes serve it. Make a new one when that has ended.
+/// Watches over a space's catch-ups, whichever nodes serve them.
 #[derive(Debug, Clone, Default)]
 pub struct StallWatch {
     /// Since when the present node has owed something.
@@ -111,6 +111,11 @@ impl StallWatch {
     /// The place of the node to be raced, among those that could take over.
     pub fn rival(&self) -> usize {
         self.race.rival()
+    }
+
+    /// Takes in that nothing is owed. It remembers only what the link has shown.
+    pub fn end(&mut self) {
+        *self = Self { race: self.race.renewed(), ..Self::default() };
     }
 
     /// Stops watching until the stream has been asked for at another node.

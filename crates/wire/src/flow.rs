@@ -61,7 +61,7 @@ pub struct Downlink {
     slow_since: (Now, usize),
     busy_at: Option<Now>,
     rise: Option<Rise>,
-    best_bytes_per_s: f64,
+    peak_bytes_per_s: f64,
     sounded_at: Now,
     received_bytes: u64,
 }
@@ -111,14 +111,14 @@ impl Downlink {
         self.bytes_per_s.unwrap_or(self.first_window_bytes() as f64)
     }
 
-    /// The highest rate that the link has kept up since the last sounding, if that was not thin.
-    pub fn best_bytes_per_s(&self) -> Option<f64> {
-        Some(self.best_bytes_per_s).filter(|rate| *rate >= BROAD_BYTES_PER_S)
+    /// The highest rate that the link has seemed to have since the last sounding, if that was not thin.
+    pub fn peak_bytes_per_s(&self) -> Option<f64> {
+        Some(self.peak_bytes_per_s).filter(|rate| *rate >= BROAD_BYTES_PER_S)
     }
 
     /// Takes in that a sounding has come. Either the link has become slower, or another node is about to show its rate again.
     pub fn sounded(&mut self, now: Now) {
-        self.best_bytes_per_s = 0.0;
+        self.peak_bytes_per_s = 0.0;
         self.sounded_at = now;
     }
 
@@ -169,7 +169,7 @@ impl Downlink {
             if ended_at.take_if(|at| now > *at + TOGETHER).is_some() {
                 // An arrival that is late, or on another connection, makes one span look too quick, but not two in a row.
                 let rate = *total as f64 / before.saturating_sub(*since).max(span).as_secs_f64();
-                self.best_bytes_per_s = self.best_bytes_per_s.max(rate.min(*last_rate));
+                self.peak_bytes_per_s = self.peak_bytes_per_s.max(rate.min(*last_rate));
                 *last_rate = rate;
                 *since = before;
                 *total = 0;

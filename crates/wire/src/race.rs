@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use crate::{Backoff, Debt, Now, Remedy, Signs, limits::SOUNDING_BYTES};
 
-/// A round is slow below this share of the best rate that the link has shown. No node fills a very fast link, so it never
-/// is above 20 Mbit/s.
+/// A round is slow below this share of the best pace that the link has kept up. No node fills a very fast link, so it
+/// never is above 20 Mbit/s.
 const ROUND_SHARE: f64 = 0.5;
 const ROUND_BYTES_PER_S: f64 = 2.5e6;
-/// The same for answers, which round trips and their length can limit too.
-const ANSWERS_SHARE: f64 = 0.125;
-const ANSWERS_BYTES_PER_S: f64 = 300e3;
+/// The same for a trickle, by the link's peak rate. Only that counts for answers, which round trips can limit too.
+const TRICKLE_SHARE: f64 = 0.125;
+const TRICKLE_BYTES_PER_S: f64 = 300e3;
 /// The second node wins if both together bring this many times the pace of the first.
 const LEAST_GAIN: f64 = 1.4;
 /// Each race doubles the time until the next, so that a crowd does not keep asking nodes that are all busy.
@@ -25,6 +25,15 @@ pub(crate) struct Race {
     stage: Option<(Debt, Stage)>,
     /// How many have ended in this catch-up.
     ended: u32,
+    shown: Shown,
+}
+
+/// The best pace that the link has kept up for two spans in a row, since the last sounding. A device that was held up reads
+/// its backlog in a burst, so a shorter time can show several times the link's rate.
+#[derive(Debug, Clone, Copy, Default)]
+struct Shown {
+    pace: f64,
+    sounded_at: Now,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -32,7 +41,7 @@ enum Stage {
     /// The pace is being measured. One slow span may be TCP's slow start, so it takes two in a row.
     Watching {
         since: Reading,
-        slow_pace: Option<f64>,
+        last_pace: Option<f64>,
     },
     Running(Heat),
 }
@@ -78,9 +87,17 @@ impl Race {
         self.stage = None;
     }
 
+    /// The race of the next catch-up.
+    pub fn renewed(&self) -> Self {
+        Self { shown: self.shown, ..Self::default() }
+    }
+
     /// What to do next. All times are multiples of `patience`.
     pub fn remedy(&mut self, signs: &Signs, patience: Duration, now: Now) -> Remedy {
         let reading = Reading { at: now, bytes: signs.received_bytes };
+        if signs.sounded_at != self.shown.sounded_at {
+            self.shown = Shown { pace: 0.0, sounded_at: signs.sounded_at };
+        }
         self.stage.take_if(|(debt, _)| Some(*debt) != signs.debt);
         if let Some((_, Stage::Running(heat))) = self.stage {
             let (has_come, deadline) = (signs.sounded_at > heat.since.at, heat.since.at + 2 * patience);
@@ -97,12 +114,12 @@ impl Race {
     }
 
     fn watch(&mut self, signs: &Signs, patience: Duration, reading: Reading) -> Remedy {
-        let Some((debt, least_pace)) = signs.debt.and_then(|debt| Some((debt, least_pace(debt, signs)?))) else {
+        let Some(debt) = signs.debt.filter(|_| !signs.is_thin || signs.peak_bytes_per_s.is_some()) else {
             self.stage = None;
             return Remedy::Wait(None);
         };
-        let (since, slow_pace) = match self.stage {
-            Some((_, Stage::Watching { since, slow_pace })) => (since, slow_pace),
+        let (since, last_pace) = match self.stage {
+            Some((_, Stage::Watching { since, last_pace })) => (since, last_pace),
             _ => (reading, None),
         };
         let span = match debt {
@@ -112,12 +129,15 @@ impl Race {
         };
         let due = since.at + Backoff::doubling(span, MOST_DOUBLINGS).after(self.ended);
         if reading.at < due {
-            self.stage = Some((debt, Stage::Watching { since, slow_pace }));
+            self.stage = Some((debt, Stage::Watching { since, last_pace }));
             return Remedy::Wait(Some(due));
         }
-        let pace = Some(since.pace_until(reading)).filter(|pace| *pace < least_pace);
-        self.stage = Some((debt, Stage::Watching { since: reading, slow_pace: pace }));
-        match (slow_pace, pace) {
+        let pace = since.pace_until(reading);
+        self.shown.pace = self.shown.pace.max(pace.min(last_pace.unwrap_or(0.0)));
+        self.stage = Some((debt, Stage::Watching { since: reading, last_pace: Some(pace) }));
+        let least_pace = self.least_pace(debt, signs);
+        let is_slow = |pace: &f64| *pace < least_pace;
+        match (last_pace.filter(is_slow), Some(pace).filter(is_slow)) {
             (_, None) => self.watch(signs, patience, reading),
             (Some(earlier), Some(later)) if signs.is_rival_up => {
                 let pace = earlier.max(later);
@@ -133,14 +153,16 @@ impl Race {
             }
         }
     }
-}
 
-/// The pace below which the node is raced, unless nothing is expected of the link.
-fn least_pace(debt: Debt, signs: &Signs) -> Option<f64> {
-    match debt {
-        Debt::Start => (!signs.is_thin).then_some(f64::MAX),
-        Debt::Round => Some(ROUND_BYTES_PER_S.min(ROUND_SHARE * signs.best_bytes_per_s?)),
-        Debt::Answers => Some(ANSWERS_BYTES_PER_S.min(ANSWERS_SHARE * signs.best_bytes_per_s?)),
+    /// The pace below which the node is raced.
+    fn least_pace(&self, debt: Debt, signs: &Signs) -> f64 {
+        let trickle = TRICKLE_BYTES_PER_S.min(TRICKLE_SHARE * signs.peak_bytes_per_s.unwrap_or(0.0));
+        match debt {
+            Debt::Start if signs.is_thin => 0.0,
+            Debt::Start => f64::MAX,
+            Debt::Round => trickle.max(ROUND_BYTES_PER_S.min(ROUND_SHARE * self.shown.pace)),
+            Debt::Answers => trickle,
+        }
     }
 }
 
@@ -148,23 +170,26 @@ fn least_pace(debt: Debt, signs: &Signs) -> Option<f64> {
 mod tests {
     use super::*;
 
-    /// A catch-up on a link that has shown 2,500 bytes a millisecond. All rates are in those.
+    /// A catch-up, with rates in bytes a millisecond. Bursts have made the peak rate six times too high.
     #[derive(Clone, Copy)]
     struct Story {
         debt: Debt,
+        /// In bytes a second, before the story.
+        shown: f64,
         link: u64,
         /// What the node can send at each time.
         node: fn(u64) -> u64,
         is_rival_busy: bool,
     }
 
-    const SOUND: Story = Story { debt: Debt::Round, link: 2500, node: |_| 2500, is_rival_busy: false };
+    const SOUND: Story = Story { debt: Debt::Round, shown: 2.5e6, link: 2500, node: |_| 2500, is_rival_busy: false };
 
     /// Plays a minute. Gives when the device moves, and how often it has raced. A sounding gets at least half of the link.
     fn play(story: Story) -> (Option<u64>, u32) {
-        let (mut race, mut races, mut sounding) = (Race::default(), 0, None::<(u64, u64)>);
+        let mut race = Race { shown: Shown { pace: story.shown, ..Shown::default() }, ..Race::default() };
+        let (mut races, mut sounding) = (0, None::<(u64, u64)>);
         let mut signs =
-            Signs { debt: Some(story.debt), best_bytes_per_s: Some(2.5e6), is_rival_up: true, ..Signs::default() };
+            Signs { debt: Some(story.debt), peak_bytes_per_s: Some(15e6), is_rival_up: true, ..Signs::default() };
         for ms in 0..60_000 {
             let (now, stream) = (Now::from_millis(ms), (story.node)(ms).min(story.link));
             match sounding.as_mut().filter(|(from, _)| ms >= *from) {
@@ -176,7 +201,7 @@ mod tests {
             }
             if sounding.take_if(|(_, left)| *left == 0).is_some() {
                 signs.sounded_at = now;
-                signs.best_bytes_per_s = Some(1000.0 * story.link as f64);
+                signs.peak_bytes_per_s = Some(1000.0 * story.link as f64);
             }
             match race.remedy(&signs, Duration::from_millis(250), now) {
                 Remedy::Switch => return (Some(ms), races),
@@ -196,6 +221,13 @@ mod tests {
             assert!(matches!(play(Story { node, ..SOUND }), (Some(1000..1500), 1)));
         }
         assert_eq!(play(Story { node: |_| 1300, ..SOUND }), (None, 0));
+    }
+
+    #[test]
+    fn a_link_shows_its_rate_by_keeping_it_up_and_not_by_a_burst() {
+        assert_eq!(play(Story { shown: 0.0, link: 1000, ..SOUND }), (None, 0));
+        let slowing = Story { shown: 0.0, node: |ms| if ms < 1000 { 2500 } else { 800 }, ..SOUND };
+        assert!(matches!(play(slowing), (Some(2000..2500), 1)));
     }
 
     #[test]

@@ -45,7 +45,7 @@ impl Net<'_> {
                 queue: self.links.queue_beside(conn, now),
                 received_bytes: downlink.received_bytes(),
                 debt: debt.filter(|_| heard_at <= now + self.links.lag()),
-                best_bytes_per_s: downlink.best_bytes_per_s(),
+                peak_bytes_per_s: downlink.peak_bytes_per_s(),
                 is_rival_up: rival.is_some(),
                 sounded_at: downlink.sounded_at(),
                 is_thin: self.links.is_thin(),

@@ -34,7 +34,7 @@ mod steps;
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{ChangeId, NodeIndex, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, Debt, End, Now, PayloadKey, StallWatch, ToDevice, ToNode, Verdict};
+use instep_wire::{Channel, ConnId, Debt, End, Now, PayloadKey, ToDevice, ToNode, Verdict};
 
 pub use self::inbox::{HEADS_JOB, PREPARE_JOB};
 use self::{
@@ -441,7 +441,7 @@ impl Stream {
         let Some(subscription) = self.phase.subscription() else { return self.route.stall.suspend() };
         let is_flowing = self.following().is_none_or(Following::is_flowing);
         if !is_flowing && !is_awaited {
-            self.route.stall = StallWatch::default();
+            self.route.stall.end();
             return;
         }
         let has_room = subscription.inbox.bytes() < HUNGRY_BYTES && !core.is_blocked();

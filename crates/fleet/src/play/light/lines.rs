@@ -232,7 +232,7 @@ impl Lines {
             (Some(_), Some(owed)) if self.is_told => self.tend_stall(owed, now),
             (Some(_), Some(_)) => None,
             (Some(_), None) => {
-                self.stall = StallWatch::default();
+                self.stall.end();
                 self.tend_homing(now)
             }
         };
@@ -273,7 +273,7 @@ impl Lines {
             round_trip: self.round_trip,
             received_bytes: self.link.received_bytes(),
             debt: Some(debt),
-            best_bytes_per_s: self.link.shape().bytes_per_s.filter(|_| !self.is_thin),
+            peak_bytes_per_s: self.link.shape().bytes_per_s.filter(|_| !self.is_thin),
             is_rival_up: self.spare.as_ref().is_some_and(|line| is_up(line) && Some(line.node) == self.rival()),
             sounded_at: self.sounded_at,
             is_thin: self.is_thin,
