@@ -228,11 +228,11 @@ fn a_write_that_spans_two_segments_of_the_commit_log_is_saved() {
         world.sync(writer);
         world.run_for(secs(3));
     }
-    world.try_create(writer, "order", Some(room(&world) as usize - 350)).unwrap();
+    world.try_create(writer, "order", Some(room(&world) as usize - 434)).unwrap();
     let (before, spanning) = (world.replica(writer).durable(), world.try_create(writer, "order", Some(10)).unwrap());
     world.wait_until("it is durable", secs(1), |world| world.replica(writer).durable() > before);
-    // A record ends with its signature of 64 bytes and its payload.
+    // A record ends with its signature of 64 bytes, its payload, and a checksum of 8.
     let past = world.replica(writer).durable().0 - SEGMENT_BYTES;
-    assert!((11..74).contains(&past), "the signature is not across the seam: {past}");
+    assert!((19..82).contains(&past), "the signature is not across the seam: {past}");
     world.wait_saved(spanning.change);
 }
