@@ -34,6 +34,7 @@ impl Replica {
         space.local().check_leaving(core)?;
         let commit = core.transact_freeing(|core| remove_stored(&mut core.store, id))?;
         core.room.note_outbox(id, Default::default(), false);
+        core.room.note_need_of_members(id, false);
         self.spaces.remove(&id).expect("it has been entered").close(&mut self.core);
         // Both go by places in the content, which are used again if the space is joined anew.
         self.long_histories = Default::default();

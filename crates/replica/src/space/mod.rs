@@ -124,6 +124,7 @@ impl Space {
             self.guarded(core, Self::sync_on);
         }
         core.room.note_outbox(self.id(), self.local.claim(), self.is_draining(core));
+        core.room.note_need_of_members(self.id(), self.needs_members(core));
         self.local.store_verdicts(core);
         self.local.forget_confirmed(core);
         if self.local.free_remains(core) {

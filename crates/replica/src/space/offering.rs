@@ -107,6 +107,14 @@ impl Space {
         }
     }
 
+    /// Whether only the membership is lacking for a refusal to count.
+    pub(super) fn needs_members(&self, core: &Core) -> bool {
+        self.uploader.awaits_members()
+            && !self.local.outbox().unsaved.is_empty()
+            && core.links.is_up()
+            && !self.upload_facts(core).membership_agreed
+    }
+
     /// Offers a frame of what is durable and not yet on its way, unless earlier verdicts have yet to be acted on.
     pub(super) fn offer(&mut self, core: &mut Core) -> Result<()> {
         if self.local.act_on_verdicts(core)? && !self.local.trees().members().is_deleted() {

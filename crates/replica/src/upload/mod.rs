@@ -79,6 +79,8 @@ pub(crate) struct Uploader {
     vouched: Option<(ConnId, Now)>,
     /// The standing that a node has told of, after the one that the held membership gave then.
     told_standing: Option<(Standing, Standing)>,
+    /// Whether the last refusal has decided nothing, because the membership may have been out of date.
+    awaits_members: bool,
 }
 
 impl Uploader {
@@ -139,6 +141,10 @@ impl Uploader {
     /// Whether a node has turned down a batch for a reason that the feed has yet to bring.
     pub fn is_resting(&self) -> bool {
         self.offers.is_any_resting()
+    }
+
+    pub fn awaits_members(&self) -> bool {
+        self.awaits_members
     }
 
     /// Offers the resting batches at once, because what they waited for may have come.

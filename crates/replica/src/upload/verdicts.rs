@@ -153,11 +153,15 @@ impl Uploader {
             }
         }
         match (verdict, sent) {
-            // That decides nothing, and without room for a subscription it never will.
+            // That decides nothing until the membership has come.
             (Verdict::Refused(Refusal::NotPermitted), Some(sent)) if !sent.membership_agreed => {
-                self.probing.note_failed(sent)
+                self.awaits_members = true;
+                self.probing.note_failed(sent);
             }
-            (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => self.probing.note_decided(),
+            (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => {
+                self.awaits_members = false;
+                self.probing.note_decided();
+            }
             (Verdict::ParentMissing, Some(sent)) => self.probing.note_parent_missing(sent),
             (Verdict::Unavailable, Some(sent)) => self.probing.note_failed(sent),
             _ => {}

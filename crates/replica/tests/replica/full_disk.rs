@@ -596,6 +596,19 @@ fn a_backlog_that_has_filled_the_disk_is_refused_if_its_author_may_no_longer_wri
 }
 
 #[test]
+fn a_short_outbox_on_a_disk_that_another_program_has_filled_is_refused_if_its_author_may_only_read() {
+    let (mut world, tablet) = offline_tablet(&["order"]);
+    world.write_batch(tablet, new_orders(80, 7500)).unwrap();
+    world.run_for(secs(2));
+    world.set_free_bytes(tablet, Some(0));
+    let change = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(change);
+    world.run_for(secs(2));
+    world.heal();
+    world.wait_until("all is refused", secs(30), |world| world.status(tablet).refused == 80);
+}
+
+#[test]
 fn a_refused_backlog_of_long_writes_leaves_room() {
     fill_and_be_refused(None, (4000, 20));
 }

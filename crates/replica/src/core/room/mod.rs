@@ -8,7 +8,7 @@ mod reserve;
 #[cfg(test)]
 mod tests;
 
-use std::{io::ErrorKind, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
 use instep_disk::{Disk, Room};
 use instep_model::SpaceId;
@@ -45,7 +45,7 @@ pub(crate) enum Level {
 /// What a commit is for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Purpose {
-    /// It draws only to let a backlog leave, or when it brings nothing in.
+    /// It draws only to let a backlog leave or a refusal count, or when it brings nothing in.
     #[default]
     Syncing,
     /// A call of the application. Together those draw up to half of the ordinary reserve.
@@ -63,6 +63,7 @@ pub(crate) struct DiskRoom {
     ordinary_bytes: u64,
     overlay_bytes: u64,
     backlog: Backlog,
+    needing_members: BTreeSet<SpaceId>,
     room: Room,
     level: Level,
     /// The next look is at this time, or once the store has committed this much.
@@ -91,6 +92,7 @@ impl DiskRoom {
             ordinary_bytes,
             overlay_bytes: overlay_bytes as u64,
             backlog: Backlog::default(),
+            needing_members: BTreeSet::new(),
             room: Room::UNKNOWN,
             level: Level::default(),
             look_at: Default::default(),
@@ -135,6 +137,15 @@ impl DiskRoom {
         }
     }
 
+    /// Takes in whether a space needs its membership to tell the application that its writes are refused. Even a full disk
+    /// then takes heads, of which those come first.
+    pub fn note_need_of_members(&mut self, space: SpaceId, needs: bool) {
+        let is_news = if needs { self.needing_members.insert(space) } else { self.needing_members.remove(&space) };
+        if is_news {
+            self.look_at.0 = Now::ZERO;
+        }
+    }
+
     /// The length of the records in all outboxes.
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog.total.record_bytes
@@ -171,7 +182,7 @@ impl DiskRoom {
         let is_full = self.is_squeezed || self.room.free_bytes < self.ordinary_bytes / 4;
         self.level = match () {
             () if now < self.refused_until => Level::Nothing,
-            () if is_full && self.backlog.is_leaving() => Level::Heads,
+            () if is_full && (self.backlog.is_leaving() || !self.needing_members.is_empty()) => Level::Heads,
             () if is_full => Level::Nothing,
             () if self.room.free_bytes < self.room.headroom_bytes() / 2 => Level::Heads,
             () => Level::Content,
@@ -229,6 +240,7 @@ impl DiskRoom {
         let half = self.ordinary_bytes / 2;
         match purpose {
             Purpose::Syncing if self.backlog.is_leaving() => half,
+            Purpose::Syncing if !self.needing_members.is_empty() => half - self.ordinary_bytes / 8,
             Purpose::Syncing if self.level > Level::Nothing => u64::MAX,
             Purpose::Syncing | Purpose::Call => {
                 half.max(self.reserve.bytes().saturating_sub(half.saturating_sub(self.drawn_by_calls)))
