@@ -16,7 +16,7 @@ pub(crate) const SET_APART: &str = "store/set-apart-";
 /// The name of the file that continues this one, if it is a segment.
 fn next_segment(path: &str) -> Option<String> {
     let (folder, number) = path.rsplit_once('/')?;
-    Some(format!("{folder}/{:08}", number.parse::<u64>().ok()? + 1))
+    Some(format!("{folder}/{:0digits$}", number.parse::<u64>().ok()? + 1, digits = number.len()))
 }
 
 impl World {
