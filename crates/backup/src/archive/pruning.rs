@@ -54,6 +54,7 @@ impl Archive {
         if !self.catalog.undoable.iter().any(|it| is_due(it.time_ms)) && fresh_starts.is_empty() {
             return Ok(pruned);
         }
+        self.keep_those_that_are_sound(&mut fresh_starts)?;
         self.keep_those_with_all_edits(&mut fresh_starts)?;
         self.catalog.undoable_from_ms = now_ms.saturating_sub(undo.as_millis() as u64);
         for pack in self.catalog.packs.clone() {
@@ -73,6 +74,32 @@ impl Archive {
         self.catalog.pruned_ms = now_ms;
         self.commit()?;
         Ok(pruned)
+    }
+
+    /// Earlier runs may have the only sound copy of what is damaged in later ones. They then wait for another full run.
+    fn keep_those_that_are_sound(&mut self, fresh_starts: &mut BTreeMap<SpaceId, Run>) -> Result<()> {
+        let before = fresh_starts.len();
+        for pack in &self.catalog.packs {
+            let is_needed_by = |start: &Run| pack.run.number >= start.number;
+            if !fresh_starts.values().any(is_needed_by) {
+                continue;
+            }
+            match PackReader::open(&*self.disk, pack) {
+                Ok(reader) => {
+                    for listed in &reader.index {
+                        if fresh_starts.get(&listed.space).is_some_and(is_needed_by) && reader.read(listed).is_err() {
+                            fresh_starts.remove(&listed.space);
+                        }
+                    }
+                }
+                Err(Error::Damaged(_)) => fresh_starts.retain(|_, start| !is_needed_by(start)),
+                Err(error) => return Err(error),
+            }
+        }
+        if fresh_starts.len() < before {
+            self.catalog.forget_cuts();
+        }
+        Ok(())
     }
 
     /// A cluster that has lost all its disks under its first map looks new, and stays in its era. Its spaces then lack their first edits.

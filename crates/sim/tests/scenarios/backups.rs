@@ -171,6 +171,26 @@ fn a_full_run_replaces_the_earlier_ones_only_after_the_time_to_undo_it() {
 }
 
 #[test]
+fn a_full_run_that_has_gone_bad_replaces_nothing_and_is_taken_again() {
+    for is_in_index in [false, true] {
+        let (mut world, _, _, _, dest) = site(Options::small(8));
+        let packs = || Vec::from_iter(dest.files().into_iter().filter(|(path, _)| path.starts_with("packs/")));
+        run(&mut world, &dest, 0);
+        back_up(&mut world, &dest, &BackupOptions { is_full: true, ..BackupOptions::at(10 * DAY_MS) }).unwrap();
+        let before = packs();
+        let (full, bytes) = &before[1];
+        let at = if is_in_index { bytes - 1 } else { bytes / 2 };
+        dest.flip_byte(full, at);
+        assert_eq!((prune(&dest, 17).changes, &packs()), (0, &before));
+        // The world checks after each run that every pack is sound.
+        dest.flip_byte(full, at);
+        assert_eq!(run(&mut world, &dest, 18).changes, 22);
+        prune(&dest, 25);
+        assert_eq!((world.changes_in_backup(&dest).len(), packs().len()), (22, 1));
+    }
+}
+
+#[test]
 fn a_full_run_of_a_cluster_that_has_lost_data_never_replaces_the_earlier_ones() {
     let (mut world, _, _, writer, dest) = site(Options::small(9));
     run(&mut world, &dest, 0);
