@@ -289,3 +289,17 @@ fn nor_does_it_call_a_key_refused_whose_write_was_discarded_and_made_again() {
 fn nor_reused_if_that_write_was_corrected() {
     repeat_a_write_that_replaced_a_refused_one(8);
 }
+
+#[test]
+fn a_repeat_is_known_although_its_key_was_forgotten_and_has_served_another_write() {
+    let site = Site::start();
+    let (device, space) = site.open("tablet", only(["note"]));
+    let first = space.create_keyed("note", "k", numbered(1)).unwrap();
+    space.sync(WAIT).unwrap();
+    space.leave().unwrap();
+    let space = device.join(site.space, only(["note"])).unwrap();
+    space.sync(WAIT).unwrap();
+    assert_ne!(space.create_keyed("note", "k", numbered(2)).unwrap().id, first.id);
+    assert_eq!(space.create_keyed("note", "k", numbered(1)).unwrap(), first);
+    assert!(matches!(space.create_keyed("note", "k", numbered(3)), Err(Error::KeyReused(_))));
+}

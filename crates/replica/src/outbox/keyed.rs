@@ -103,11 +103,8 @@ impl Local {
                 // A discarded write is made again, if that gives the same object.
                 saved.or((is_refused || old.object != new.object).then_some((old.object, old.change)))
             }
-            // It may have been corrected, too.
-            Some((old, _)) if self.refused.changes.contains_key(&old.change) => {
-                Some(tagged()?.ok_or(Error::KeyReused(old.object))?)
-            }
-            Some((old, _)) => return Err(Error::KeyReused(old.object)),
+            // The key may have served this write before its record was lost, and another one since.
+            Some((old, _)) => Some(tagged()?.ok_or(Error::KeyReused(old.object))?),
             None => tagged()?,
         };
         match first {
