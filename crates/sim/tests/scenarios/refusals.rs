@@ -387,6 +387,14 @@ fn its_author_learns_its_fate_if_that_owner_loses_the_space_and_then_both_its_le
     world.keep_opening();
     world.run_for(secs(60));
     story.see_the_truth_told();
+    // Only a restore from its folder gives the cluster what it has kept.
+    let world = &mut story.world;
+    world.crash(absent, Crash::Kill);
+    let folder = world.disk(absent).snapshot();
+    world.start(absent);
+    instep_sim::restore(world, &[&folder]).unwrap();
+    world.run_for(secs(60));
+    story.see_the_truth_told();
     assert!(story.world.is_saved(story.write), "the write has not turned up");
 }
 
