@@ -4,7 +4,7 @@ use instep_model::{Change, codec::Reader};
 
 use crate::{
     DurableLog, Entry, Error, Logged, Offset, Result,
-    log::HEADER_BYTES,
+    log::{HEADER_BYTES, Holder, Outline, View},
     record::{Address, Link},
 };
 
@@ -17,20 +17,42 @@ pub struct Bounds {
     pub previous: Option<Offset>,
 }
 
-impl DurableLog {
-    /// The bounds of the change whose record has this `start`.
-    pub fn bounds_at(&self, start: Offset) -> Result<Bounds> {
-        let view = self.log.view();
-        let bytes = view.record(start)?;
-        let input = &mut Reader::new(&bytes[HEADER_BYTES..]);
-        Address::read(input)?;
-        let previous = Link::read(input, view.origin(start))?.previous;
-        if previous.is_some_and(|previous| previous >= start) {
+/// Reads the bounds of changes. In a pack it neither inflates their payloads nor hashes them.
+#[derive(Debug, Default)]
+pub struct BoundsReader {
+    /// That of the last packed change.
+    outline: Option<Outline>,
+}
+
+impl BoundsReader {
+    /// The bounds of the change whose record has this `start`. Every call must be for the same `log`.
+    pub fn read(&mut self, log: &DurableLog, start: Offset) -> Result<Bounds> {
+        let view = log.log.view();
+        let bounds = self.packed(view, start).map_or_else(|| bounds_of_record(view, start), Ok)?;
+        if bounds.previous.is_some_and(|previous| previous >= start) {
             return Err(Error::Damaged("a history leads forwards"));
         }
-        Ok(Bounds { end: start + bytes.len() as u64, previous })
+        Ok(bounds)
     }
 
+    /// Any failure is left to a read of the whole record, which tells its cause.
+    fn packed(&mut self, view: View<'_>, start: Offset) -> Option<Bounds> {
+        if let Some(bounds) = self.outline.as_ref().and_then(|outline| outline.bounds(start)) {
+            return Some(bounds);
+        }
+        let Holder::Pack(pack) = view.segments.place(start).holder else { return None };
+        self.outline.insert(pack.outline(start)?).bounds(start)
+    }
+}
+
+fn bounds_of_record(view: View<'_>, start: Offset) -> Result<Bounds> {
+    let bytes = view.record(start)?;
+    let input = &mut Reader::new(&bytes[HEADER_BYTES..]);
+    Address::read(input)?;
+    Ok(Bounds { end: start + bytes.len() as u64, previous: Link::read(input, view.origin(start))?.previous })
+}
+
+impl DurableLog {
     /// The change whose record has this `start`, checked against its checksum and its id.
     pub fn change_at(&self, start: Offset) -> Result<(Logged, Change)> {
         let view = self.log.view();

@@ -43,7 +43,7 @@ mod verify;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use by_offset::Bounds;
+pub use by_offset::{Bounds, BoundsReader};
 pub use census::{Counted, Usage};
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,

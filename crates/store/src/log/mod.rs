@@ -28,7 +28,7 @@ pub use files::{Files, Holder, Place};
 pub use frame::{BODY_BYTES, Framed, HEADER_BYTES, Records, View, put_record};
 pub use names::PackName;
 pub use node_files::{COPIED_RECORDS, FIRST_FILE_BYTES, NodeFiles, Raw};
-pub use pack::{Contents, Pack, PackWriter, Shelf, Unpacked};
+pub use pack::{Contents, Outline, Pack, PackWriter, Shelf, Unpacked};
 pub use parity::{Parity, STRIPE_BYTES};
 pub use segments::Segments;
 use spare::Copying;

@@ -457,6 +457,23 @@ fn a_packed_copy_keeps_its_place_and_can_be_copied_again() {
 }
 
 #[test]
+fn the_bounds_of_a_change_are_the_same_in_a_segment_a_copy_and_their_packs() {
+    let store = open(&mixed_log(), 3000);
+    let change = |record: Record| if let Entry::Change(logged, _) = record.entry { Some(logged) } else { None };
+    let changes = Vec::from_iter(records(&store).into_iter().filter_map(change));
+    let check = || {
+        let (log, mut reader) = (store.durable_log(), instep_store::BoundsReader::default());
+        for logged in changes.iter().rev() {
+            let bounds = reader.read(&log, logged.tip.last.unwrap()).unwrap();
+            assert_eq!((bounds.end, bounds.previous), (logged.end, logged.previous));
+        }
+    };
+    check();
+    assert!(pack_all(&store) > 0 && changes.iter().any(|logged| logged.previous.is_some()));
+    check();
+}
+
+#[test]
 fn readers_on_other_threads_never_see_the_moment_at_which_a_pack_takes_over() {
     for seed in 0..10 {
         let (disk, mut writer) = (SimDisk::new(seed), Writer::new(seed));

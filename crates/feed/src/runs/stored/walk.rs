@@ -10,7 +10,7 @@ use std::{
 };
 
 use instep_model::{Prefix, SpaceId, TypeName};
-use instep_store::{DurableLog, Offset, Result, Store, StubRange};
+use instep_store::{BoundsReader, DurableLog, Offset, Result, Store, StubRange};
 use instep_wire::Codebook;
 
 use super::block::{Block, unless_damaged};
@@ -119,9 +119,10 @@ impl Walk {
     }
 
     fn follow_links(&mut self) -> Result<()> {
+        let mut reader = BoundsReader::default();
         for _ in 0..STEP_BLOCKS * self.block_changes {
             let Some(start) = self.next.pop() else { break };
-            let Some(bounds) = unless_damaged(self.log.bounds_at(start))? else { continue };
+            let Some(bounds) = unless_damaged(reader.read(&self.log, start))? else { continue };
             if bounds.end <= self.from {
                 self.next.clear();
                 break;

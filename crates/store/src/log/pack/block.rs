@@ -10,7 +10,7 @@ use instep_model::codec::{Malformed, Reader, put_varint};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::change::{Fields, ID_BYTES, SIGNATURE_BYTES, payload_len};
-use crate::{Offset, log::HEADER_BYTES};
+use crate::{Bounds, Offset, log::HEADER_BYTES};
 
 /// More than any section takes: a block closes once it is full, and the longest record is a note of 16 MiB.
 const SECTION_BYTES: u64 = 32 << 20;
@@ -290,11 +290,20 @@ impl<'a, 'b> Cursor<'a, 'b> {
 impl Block {
     /// Inflates the block that is to stand for `range`, whose offsets count from an `origin` that is not beyond it.
     pub fn read(bytes: &[u8], range: Range<Offset>, origin: Offset) -> Result<Self, Malformed> {
+        Self::read_with(bytes, range, origin, read_section)
+    }
+
+    fn read_with(
+        bytes: &[u8],
+        range: Range<Offset>,
+        origin: Offset,
+        read_payloads: fn(&mut Reader<'_>) -> Result<Vec<u8>, Malformed>,
+    ) -> Result<Self, Malformed> {
         let input = &mut Reader::new(bytes);
         if read_range(input, origin)? != range {
             return Err(Malformed("a block is in another's place"));
         }
-        let (plain, numbers, payloads) = (read_section(input)?, read_section(input)?, read_section(input)?);
+        let (plain, numbers, payloads) = (read_section(input)?, read_section(input)?, read_payloads(input)?);
         let block = Self { range, origin, numbers, plain, payloads, names: Vec::new(), items: Vec::new() };
         let (mut names, mut items, mut end) = (Vec::new(), Vec::new(), block.range.start);
         let mut cursor = Cursor::new(&block, &Item::default(), &mut names);
@@ -320,6 +329,11 @@ impl Block {
         around.map_or(offset, |item| item.range.end)
     }
 
+    fn stored(&self, at: usize) -> Result<Stored<'_>, Malformed> {
+        let last_end = at.checked_sub(1).map_or(self.range.start, |last| self.items[last].range.end);
+        Ok(Cursor::new(self, &self.items[at], &mut Vec::new()).record(last_end)?.1)
+    }
+
     /// Says what is at an offset of its range, and where that ends. A record is put in `out`, with zeros for its header.
     pub fn unpack(&self, offset: Offset, out: &mut Vec<u8>) -> Result<(Unpacked, Offset), Malformed> {
         let at = self.items.partition_point(|item| item.range.end <= offset);
@@ -329,14 +343,33 @@ impl Block {
             Some(item) if offset > item.range.start => return Ok((Unpacked::Remainder, item.range.end)),
             Some(item) => item,
         };
-        let last_end = at.checked_sub(1).map_or(self.range.start, |last| self.items[last].range.end);
         out.clear();
         out.reserve((item.range.end - offset) as usize);
         out.resize(HEADER_BYTES, 0);
-        match Cursor::new(self, item, &mut Vec::new()).record(last_end)?.1 {
+        match self.stored(at)? {
             Stored::AsItIs(body) => out.extend_from_slice(body),
             Stored::InFields(fields) => fields.write(out)?,
         }
         Ok((Unpacked::Record, item.range.end))
+    }
+}
+
+/// A block without its payloads, which take most of the time to inflate. It only says how its changes are linked.
+#[derive(Debug)]
+pub struct Outline(Block);
+
+impl Outline {
+    /// See [`Block::read`].
+    pub fn read(bytes: &[u8], range: Range<Offset>, origin: Offset) -> Result<Self, Malformed> {
+        Block::read_with(bytes, range, origin, |input| Ok(vec![0; stored_section(input)?.0])).map(Self)
+    }
+
+    /// `None` unless a change that is stored in fields has this `start`.
+    pub fn bounds(&self, start: Offset) -> Option<Bounds> {
+        let Self(block) = self;
+        let at = block.items.binary_search_by_key(&start, |item| item.range.start).ok()?;
+        let Stored::InFields(fields) = block.stored(at).ok()? else { return None };
+        let previous = fields.previous.checked_sub(1).map(|previous| block.origin + previous);
+        Some(Bounds { end: block.items[at].range.end, previous })
     }
 }

@@ -22,7 +22,7 @@ use instep_disk::Disk;
 use instep_model::codec::Reader;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use block::{Block, Unpacked};
+pub use block::{Block, Outline, Unpacked};
 use footer::BlockIndex;
 pub use footer::Contents;
 pub use writer::PackWriter;
@@ -227,6 +227,13 @@ impl Pack {
         let block = Arc::new(Block::read(&self.read(opened.len, &self.piece(bytes))?, range, self.name.origin())?);
         *locked(&opened.last_block) = Some(block.clone());
         Ok(block)
+    }
+
+    /// The outline of that block.
+    pub fn outline(&self, offset: Offset) -> Option<Outline> {
+        let opened = self.open().ok()?;
+        let (range, bytes) = opened.index.find(offset)?;
+        Outline::read(&self.read(opened.len, &self.piece(bytes)).ok()?, range, self.name.origin()).ok()
     }
 
     /// [`View::record`](super::View::record).
