@@ -13,7 +13,8 @@ use super::live::{self, LIVE_WITHIN, Late};
 use super::waits::Life;
 use super::{Findings, Merged, seconds};
 use crate::plan::DevicePlan;
-use crate::record::{Broken, Marks, Sighting, Time};
+use crate::plan::workload::Start;
+use crate::record::{Broken, Mark, Marks, Sighting, Time};
 use crate::report::{Measure, Tally};
 
 /// Checks that each probed tree covered all that was saved before the device came back.
@@ -36,6 +37,18 @@ pub(super) fn check_probes(run: &Merged, ledger: &Ledger, skew: Duration, findin
     });
 }
 
+/// A device that joins gets a selected tree change by change. If `heads` are one of those that the seen tree was preloaded with,
+/// this says which.
+fn place_in_preload(run: &Merged, device: usize, seen: &Sighting, heads: &[Mark]) -> Option<usize> {
+    let (plan, kind, &[head]) = (&run.plan, usize::from(seen.kind), heads) else { return None };
+    if plan.group_of(device).start != Start::Empty {
+        return None;
+    }
+    let space = plan.devices[device].space;
+    let object = plan.object(space, kind, plan.find_preloaded(space, kind, seen.tree)?.index, false);
+    object.changes.iter().position(|(change, _)| Mark::from(change.id()) == head)
+}
+
 /// The tree that was seen, unless it or one of its known heads was never written.
 fn identify<'l, 'a>(
     run: &Merged,
@@ -47,7 +60,7 @@ fn identify<'l, 'a>(
     let kind = usize::from(sighting.kind);
     let tree = ledger.tree(run.plan.devices[device].space, kind, sighting.tree);
     let stranger = tree.as_ref().map_or(sighting.known.first().copied(), |tree| ledger.stranger(tree, &sighting.known));
-    if let Some(head) = stranger {
+    if let Some(head) = stranger.filter(|_| place_in_preload(run, device, sighting, &sighting.known).is_none()) {
         findings.add(Broken::NeverWritten, || {
             let (device, ty) = (run.plan.device_name(device), &run.plan.types[kind]);
             format!("{device} showed the head {head:?} for {ty} {:016x}", sighting.tree.0)
@@ -122,6 +135,8 @@ impl Follower<'_, '_> {
             gone.retain(|head| !change.wrote.parents.contains(head));
             self.time(Measure::StubLag, change, at);
         });
+        let place = |heads: &[Mark]| place_in_preload(self.run, self.device.index, sighting, heads);
+        gone.retain(|head| place(&[*head]).is_none_or(|earlier| place(&sighting.known) <= Some(earlier)));
         let had_preload = seen.held.preload;
         ledger.extend(&tree, &mut seen.held, &sighting.held, |change| {
             self.time(Measure::ContentLag, change, at);

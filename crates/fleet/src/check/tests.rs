@@ -55,7 +55,11 @@ struct Story {
 
 impl Story {
     fn honest() -> Self {
-        let plan = Arc::new(Plan::new(Workload::parse(WORKLOAD, |_| unreachable!()).unwrap()).unwrap());
+        Self::of(WORKLOAD)
+    }
+
+    fn of(workload: &str) -> Self {
+        let plan = Arc::new(Plan::new(Workload::parse(workload, |_| unreachable!()).unwrap()).unwrap());
         let old = plan.preloaded(0, 0)[0];
         let mut entries = vec![Entry::Begin { workload: plan.workload.to_json(), part: Part::WHOLE }];
         let mut contents = [old.content, Fingerprint::of_stub(NEW_TREE)];
@@ -244,6 +248,29 @@ fn heads_may_not_move_backwards() {
             let sighting = Sighting { known, ..story.probe().sightings[0].clone() };
             story.entries.push(Entry::Sighting { device: CREW, at: at(6_000), sighting });
         });
+    }
+}
+
+#[test]
+fn only_a_device_that_joins_may_pass_through_a_preloaded_history_and_only_forwards() {
+    for (start, places, expected) in [
+        ("empty", [0, 1, 2], None),
+        ("empty", [1, 0, 2], Some(Broken::MovedBackwards)),
+        ("empty", [0, 2, 1], Some(Broken::MovedBackwards)),
+        ("in_step", [0, 1, 2], Some(Broken::NeverWritten)),
+    ] {
+        let workload = WORKLOAD.replace("[10, 10]", "[10, 10], history = [3, 3]");
+        let mut story = Story::of(&workload.replace("types = []", &format!("types = [], start = {start:?}")));
+        let old = story.plan.preloaded(0, 0)[0];
+        let changes = story.plan.object(0, 0, old.index, false).changes;
+        let sightings = (100..).zip(places).map(|(ms, place)| {
+            let known = smallvec![changes[place].0.id().into()];
+            let sighting = Sighting { kind: 0, tree: old.id.prefix(), known, held: Marks::new() };
+            Entry::Sighting { device: CREW, at: at(ms), sighting }
+        });
+        story.entries.splice(1..1, sightings);
+        let broken = BTreeSet::from_iter(story.report().violations.iter().map(|violation| violation.promise));
+        assert_eq!(broken, BTreeSet::from_iter(expected), "{start} {places:?}");
     }
 }
 

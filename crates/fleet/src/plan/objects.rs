@@ -21,6 +21,8 @@ const GUESSES: usize = 5;
 pub struct Preloaded {
     /// Its id.
     pub id: TreeId,
+    /// Its number among the objects of its type, from which it can be made again.
+    pub index: u64,
     /// Its one head.
     pub head: Mark,
     /// That head in full.
@@ -107,7 +109,8 @@ impl Plan {
             let object = self.object(space, kind, index, false);
             let id = object.root.id();
             let (head, content, changes) = (Mark::of(&id.0), Fingerprint::of_stub(id), object.changes.len() as u64);
-            let mut summary = Preloaded { id, head, head_id: id.as_change(), content, changes, payload_bytes: 0 };
+            let mut summary =
+                Preloaded { id, index, head, head_id: id.as_change(), content, changes, payload_bytes: 0 };
             for (change, bytes) in &object.changes {
                 summary.payload_bytes += bytes.len() as u64;
                 summary.head_id = change.id();
