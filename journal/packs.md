@@ -39,7 +39,7 @@ A block keeps signatures and ids apart from what can shrink, and leaves out what
 The target was 310 B with one author. 16 KiB is the smallest of these that meets it. Doubling that saves 5% and makes a single read half as slow again. The size is not part of the format.
 The floor is about 92 B of signature and parent, plus 28 for the tree's id, so what is left to gain is in the payloads and the authors.
 
-A change that is read alone costs seven times what it did, and pages for a widening device read every history that way. That is why the newest gibibyte waits. What it does to the time of widening has not been measured.
+A change that is read alone costs seven times what it did, and pages for a widening device read every history that way. That is why the newest gibibyte waits. [Pages are now built from the last one](widening-from-packs.md), which hides that.
 
 Not built:
 
