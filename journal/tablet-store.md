@@ -86,7 +86,21 @@ What is left is a head's 65 bytes of hashes, written three times. None of these 
 | Several frames of heads for each fsync | Not built. Those fsyncs are 1.9% |
 | Slices of 1,024 stubs, not 256 | Kept, on the profile: up to 5%. Not measured by itself |
 
+**The targets for CPU are missed, and a catch-up on x86 may have become dearer.** The build before this work and the one after it, which has other changes too, ran side by side at a load of about 120:
+
+| | before | after |
+|---|---|---|
+| CPU for a catch-up on a quarter of a core, three runs | 1.42, 1.67, 1.83 s | 1.89, 2.00, 1.99 s |
+| its flash | 55 to 71 MB | 37 MB |
+| its peak memory | 50 to 51 MB | 52 to 56 MB |
+| CPU in step | 8.5% | 7.6% |
+
+Compression explains 4% of the first row. The rest is not explained, and the runs before differ by 29% among themselves. Nothing was timed on a quiet machine or at 3M objects, and no whole catch-up with Arm's code.
+
+After 25 minutes away, a return took 58 s for 143 MB, which is its link's time, and peaked at 54 MB. It used 35 core-seconds and wrote 643 MB, so a slow core would not keep up.
+
 ## Listing a long history
 
 Listing kept every change's id and parents in memory. It now keeps the last 4,096, and the rest as stretches of the stored order.
+Reading and listing a million changes in a row then added 9 MB to what `--example age` had resident.
 A fork from far back still brings all that it could move into memory, since the order is worked out over all of those at once.
