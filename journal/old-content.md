@@ -53,7 +53,7 @@ A relay asks for runs beside its stream, and not in it, so a slow walk holds up 
 
 ## Measured
 
-Single runs on six nodes, on 32 cores that other work kept at a load of 60 to 280. **The times say nothing**, and CPU times are too high: saves took seconds to minutes even before the crowds came.
+Single runs on six nodes, on 32 cores that other work kept at a load of 60 to 280. **The times say little**, and CPU times are likely too high. In the two runs with returns the median save took 24 and 88 s.
 
 | `tools/coming-back.sh` | with | MB for a light device | all nodes' ms of CPU for each MB; what the crowd added | core-s of each owner; of each relay |
 |---|---|---|---|---|
@@ -61,9 +61,12 @@ Single runs on six nodes, on 32 cores that other work kept at a load of 60 to 28
 | `quiet-night 21` | stored runs, and relays that fetch them | 27.9 | 23.8; 22.0 | 199 to 274; 56 to 69 |
 | `tunnel 23` at a tenth, the crowd of 1,000 | also joins through the feed, and shared goals for long rounds | 6.3 | 11.7; 9.9 | 46 to 58; 31 to 32 |
 | `new-tablets 22` at a tenth | the same | 18.9 | 10.5 | 8 to 10; 4 |
+| the same at a load of 70 | the tests' build | 19.0 | 6.0 | 42 in all |
 
 The target of 3 ms is not shown by any of these. In `quiet-night` the relays sent more than the owners, at 5 ms for each MB. The content was through after 24 s at the median, and the heads after 174.
-The bottleneck had moved to the stubs: the owners' folders had grown by gigabytes of runs, where a device's whole return was 28 MB. They were being made again for each goal that had fallen out of the history.
+The bottleneck had moved to the stubs: the owners' folders had grown by gigabytes of runs, where a device's whole return was 28 MB. The likely cause is that they were made again for each goal that had fallen out of the history.
+Long rounds share their goals since then, and this run has not been repeated here.
 
-The run of `new-tablets` did not count. A join in log order shows a tree's earlier changes as its heads on the way, and the runner's checker knew only the last preloaded one.
+The first run of `new-tablets` did not count. A join in log order shows a tree's earlier changes as its heads on the way, and the runner's checker knew only the last preloaded one.
 It now lets a device that starts empty pass through those, and only forwards.
+The second, with the same seed, broke no promise. Its joins took 9.4 s at p99, where the link needs 7.6, and had their work orders after 3.1.
