@@ -141,7 +141,8 @@ fn a_restore_has_the_changes_of_a_writer_that_was_revoked_before_the_backup() {
 #[test]
 fn a_payload_that_the_backup_has_lost_takes_no_later_change_with_it_and_a_device_brings_it_back() {
     for is_removed in [true, false] {
-        let (mut world, _, _, writer, dest) = site(Options::small(7));
+        // A scrub would find the gap too, but a real one takes far longer to come round.
+        let (mut world, space, _, writer, dest) = site(Options { scrub_trees_per_s: Some(0), ..Options::small(7) });
         let photo = world.try_create(writer, "order", Some(300_000)).unwrap();
         let caption = world.edit(writer, photo.object);
         world.sync(writer);
@@ -157,6 +158,7 @@ fn a_payload_that_the_backup_has_lost_takes_no_later_change_with_it_and_a_device
         world.open_cluster();
         world.settle();
         assert!(world.has_two_copies(photo.change));
+        assert!(world.owners(space).into_iter().all(|owner| world.is_durable_on(photo.change, owner)));
     }
 }
 

@@ -229,6 +229,7 @@ fn revoke_and_delete_on_full_disks(mut world: World, space: SpaceId, fill_disks:
     assert!(
         !world.is_saved(waiting) && owners.iter().filter(|node| world.node(**node).status().storage_full).count() >= 2
     );
+    assert!(!owners.iter().any(|node| world.is_durable_on(waiting, *node)), "a write that cannot be saved is logged");
 
     let revocation = world.grant(&[lost], None);
     world.wait_saved(revocation);
@@ -239,10 +240,10 @@ fn revoke_and_delete_on_full_disks(mut world: World, space: SpaceId, fill_disks:
     world.settle();
 }
 
-/// The smallest disk has long been left behind, and the largest still has room.
+/// The smallest disk has long been left behind, and the largest still has room. The space's home has either.
 #[test]
 fn on_disks_that_the_log_has_filled_an_operator_can_revoke_and_delete() {
-    for megabytes in [[4, 4, 4], [4, 12, 40]] {
+    for megabytes in [[4, 4, 4], [4, 12, 40], [40, 12, 4]] {
         let (mut world, space, owners) = cluster(Options::large(9));
         for (node, megabytes) in owners.into_iter().zip(megabytes) {
             world.set_free_bytes(node, Some(megabytes << 20));

@@ -375,3 +375,31 @@ fn a_device_goes_back_to_its_own_owner_only_with_cursors_that_are_good_there() {
 fn index_of(world: &World, node: Host) -> instep_model::NodeIndex {
     world.nodes().iter().position(|other| *other == node).unwrap() as _
 }
+
+/// The space has no relays, to which its home could send the tablet on without a barrier.
+#[test]
+fn a_home_that_is_cut_off_from_its_co_owners_costs_a_return_little_more_than_a_dead_one() {
+    let [dead, cut_off] = [false, true].map(|is_cut_off| {
+        let (mut world, space, owners) = cluster(Options::large(1));
+        let [stayer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
+        fill(&mut world, stayer, "order", 1, None);
+        world.set_link(tablet, link(20.0, 60));
+        world.sync(tablet);
+        let home = serving(&world, tablet);
+        let peers = Vec::from_iter(owners.into_iter().filter(|owner| *owner != home));
+        world.reach_only(stayer, home);
+        world.sync(stayer);
+        world.isolate(tablet);
+        world.drop_connections(tablet, None);
+        world.run_for(secs(1));
+        match is_cut_off {
+            true => world.separate(home, &peers),
+            false => world.crash(home, Crash::Kill),
+        }
+        world.run_for(ms(1500));
+        world.reconnect(tablet);
+        world.call(tablet, |replica, now| replica.wake(now));
+        world.sync(tablet)
+    });
+    assert!(cut_off < dead + ms(400), "{cut_off:?}, not {dead:?}");
+}

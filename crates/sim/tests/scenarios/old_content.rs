@@ -176,6 +176,11 @@ fn a_history_that_is_begun_again_with_its_types_in_another_order_gets_no_run_of_
 fn the_cache_gives_way_to_saves_under_a_quota() {
     let mut night = Night::with_a_warm_cache(1);
     let [owner, _, third] = night.owners;
+    // A writer that came only now would have runs made, and a failed write of those empties the cache too.
+    night.world.reach_only(night.writer, owner);
+    night.world.sync(night.writer);
+    night.world.run_for(secs(20));
+    assert_ne!(night.world.cached_files(owner), []);
     night.world.set_quota(owner, 0);
     night.world.crash(third, Crash::Kill);
     let change = night.world.edit(night.writer, night.objects[0]);

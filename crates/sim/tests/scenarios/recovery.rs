@@ -109,6 +109,25 @@ fn a_cluster_restored_from_a_backup_is_refilled_by_its_devices() {
 }
 
 #[test]
+fn a_former_owner_that_is_restored_from_before_a_move_lists_the_spaces_that_it_keeps() {
+    let (mut world, first, old_nodes) = cluster(Options::small(11));
+    let spaces = Vec::from_iter(std::iter::once(first).chain((0..3).map(|_| world.create_space())));
+    world.settle();
+    let older = world.back_up_cluster();
+    let new = world.change_map(true, None).unwrap();
+    world.settle();
+    let moved = spaces.into_iter().find(|space| world.owners(*space).contains(&new)).unwrap();
+    let former = old_nodes.into_iter().find(|node| !world.owners(moved).contains(node)).unwrap();
+    let index = world.nodes().iter().position(|node| *node == former).unwrap();
+
+    let mut backups = world.back_up_cluster();
+    backups[index] = older[index].snapshot();
+    world.restore_closed_cluster(&backups);
+    world.run_for(secs(30));
+    assert!(world.node(former).status().kept_spaces.contains(&moved));
+}
+
+#[test]
 fn a_saved_change_that_a_restore_takes_and_whose_payload_is_damaged_is_listed_as_refused() {
     let (mut world, space, _) = cluster(Options::small(5));
     let writer = world.join(space, &["order"]);
