@@ -29,6 +29,7 @@ The first four were guessed from the code of pruning, and then played. Random fa
 | a late folder has spaces that have moved and been deleted | it keeps their bytes until it is emptied. `cluster status` lists the node |
 
 The first three share a cause: the backup gave up data, or its knowledge of damage, before it had a checked replacement.
+The first four are fixed ([one](bugs/damaged-full-backup-replaces-sound-runs.md), [two and three](bugs/backup-forgets-its-damage.md), [four](bugs/undone-deletion-prunes-a-live-space.md)). The last two are open, and the manual states them.
 
 ## The simulator
 

@@ -12,19 +12,26 @@ use crate::{
     world::OPERATOR,
 };
 
-/// Makes one run of a backup. Each space that it calls done must then have all that was saved before, payloads included.
-pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -> Result<BackedUp> {
+/// Makes one run of a backup that may be damaged.
+pub fn back_up_unchecked(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -> Result<BackedUp> {
     let world = stage.world();
     world.trace(OPERATOR, format_args!("BACKUP"));
-    let (spaces, saved_before) = (world.spaces.clone(), world.record.saved.len());
+    let spaces = world.spaces.clone();
     // Threads would reach the disk in no fixed order.
     let options = &BackupOptions { payloads_at_once: 1, ..options.clone() };
     let outcome = Archive::open_or_create(dest.shared(), world.admin.id()).and_then(|mut archive| {
         instep_backup::back_up(&mut Command::start(stage), &mut archive, &spaces, options, &mut |_| ())
     });
     dest.power_loss();
+    stage.world().trace(OPERATOR, format_args!("BACKUP ENDS {outcome:?}"));
+    outcome
+}
+
+/// Makes one run of a backup. Each space that it calls done must then have all that was saved before, payloads included.
+pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -> Result<BackedUp> {
+    let saved_before = stage.world().record.saved.len();
+    let outcome = back_up_unchecked(stage, dest, options);
     let world = stage.world();
-    world.trace(OPERATOR, format_args!("BACKUP ENDS {outcome:?}"));
     let held = world.changes_in_backup(dest);
     let done = outcome?;
     for id in world.record.saved[..saved_before].iter().filter(|_| !world.record.cluster_restored) {

@@ -31,6 +31,10 @@ pub(crate) struct Catalog {
     pub lacking: BTreeSet<PayloadKey>,
     /// The deletions whose data is still kept, oldest first.
     pub undoable: Vec<Undoable>,
+    /// The spaces whose deletions are in the packs.
+    pub deleted: BTreeSet<SpaceId>,
+    /// The packs that have been found lost, each with the spaces that no run of its era has taken again since.
+    pub lost_packs: BTreeMap<u64, BTreeSet<SpaceId>>,
     /// When deleted data was last taken out.
     pub pruned_ms: u64,
     /// A restore to an earlier time than this would lack what has been taken out.
@@ -114,6 +118,28 @@ impl Catalog {
     pub fn forget_cuts(&mut self) {
         for progress in self.spaces.values_mut() {
             progress.cut = Cut::default();
+        }
+    }
+
+    /// Has every space begin afresh, unless the loss is known. Returns whether it is new.
+    pub fn note_lost_pack(&mut self, number: u64) -> bool {
+        if self.lost_packs.contains_key(&number) {
+            return false;
+        }
+        self.lost_packs.insert(number, self.spaces.keys().copied().collect());
+        self.forget_cuts();
+        for progress in self.spaces.values_mut() {
+            progress.fresh_starts.clear();
+        }
+        true
+    }
+
+    /// Notes that this run has reached a space's end. A cluster of a later era may lack what a lost pack had.
+    pub fn note_end_of(&mut self, space: SpaceId) {
+        for (number, spaces) in &mut self.lost_packs {
+            if self.packs.iter().any(|pack| pack.number == *number && pack.run.era == self.run.era) {
+                spaces.remove(&space);
+            }
         }
     }
 

@@ -8,10 +8,10 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 
 use catalog::{Catalog, Run, Undoable};
 use instep_disk::{Disk, LOCK_FILE, Lock};
-use instep_model::DeviceId;
+use instep_model::{Deletion, DeviceId, SpaceId};
 use instep_node::backup_protocol::{Block, Parcel};
 use instep_payload::Files;
-use instep_wire::{Cut, Offered, PayloadKey};
+use instep_wire::{Offered, PayloadKey};
 use pack::{Listed, PackReader, PackWriter};
 pub use pruning::Pruned;
 
@@ -119,8 +119,13 @@ impl Archive {
         self.catalog.lacking.iter().filter(move |key| !dead.has_payload(key))
     }
 
-    /// Forgets the packs that are gone or cut short, and returns their paths. If there are any, every space begins afresh.
-    pub(crate) fn forget_lost_packs(&mut self) -> Result<Vec<String>> {
+    /// Whether the backup has a space's deletion, which a restore and pruning apply to all of its runs.
+    pub fn has_deleted(&self, space: SpaceId) -> bool {
+        self.catalog.deleted.contains(&space)
+    }
+
+    /// Returns the paths of the packs that are newly gone or cut short. If there are any, every space begins afresh.
+    pub(crate) fn find_lost_packs(&mut self) -> Result<Vec<String>> {
         let mut lost = Vec::new();
         for pack in &self.catalog.packs {
             match self.disk.open_to_read(&pack::path(pack.number)).and_then(|file| file.len()) {
@@ -129,14 +134,18 @@ impl Archive {
                 _ => lost.push(pack.number),
             }
         }
-        if !lost.is_empty() {
-            self.catalog.packs.retain(|pack| !lost.contains(&pack.number));
-            for progress in self.catalog.spaces.values_mut() {
-                progress.cut = Cut::default();
-                progress.fresh_starts.clear();
-            }
-        }
+        lost.retain(|number| self.catalog.note_lost_pack(*number));
         Ok(lost.into_iter().map(pack::path).collect())
+    }
+
+    /// Until it is made up for, a lost pack stays listed, so that `verify` and a restore report it.
+    pub(crate) fn forget_packs_taken_again(&mut self) {
+        let Catalog { packs, lost_packs, .. } = &mut self.catalog;
+        packs.retain(|pack| {
+            let is_taken_again = lost_packs.get(&pack.number).is_some_and(BTreeSet::is_empty);
+            !(is_taken_again && matches!(PackReader::open(&*self.disk, pack), Err(Error::Damaged(_))))
+        });
+        lost_packs.retain(|_, spaces| !spaces.is_empty());
     }
 
     /// Adds a parcel's changes to the next commit.
@@ -149,6 +158,9 @@ impl Archive {
             self.writer.insert(writer).add(block)?;
         }
         for (space, deletion) in parcel.deletions.iter().cloned() {
+            if deletion == Deletion::Space {
+                self.catalog.deleted.insert(space);
+            }
             self.catalog.undoable.push(Undoable { space, deletion, time_ms: self.catalog.run.time_ms });
         }
         Ok(())

@@ -90,6 +90,14 @@ impl PackWriter {
         Ok(())
     }
 
+    /// Copies a block that fails its checksum, so that it goes on failing.
+    pub fn add_damaged(&mut self, from: &PackReader, listed: &Listed) -> Result<()> {
+        let span = Span { checksum: listed.span.checksum, ..self.append(&from.read_unchecked(listed.span)?)? };
+        self.record_bytes += u64::from(listed.full_len);
+        self.index.push(Listed { span, ..*listed });
+        Ok(())
+    }
+
     fn write_block(&mut self, space: SpaceId, tier: Tier, Gathered { changes, records }: Gathered) -> Result<()> {
         let compressed = self.compressor.compress(&records)?;
         let span = self.append(&compressed)?;
@@ -141,9 +149,13 @@ impl PackReader {
     }
 
     fn read_span(&self, span: Span) -> Result<Vec<u8>> {
+        self.read_unchecked(span).ok().filter(|bytes| xxh3_64(bytes) == span.checksum).ok_or_else(|| self.damage())
+    }
+
+    fn read_unchecked(&self, span: Span) -> Result<Vec<u8>> {
         let mut bytes = vec![0; span.len as usize];
-        let is_sound = self.file.read_at(span.start, &mut bytes).is_ok() && xxh3_64(&bytes) == span.checksum;
-        if is_sound { Ok(bytes) } else { Err(self.damage()) }
+        self.file.read_at(span.start, &mut bytes).map_err(|_| self.damage())?;
+        Ok(bytes)
     }
 
     fn damage(&self) -> Error {

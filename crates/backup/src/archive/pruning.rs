@@ -122,10 +122,13 @@ impl Archive {
         Ok(())
     }
 
-    /// Replaces a pack if it has anything to take out, and returns how many changes that was. Damaged blocks may be dead, so they go too.
+    /// Replaces a pack if it has anything to take out, and returns how many changes that was. Damage stays until a full run has replaced it.
     fn rewrite(&mut self, pack: &Pack, dead: &Dead, fresh_starts: &BTreeMap<SpaceId, Run>) -> Result<u64> {
         let reader = match PackReader::open(&*self.disk, pack) {
-            Err(Error::Damaged(_)) => return self.replace(pack, None, true).map(|()| 0),
+            Err(Error::Damaged(_)) => {
+                self.catalog.note_lost_pack(pack.number);
+                return Ok(0);
+            }
             reader => reader?,
         };
         let is_replaced = |it: &Listed| fresh_starts.get(&it.space).is_some_and(|start| gives_way(&pack.run, start));
@@ -145,7 +148,15 @@ impl Archive {
                     taken_out -= u64::from(block.changes);
                     writer.add(&block)?;
                 }
-                Err(_) => is_damaged = true,
+                Err(_)
+                    if listed.tier != Tier::Members
+                        && self.has_deleted(listed.space)
+                        && dead.has_any_in(listed.space) => {}
+                Err(_) => {
+                    is_damaged = true;
+                    taken_out -= u64::from(listed.changes);
+                    writer.add_damaged(&reader, listed)?;
+                }
             }
         }
         let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;

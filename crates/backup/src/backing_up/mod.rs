@@ -104,7 +104,7 @@ pub fn back_up(
     options: &BackupOptions,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<BackedUp> {
-    let outcome = BackedUp { lost_packs: archive.forget_lost_packs()?, ..BackedUp::default() };
+    let outcome = BackedUp { lost_packs: archive.find_lost_packs()?, ..BackedUp::default() };
     let catalog = &mut archive.catalog;
     catalog.run = Run { number: catalog.run.number + 1, time_ms: options.time_ms, era: network.map().era() };
     if options.is_full {
@@ -146,6 +146,7 @@ impl Backup<'_> {
             }
         }
         self.payloads.finish(self.archive, &mut self.outcome)?;
+        self.archive.forget_packs_taken_again();
         self.archive.commit()?;
         self.archive.remove_unlisted_packs()?;
         Ok(self.outcome)
@@ -257,7 +258,8 @@ impl Backup<'_> {
         }
         let Some(cuts) = parcel.cuts else { return Ok(()) };
         for (space, cut) in cuts.into_iter().filter(|(space, _)| pass.spaces.remove(space).is_some()) {
-            let progress = progress.entry(space).or_default();
+            self.archive.catalog.note_end_of(space);
+            let progress = self.archive.catalog.spaces.entry(space).or_default();
             progress.cut.advance(&cut);
             if let Some(start) = progress.fresh_starts.last_mut() {
                 start.completed_ms.get_or_insert(self.options.time_ms);

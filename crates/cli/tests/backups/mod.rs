@@ -210,6 +210,12 @@ fn a_space_that_was_deleted_after_the_backup_stays_so_except_in_a_separate_clust
     enrol(&copy, "rescuer", "north");
     assert_eq!(copy.run(&format!("get {object} --device rescuer")), "needed after all");
 
+    in_shell(&shell, "cp -a b later");
+    shell.run("cluster backup c later");
+    let verified = shell.run("verify later");
+    copy.fails(1, &format!("cluster backup c {} --undo-days 0", shell.path("later").display()), "a new folder");
+    assert_eq!(shell.run("verify later"), verified, "the old deletion has pruned a live space");
+
     drop(up);
     shell.run(&format!("cluster rebuild c {}", addresses(&shell).join(" ")));
     let _up = shell.start("cluster up c", "ready");

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use instep_backup::{Archive, BackedUp, BackupOptions, Pruned};
-use instep_disk::SimDisk;
+use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, SpaceId};
 use instep_replica::Target;
-use instep_sim::{Crash, Host, Meanwhile, Options, Tablet, World, back_up, restore, restore_until, secs};
+use instep_sim::{
+    Crash, Host, Meanwhile, Options, Tablet, World, back_up, back_up_unchecked, restore, restore_until, secs,
+};
 
 use crate::{cluster, fill};
 
@@ -182,14 +184,63 @@ fn a_full_run_that_has_gone_bad_replaces_nothing_and_is_taken_again() {
         let before = packs();
         let (full, bytes) = &before[1];
         let at = if is_in_index { bytes - 1 } else { bytes / 2 };
+        let sound = dest.read(full).unwrap().unwrap();
         dest.flip_byte(full, at);
         assert_eq!((prune(&dest, 17).changes, &packs()), (0, &before));
         // The world checks after each run that every pack is sound.
-        dest.flip_byte(full, at);
+        dest.replace(full, &sound).unwrap();
         assert_eq!(run(&mut world, &dest, 18).changes, 22);
         prune(&dest, 25);
         assert_eq!((world.changes_in_backup(&dest).len(), packs().len()), (22, 1));
     }
+}
+
+fn problems(dest: &SimDisk) -> Vec<String> {
+    Archive::open(dest.shared()).unwrap().verify(|_| ()).unwrap()
+}
+
+#[test]
+fn a_pack_that_is_cut_short_is_kept_and_reported_unless_its_own_era_has_given_all_again() {
+    let (mut world, space, _, writer, dest) = site(Options::small(13));
+    run(&mut world, &dest, 0);
+    let older = dest.snapshot();
+    fill(&mut world, writer, "order", 5, None);
+    run(&mut world, &dest, 1);
+    let path = "packs/00000002";
+    let whole = dest.read(path).unwrap().unwrap();
+    dest.replace(path, &whole[..whole.len() - 1]).unwrap();
+    assert_eq!(run(&mut world, &dest.snapshot(), 2).changes, 27);
+
+    world.crash(writer, Crash::Kill);
+    world.rebuild(3);
+    restore(&mut world, &[&older]).unwrap();
+    world.open_cluster();
+    world.run_for(secs(5));
+    let runs = [2, 3].map(|day| back_up_unchecked(&mut world, &dest, &BackupOptions::at(day * DAY_MS)).unwrap());
+    assert_eq!(runs.map(|done| done.changes), [22, 0]);
+    prune(&dest, 100);
+    assert_eq!(problems(&dest), ["packs/00000002 is missing or damaged"]);
+    dest.replace(path, &whole).unwrap();
+    assert!(restore(&mut world, &[&dest]).unwrap().damage.is_empty());
+    assert_eq!(objects(&world, space), 25);
+}
+
+#[test]
+fn pruning_a_deletion_hides_no_damage_of_another_space() {
+    let (mut world, _, _, _, dest) = site(Options::small(14));
+    let other = world.create_space();
+    let writer = world.join(other, &["order"]);
+    fill(&mut world, writer, "order", 1, None);
+    run(&mut world, &dest, 0);
+    let deletion = world.delete_space(other);
+    world.wait_saved(deletion);
+    run(&mut world, &dest, 1);
+    let path = "packs/00000001";
+    dest.flip_byte(path, dest.read(path).unwrap().unwrap().len() as u64 / 2);
+    assert_eq!((prune(&dest, 8).changes, problems(&dest).len()), (1, 1));
+    assert_eq!(back_up_unchecked(&mut world, &dest, &BackupOptions::at(9 * DAY_MS)).unwrap().changes, 25);
+    prune(&dest, 16);
+    assert_eq!(world.changes_in_backup(&dest).len(), 25);
 }
 
 #[test]

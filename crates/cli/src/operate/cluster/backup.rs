@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
-use instep_backup::{Archive, BackedUp, BackupOptions, back_up};
+use instep_backup::{Archive, BackedUp, BackupOptions, Pruned, back_up};
 use instep_disk::RealDisk;
 use instep_model::{ClusterMap, NodeIndex};
 use instep_net::clock_ms;
@@ -44,11 +44,21 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     let map = survey.in_force().context("no node answers")?;
     client.learn(map);
     let spaces = survey.spaces();
-    let (ids, admin, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), client.id(), dest.clone());
+    let (mut ids, admin, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), client.id(), dest.clone());
+    let live = Vec::from_iter(spaces.iter().filter(|space| !space.deleted).map(|space| space.id));
     let working = with_connections(&client, move |network| {
         let mut archive = Archive::open_or_create(Arc::new(RealDisk::open(path)?), admin)?;
         let bar = spinner("backing up");
-        let done = back_up(network, &mut archive, &ids, &options, &mut |so_far| bar.set_message(totals(so_far)))?;
+        // The backup's deletion would take all that such a space has, and all that it gets.
+        let undeleted = Vec::from_iter(live.into_iter().filter(|space| archive.has_deleted(*space)));
+        ids.retain(|space| !undeleted.contains(space));
+        let mut done = back_up(network, &mut archive, &ids, &options, &mut |so_far| bar.set_message(totals(so_far)))?;
+        if !undeleted.is_empty() {
+            let why =
+                "this backup has its deletion, and the cluster does not; if that was undone, back up to a new folder";
+            done.failed.extend(undeleted.into_iter().map(|space| (space, why.into())));
+            return Ok((done, Pruned::default()));
+        }
         Ok((done, archive.prune(options.time_ms, DAY * undo_days.into())?))
     });
     let (done, pruned) = working.await.with_context(|| format!("cannot back up to {}", dest.display()))?;
