@@ -224,3 +224,13 @@ fn a_space_that_was_deleted_after_the_backup_stays_so_except_in_a_separate_clust
     shell.run("cluster open c");
     assert_eq!(shell.json(&format!("space list {ACCESS}")), json!([]));
 }
+
+#[test]
+fn a_local_cluster_that_is_rebuilt_at_other_addresses_starts_none_of_its_old_nodes() {
+    let shell = Shell::new();
+    let up = shell.start("cluster up c", "ready");
+    let ports = [(); 3].map(|()| reserve_port());
+    drop(up);
+    shell.run(&format!("cluster rebuild c {} {} {}", ports[0].1, ports[1].1, ports[2].1));
+    assert_eq!(shell.start("cluster up c", "ready").nodes.len(), 3);
+}

@@ -84,7 +84,7 @@ fn ensure_no_stray_node(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> 
 fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> {
     for NodeInfo { index, .. } in &map.nodes {
         let how = match Retirement::of(folder, *index) {
-            Some(Retirement::Replaced) => "replaced",
+            Some(Retirement::Replaced | Retirement::Lost) => "replaced",
             Some(Retirement::Unstated) => "replaced or removed",
             Some(Retirement::Removed) | None => continue,
         };

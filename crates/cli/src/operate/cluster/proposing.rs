@@ -94,6 +94,8 @@ pub async fn propose(
 pub enum Retirement {
     Removed,
     Replaced,
+    /// Given up with all the others, by a rebuild.
+    Lost,
     /// Up to 0.7.0 the file was empty in either case.
     Unstated,
 }
@@ -101,6 +103,7 @@ pub enum Retirement {
 impl Retirement {
     pub const REMOVED: &str = "removed, not replaced";
     pub const REPLACED: &str = "replaced";
+    pub const LOST: &str = "replaced by a rebuild";
 
     pub fn mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
         folder.node_key(index).with_extension("removed")
@@ -111,6 +114,7 @@ impl Retirement {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             Ok(text) if text.trim_ascii() == Self::REMOVED.as_bytes() => Some(Self::Removed),
             Ok(text) if text.trim_ascii() == Self::REPLACED.as_bytes() => Some(Self::Replaced),
+            Ok(text) if text.trim_ascii() == Self::LOST.as_bytes() => Some(Self::Lost),
             _ => Some(Self::Unstated),
         }
     }
@@ -122,7 +126,12 @@ impl Retirement {
         }
         let path = Self::mark(folder, index);
         let mut draft = durable::draft_of(&path)?;
-        writeln!(draft, "{}", if self == Self::Removed { Self::REMOVED } else { Self::REPLACED })?;
+        let text = match self {
+            Self::Removed => Self::REMOVED,
+            Self::Replaced | Self::Unstated => Self::REPLACED,
+            Self::Lost => Self::LOST,
+        };
+        writeln!(draft, "{text}")?;
         Ok(durable::keep(draft, &path)?)
     }
 }

@@ -52,7 +52,7 @@ pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
         write_key(&folder.node_key(node.index), key)?;
     }
     for index in old {
-        Retirement::Replaced.note(&folder, index)?;
+        Retirement::Lost.note(&folder, index)?;
     }
     Unfinished::mark(&folder)?;
     write_cluster(&folder.cluster_file(), &map)?;

@@ -11,7 +11,7 @@ use instep_disk::RealDisk;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, limits};
 use instep_net::{Client, ClusterFolder, LocalPorts, read_cluster, read_key};
 
-use super::{Folder, admin_client, init, reshape::unused_index};
+use super::{Folder, admin_client, init, proposing::Retirement, reshape::unused_index};
 use crate::exit::bad_input;
 use crate::operate::node::last_cluster_file;
 use crate::operate::process::{NodeProcess, data_folder};
@@ -74,7 +74,10 @@ fn leavers(folder: &ClusterFolder, map: &ClusterMap) -> Result<Vec<NodeInfo>> {
             zone: String::new(),
         })
     };
-    Ok((0..unused_index(folder, map)?).filter(|index| map.node(*index).is_none()).filter_map(leaver).collect())
+    // The nodes from before a rebuild would go on saving as a cluster of their own.
+    let has_left =
+        |index: &NodeIndex| map.node(*index).is_none() && Retirement::of(folder, *index) != Some(Retirement::Lost);
+    Ok((0..unused_index(folder, map)?).filter(has_left).filter_map(leaver).collect())
 }
 
 /// Those that have lost their folders too. Only the others' waiting shows that they had not finished.
