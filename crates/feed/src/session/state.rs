@@ -258,8 +258,9 @@ impl Session {
             Some(round) => round.is_paced() || now >= round.began + config.content_patience,
             None => now < self.next_round.0,
         };
-        // A burst must not hold up a round's end. The next round takes it up, and shares the link.
-        self.flushing.take_if(|_| !may_flush && self.round.is_some() && self.content_owed_since.is_none());
+        // A burst must not hold up a round's start or end. The next round takes it up, and shares the link.
+        let is_round_waiting = self.round.is_some() || now >= self.next_round.0;
+        self.flushing.take_if(|_| !may_flush && is_round_waiting && self.content_owed_since.is_none());
         if may_flush && self.flushing.is_none() && (has_news || self.content_owed_since.is_some()) {
             self.flushed = newest.offset;
             self.flushing = Some(Walk::new(newest, Aim::Content));

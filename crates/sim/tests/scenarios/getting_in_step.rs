@@ -91,7 +91,6 @@ fn live_changes_pass_the_photos_that_are_saved_during_a_sync() {
     assert!(later.is_empty());
 }
 
-/// The space gets 800 kbit/s of photos, on a link of 600.
 #[test]
 fn live_changes_pass_a_backlog_of_another_type_that_a_sync_waits_for() {
     let mut field = Field::new(8.0);
@@ -105,6 +104,7 @@ fn live_changes_pass_a_backlog_of_another_type_that_a_sync_waits_for() {
     }
 }
 
+/// The space gets 800 kbit/s of photos, on a link of 600.
 #[test]
 fn nothing_starves_a_sync_on_a_link_that_is_slower_than_the_space() {
     let own_writes = |field: &mut Field, count: usize| {
