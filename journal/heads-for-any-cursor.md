@@ -1,0 +1,74 @@
+# Heads for any cursor, and joins
+
+## The problem
+
+In 0.8.0 a cursor from before a node's history led to a comparison, and so did every join. No device shared that work with another.
+[The baseline](coming-back-in-0.8.0.md) shows the result: from 25 minutes away, the nodes set the time, at 6 to 9 times the link's.
+
+The index knows when each tree last changed, so one scan finds all that a cursor lacks. But it has only the latest heads, and a round needs those at its goal.
+
+## Options
+
+Only the last was built. The costs of the others are estimates.
+
+| option | what stands against it |
+|---|---|
+| A snapshot of the index with each cut | It copies the overlay under the saver's lock. A crowd that returns over a minute has 120 goals, and so 120 scans |
+| Cache encoded heads, send them as they are, and then what has changed since | A cursor says what a device has at least. On an owner that was down, a current device has an old one, and cached heads would take it backwards. Nothing stored bounds what a device has seen |
+| Move all long rounds to a few common goals | Cursors that differ still multiply the scans. Unshared, a scan costs about 17 ms for each MB |
+| **Scan once into stubs at an edge, and merge them with the history for each goal** | Chosen. Heads are exactly those at the goal, so devices, cursors and changes of node needed no change. A merge that nobody shares should cost about 2.5 ms for each MB |
+
+A tree that has changed since the edge gets its earlier heads from the log. So stubs are a function of their name, and a cache of them can be lost at any time.
+
+## What went wrong
+
+**Goals that left the history.** The first version made such a goal its own edge, as a rare case. With a tenth of the history on a busy machine, each owner cached
+1.5 to 2.3 GB of runs, where one edge takes about 24 MB, and heads took 150 s. That fits one scan for each goal. A round now moves once to a cut that follows from a grid.
+A thin link does not, and still pays a scan for its goal.
+
+**A wait at the start of each type.** A join of 2,000 types took 622 turns, against a test's limit of 500, since each type waited for two jobs. Sessions now ask 32 types ahead.
+
+**One seeker for all of a comparison's roots** would read every root between two distant trees. It now searches anew after 512. Its gain was not measured by itself.
+
+## Joins
+
+A join could take the heads of its selected types and then pages, or their changes from the start of the log. The second was chosen: first changes bring their roots, and no tree
+has to be pulled because it moved meanwhile. It has two costs. An object passes through its earlier values, as in any return. And the first join at an owner made 3.1 reads for
+each change of one long history, where pulls made under 2. Later joins share those.
+
+Types took turns in 0.8.0, so that work orders did not wait behind logs. They now go in the app's order, but one that lacks at most 256 changes waits for none.
+
+Rebuilding a history in memory had one user left, a relay whose new owner has just started. That owner now tells it of the gap, and the rebuilding is deleted.
+
+## Measurements
+
+These are of heads, [stored content](../docs/old-changes.md) and relays together, with other changes of 0.9.0. **Each is one run**, of `tools/coming-back.sh` against 05f3fbe2.
+CPU is that of all nodes, in ms for each MB: all of it, and what the crowd added.
+
+| on a quiet machine | p99 | the link's time | MB | CPU | work orders at p99 |
+|---|---|---|---|---|---|
+| `headline 21` at a tenth: baseline | 4.8 s | 3.6 s | 8.9 | 4.7; 3.1 | 2.6 s |
+| now | 5.0 s | 3.6 s | 8.9 | 5.1; 3.4 | 1.3 s |
+| `quiet-night 22` with 300 devices: baseline | 90.8 s | 12.3 s | 30.8 | 61; 50 | 86 s |
+| now | 15.4 s | 9.3 s | 23.3 | 13.5; 3.6 | 4.6 s |
+| `new-tablets 23` at a third: baseline | 37.6 s | 33.6 s | 84.1 | 21 | 31.9 s |
+| now | 26.1 s | 25.1 s | 62.7 | 8.7 | 4.0 s |
+
+The host took 469 s from the new `quiet-night`, and 6 s from the old. Its saves took 5.4 s at p99, against 0.1 s. Whether the host explains all of that is not known.
+
+The new `new-tablets` does not count: the checker knew only the last head of each preloaded object, and reported the earlier ones that a join now shows. With that mended, a run at a tenth broke no promise.
+
+`absences 21` ran on a machine with a load of over 100, so its times are too long. The baseline's are from its own page.
+
+| stands for | p99: baseline; now | the link's time now | MB | CPU added |
+|---|---|---|---|---|
+| 1 minute | 0.1; 0.5 s | 0.1 s | 0.22; 0.21 | 14; 16 |
+| 5 minutes | 0.9; 1.2 s | 0.3 s | 0.69; 0.68 | 26; 20 |
+| 10 minutes | 1.5; 1.4 s | 0.4 s | 1.12; 1.11 | 32; 13 |
+| 25 minutes | 8.5; 3.2 s | 0.8 s | 2.87; 1.97 | 39; 8.3 |
+| 1 hour | 23.6; 6.3 s | 1.5 s | 9.10; 3.70 | 43; 7.1 |
+| 3 hours | 77.2; 8.4 s | 3.7 s | 20.8; 9.24 | 60; 3.1 |
+
+So the cliff is gone, but no run has met the 3 ms. Nothing has been profiled.
+
+**Not measured:** any row at full size, `tunnel`, a week away, bytes against their true floor, and a tablet's peak memory.
