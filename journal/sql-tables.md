@@ -21,3 +21,13 @@ The rows that are marked are therefore checked again whenever the device's count
 
 The first version took each object's name from its history, and so read every object twice. Making the table took 21 and 33 s, on a machine with several times more threads than cores.
 With the name in the object's own read it took 14 s under like load. The profile was flat after that: finding stubs, hashing changes, copying.
+
+## What a model found on real processes
+
+| find | outcome |
+|---|---|
+| `complete` was true beside a pending table that was only joined by `USING`. SQLite's authorizer is not told of such columns | The tables are also read from the query's program. Looking for their names in the text would take `ORDER BY` for a type `order` |
+| After a restart on a full disk every query failed, since the log's index is a file | It is in memory |
+| A table could not be dropped on a full disk | The database is removed then |
+| One slow function call outlasts the limit of 10 s | Stated. SQLite cannot interrupt it |
+| The first query after 99,000 new objects took 17 s, where making the table afresh took 3.3 s | Open. Past some share of a table, a catch-up should make it afresh |

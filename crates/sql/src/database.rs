@@ -52,7 +52,14 @@ impl Database {
     }
 
     pub fn define(&self, space: &Space, ty: &TypeName, table: Option<&Table>) -> instep_device::Result<()> {
-        self.mending(|connections| self.write(connections, |writer| writer.define(space, ty, table)))
+        match self.mending(|connections| self.write(connections, |writer| writer.define(space, ty, table))) {
+            // Dropping a table takes room, and removing the database does not.
+            Err(Error::StorageFull) if table.is_none() => {
+                self.discard()?;
+                self.mending(|connections| self.write(connections, |writer| writer.forget(ty)))
+            }
+            outcome => outcome,
+        }
     }
 
     pub fn query(&self, space: &Space, sql: &str, params: &[Value]) -> instep_device::Result<Rows> {
@@ -67,7 +74,7 @@ impl Database {
             })?;
             let idle = locked(&connections.readers).pop();
             let reader = idle.map_or_else(|| Reader::open(&self.folder.join(FILE), self.is_closed.clone()), Ok)?;
-            let rows = reader.query(sql, params, |table| !incomplete.iter().any(|it| it.eq_ignore_ascii_case(table)));
+            let rows = reader.query(sql, params, &incomplete);
             let mut readers = locked(&connections.readers);
             if readers.len() < IDLE_READERS {
                 readers.push(reader);

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeSet,
     io::{self, BufWriter},
-    mem,
     path::Path,
     sync::{
         Arc, Mutex,
@@ -14,7 +13,7 @@ use std::{
 
 use instep_device::Error;
 use rusqlite::{
-    Connection, ErrorCode, OpenFlags,
+    Connection, ErrorCode, OpenFlags, OptionalExtension,
     config::DbConfig,
     hooks::{AuthAction, AuthContext, Authorization},
     limits::Limit,
@@ -27,7 +26,7 @@ use serde_json::Value;
 use crate::{
     database::locked,
     error::{Failure, Result},
-    writer::STEPS_PER_LOOK,
+    writer::{STEPS_PER_LOOK, connect},
 };
 
 /// How long one query may run.
@@ -60,8 +59,7 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn open(file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(file, flags)?;
+        let connection = connect(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, RESULT_BYTES as i32)?;
         // Otherwise a misspelt "column" is taken for text.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
@@ -85,8 +83,8 @@ impl Reader {
         Ok(Self { connection, is_closed, tables })
     }
 
-    /// `is_complete` is given the name of each table that the query reads, in lower case.
-    pub fn query(&self, sql: &str, params: &[Value], is_complete: impl Fn(&str) -> bool) -> Result<Rows> {
+    /// `incomplete` names the tables that lack objects.
+    pub fn query(&self, sql: &str, params: &[Value], incomplete: &[String]) -> Result<Rows> {
         let deadline = Instant::now() + QUERY_TIME;
         let is_closed = self.is_closed.clone();
         let must_stop = move || is_closed.load(Relaxed) || Instant::now() > deadline;
@@ -116,9 +114,27 @@ impl Reader {
             }
             rows.push(row);
         }
-        let complete = mem::take(&mut *locked(&self.tables)).iter().all(|table| is_complete(table));
+        drop(found);
+        let complete = incomplete.is_empty() || statement.is_explain() != 0 || !self.reads_any(sql, incomplete)?;
         let next = fingerprint(&(&columns, &rows, complete))?;
         Ok(Rows { columns, rows, complete, next })
+    }
+
+    /// The authorizer is not told of a table that is only joined by `USING` or `NATURAL`. The query's program shows those,
+    /// but for search tables, whose names are unlikely to be in a query for another reason.
+    fn reads_any(&self, sql: &str, tables: &[String]) -> Result<bool> {
+        let mut read = locked(&self.tables).clone();
+        let mut program = self.connection.prepare(&format!("EXPLAIN {}", sql.trim_start_matches([';', ' ', '\n'])))?;
+        let mut owner = self.connection.prepare("SELECT lower(tbl_name) FROM sqlite_schema WHERE rootpage = ?")?;
+        let mut steps = program.raw_query();
+        while let Some(step) = steps.next()? {
+            if step.get::<_, String>("opcode")? == "OpenRead" {
+                read.extend(owner.query_row([step.get::<_, i64>("p2")?], |row| row.get(0)).optional()?);
+            }
+        }
+        let bare = |text: &str| text.replace(['"', '\'', '`'], "").to_ascii_lowercase();
+        let is_searched = |table: &str| table.ends_with("_search") && bare(sql).contains(&bare(table));
+        Ok(tables.iter().any(|table| read.contains(&table.to_ascii_lowercase()) || is_searched(table)))
     }
 }
 

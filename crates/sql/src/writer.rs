@@ -14,7 +14,7 @@ use std::{
 
 use instep_device::{ChangedCursor, Error, Object, Query, Space, State};
 use instep_model::{TreeId, TypeName};
-use rusqlite::{Connection, OptionalExtension, Transaction, params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, params};
 
 use crate::{
     Table,
@@ -29,12 +29,17 @@ const PAGE: usize = 8192;
 pub(crate) const STEPS_PER_LOOK: i32 = 200;
 
 const SETUP: &str = r#"
-    PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
     PRAGMA journal_size_limit = 4194304;
     CREATE TABLE IF NOT EXISTS "$state" (cursor TEXT NOT NULL, tables TEXT NOT NULL);
 "#;
+
+/// Only one process has a device's folder. So the index of the log can be in memory, and reading needs no free disk.
+pub(crate) fn connect(file: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
+    let vfs = if cfg!(unix) { "unix-excl" } else { "win32" };
+    Connection::open_with_flags_and_vfs(file, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX, vfs)
+}
 
 pub(crate) struct Writer {
     connection: Connection,
@@ -51,7 +56,11 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn open(folder: &Path, file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
-        let connection = Connection::open(file)?;
+        let connection = connect(file, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
+        // It writes, which would keep a database on a full disk from opening.
+        if file.metadata()?.len() == 0 {
+            connection.execute_batch("PRAGMA auto_vacuum = FULL")?;
+        }
         connection.execute_batch(SETUP)?;
         connection.progress_handler(STEPS_PER_LOOK, Some(move || is_closed.load(Relaxed)));
         let state = connection.query_row(r#"SELECT cursor, tables FROM "$state""#, [], |row| {
@@ -80,6 +89,17 @@ impl Writer {
             None => wanted.remove(ty),
         };
         self.build(space, &wanted)?;
+        self.want(wanted)
+    }
+
+    /// Drops a table's definition, and leaves the rest to the next query.
+    pub fn forget(&mut self, ty: &TypeName) -> Result<()> {
+        let mut wanted = self.wanted.clone();
+        wanted.remove(ty);
+        self.want(wanted)
+    }
+
+    fn want(&mut self, wanted: Definitions) -> Result<()> {
         if wanted != self.wanted {
             definitions::store(&self.folder, &wanted)?;
             self.wanted = wanted;

@@ -164,7 +164,10 @@ fn a_result_is_incomplete_while_its_tables_have_pending_objects_and_a_wait_ends_
     let sql = "SELECT count(*) FROM 'ORDER'";
     let before = tablet.space.query(sql, &[]).unwrap();
     assert!(!before.complete && !tablet.space.query("SELECT id FROM order_search('clip')", &[]).unwrap().complete);
-    assert!(tablet.space.query("SELECT count(*) FROM note", &[]).unwrap().complete);
+    assert!(tablet.space.query("SELECT id FROM note ORDER BY ?", &[1.into()]).unwrap().complete);
+    for joined in ["JOIN 'order' USING (name)", "NATURAL JOIN 'order'", "JOIN order_search USING (id)"] {
+        assert!(!tablet.space.query(&format!("SELECT note.id FROM note {joined}"), &[]).unwrap().complete, "{joined}");
+    }
     assert_eq!(tablet.space.query_after(sql, &[], &before.next, Duration::from_millis(50)).unwrap(), before);
 
     tablet.device.go_online();

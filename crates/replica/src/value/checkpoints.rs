@@ -9,7 +9,7 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use instep_model::{ChangeId, Operations, TreeId};
+use instep_model::{ChangeId, Name, Operations, TreeId};
 
 use super::{Item, Merged};
 use crate::{Error, Result};
@@ -154,6 +154,7 @@ struct Checkpoint {
     text: Arc<str>,
     deleted: bool,
     opaque: Option<ChangeId>,
+    name: Option<Name>,
 }
 
 impl Checkpoint {
@@ -179,10 +180,15 @@ impl Kept {
     }
 
     pub fn newest_value(&self) -> Result<Merged> {
-        let Some(Checkpoint { text, deleted, opaque, .. }) = self.checkpoints.last().map(Arc::as_ref) else {
+        let Some(Checkpoint { text, deleted, opaque, name, .. }) = self.checkpoints.last().map(Arc::as_ref) else {
             return Ok(Merged::default());
         };
-        Ok(Merged { value: text.parse().map_err(|_| Error::Damaged)?, deleted: *deleted, opaque: *opaque })
+        Ok(Merged {
+            value: text.parse().map_err(|_| Error::Damaged)?,
+            deleted: *deleted,
+            opaque: *opaque,
+            name: name.clone(),
+        })
     }
 
     /// See [`Prefix::count_stored`]. The newest must have been found to hold for `items`.
@@ -202,13 +208,14 @@ impl Kept {
 
     /// Adds a checkpoint unless replaying from the last is cheaper than that one's text. So writing them all costs no
     /// more than a few times the replay, however the value grows.
-    pub fn add_if_worth_it(&mut self, prefix: Prefix, Merged { value, deleted, opaque }: &Merged) {
+    pub fn add_if_worth_it(&mut self, prefix: Prefix, Merged { value, deleted, opaque, name }: &Merged) {
         let saves = |last: &Checkpoint| prefix.amount.cost_bytes() - last.prefix.amount.cost_bytes();
         if self.checkpoints.last().is_some_and(|last| 2 * saves(last) < last.text.len() as u64) {
             return;
         }
         let (end, text) = (prefix.amount.distance() + UNSETTLED, value.to_string().into());
-        self.checkpoints.push(Checkpoint { prefix, text, deleted: *deleted, opaque: *opaque }.into());
+        self.checkpoints
+            .push(Checkpoint { prefix, text, deleted: *deleted, opaque: *opaque, name: name.clone() }.into());
         // One goes if its neighbours are close enough together.
         for at in (1..self.checkpoints.len() - 1).rev() {
             let age = |at: usize| end - self.checkpoints[at].prefix.amount.distance();

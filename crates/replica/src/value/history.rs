@@ -216,10 +216,8 @@ impl<'a> History<'a> {
         }))
     }
 
-    /// The name that the first changes carry, if any. `loose` are the changes that have no ordinals.
-    pub fn name(&self, loose: &[Item]) -> Result<Option<Name>> {
-        let first = self.stored(1..self.indexed_length().min(1) + 1, &mut 0)?;
-        let Some(item) = first.iter().chain(loose).find(|item| item.has_name) else { return Ok(None) };
+    /// The name that a change carries, if any.
+    pub fn name(&self, item: &Item) -> Result<Option<Name>> {
         Ok(match &self.change(item)?.mark {
             Some(Mark::Name(name)) => Some(name.clone()),
             _ => None,

@@ -19,7 +19,7 @@ use conflicts::Waists;
 use foldhash::HashSet;
 use history::{AT_HAND_BYTES, History, Item, Step};
 pub(crate) use history::{Lend, Lender, Memos};
-use instep_model::{ChangeId, Json, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
+use instep_model::{ChangeId, Json, Name, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
 
 use crate::{Entry, Object, Result};
 
@@ -33,6 +33,7 @@ pub(crate) struct Merged {
     pub deleted: bool,
     /// The last opaque change.
     pub opaque: Option<ChangeId>,
+    pub name: Option<Name>,
 }
 
 /// A tree's entry, and its value at that entry's held heads.
@@ -42,15 +43,14 @@ pub(crate) fn read(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<(Entr
 
 /// [`read`], with the name, and the conflicts at the same heads. A deleted object has none.
 pub(crate) fn read_object(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<Object> {
-    let (entry, (name, merged, conflicts)) = at_one_instant(lend, space, tree, |history, loose| {
-        let name = history.name(&loose)?;
+    let (entry, (merged, conflicts)) = at_one_instant(lend, space, tree, |history, loose| {
         let is_long = is_long(history, &loose);
         let forked = conflicts::are_possible(history, &loose, is_long).then(|| loose.clone());
         let merged = merge(history, loose)?;
         let conflicts = forked.filter(|_| !merged.deleted).map(|loose| conflicts::find(history, &loose, is_long));
-        Ok((name, merged, conflicts.transpose()?.unwrap_or_default()))
+        Ok((merged, conflicts.transpose()?.unwrap_or_default()))
     })?;
-    let name = name.map(|name| name.as_str().to_owned());
+    let name = merged.name.map(|name| name.as_str().to_owned());
     Ok(Object { entry, name, deleted: merged.deleted, value: merged.value, conflicts, unchecked: false })
 }
 
@@ -191,6 +191,9 @@ impl Merge<'_> {
         for (done, at) in (1..).zip(&plan.order[..steps]) {
             let item = &plan.items[*at];
             let is_repeat = item.operation.is_some_and(|operation| operations.note(operation.id));
+            if item.has_name {
+                merged.name = self.history.name(item)?;
+            }
             match self.history.step(item, merged.deleted || is_repeat)? {
                 Step::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
                 Step::Opaque if is_repeat => {}
