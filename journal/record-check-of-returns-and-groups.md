@@ -17,7 +17,7 @@ with debug builds on an overloaded machine. So the times are rough. Nothing here
 
 - **A true repeat failed with `key_reused`.** After a `leave` the device had forgotten the key, so it took another payload under it. The first write was then no longer known as a repeat.
 - **A full disk held up refusals.** A demoted device with an outbox of under 1 MiB kept its writes as unsaved for the whole minute that was allowed, with its reserve untouched.
-- **A device often stayed with a slow node.** A sound return took 2.2 s. With the node at 1 Mbit/s the device stayed in five of six, and took 11 to 18 s. At 200 kbit/s a `sync` twice ran out of its 35 s. A paused node was always left.
+- **A device often stayed with a slow node.** A sound return took 2.2 s. With the node at 1 Mbit/s the device stayed in eight of nine, and took 11 to 18 s. At 200 kbit/s a `sync` ran out of its 35 s three times. A paused node was always left.
 
 ## What misled
 
