@@ -28,6 +28,9 @@ A thin link does not, and still pays a scan for its goal.
 
 **A wait at the start of each type.** A join of 2,000 types took 622 turns, against a test's limit of 500, since each type waited for two jobs. Sessions now ask 32 types ahead.
 
+**A full tablet.** The index of a type that was new to it now came in the feed and did not fit, so the heads that let its saved photos go never came. Such a device lists by comparison, as before.
+A long backlog of heads in a type that it already follows may block it in the same way. That has not been tried.
+
 **One seeker for all of a comparison's roots** would read every root between two distant trees. It now searches anew after 512. Its gain was not measured by itself.
 
 ## Joins

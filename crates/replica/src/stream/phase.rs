@@ -185,18 +185,15 @@ impl Opening {
         let selection = followed(trees, core).clone();
         let unplaced =
             Vec::from_iter(cursors.keys().filter(|ty| !position.has_cursor(ty) && !ty.is_members()).cloned());
+        // A new type's index might not fit, and would hold up the heads that let the outbox free its room. A comparison can wait.
+        let is_replica = core.room.level() == Level::Content;
         let subscribe = ToNode::Subscribe {
             channel: line.channel,
             space,
             selection: selection.clone(),
             beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
             cursors: fitting(cursors),
-            opening: Box::new(instep_wire::Opening {
-                has_samples: !unplaced.is_empty(),
-                groups,
-                is_replica: true,
-                ..terms
-            }),
+            opening: Box::new(instep_wire::Opening { has_samples: !unplaced.is_empty(), groups, is_replica, ..terms }),
         };
         // The cursors of most types are the same.
         line.send_frame(core, subscribe.pack());
