@@ -217,6 +217,16 @@ fn the_replacements_of_a_whole_zone_take_exactly_the_old_nodes_places() {
     assert_eq!(map.most_new_owners(&next), 1);
 }
 
+#[test]
+fn a_third_zone_takes_seats_from_both_nodes_that_have_shared_one() {
+    let map = plain(["a", "b", "b"].map(String::from)).with_new_table(&admin(), 1).unwrap();
+    let map = changed(&map, None, Some("c"));
+    assert!(!loads(&map).contains(&0), "{:?}", loads(&map));
+    for leaver in [1, 2] {
+        assert!(!loads(&changed(&map, Some(leaver), Some("c"))).contains(&0));
+    }
+}
+
 /// `-- --nocapture` prints the journal's figures.
 #[test]
 fn a_cluster_that_grows_and_shrinks_node_by_node_stays_even_and_sparse() {

@@ -230,13 +230,17 @@ impl<'a> Plan<'a> {
         self.give_seat(slice, from, to);
     }
 
-    /// Moves seats where two owners share a zone and no longer have to.
+    /// Moves seats where two owners share a zone and no longer have to. The more loaded one gives way.
     fn span_zones(&mut self) {
+        self.cut(|plan, slice| plan.zones_of(slice.owners()) < plan.zones);
         for at in 0..self.slices.len() {
             while self.zones_of(self.slices[at].owners()) < self.zones {
                 let [home, second, third] = self.slices[at].owners();
-                let is_third_spare = self.zones_of([home, second, third]) == self.zones_of_pair(home, second);
-                self.pass_on(at, if is_third_spare { third } else { second });
+                let zones = self.zones_of([home, second, third]);
+                let seats = [[home, second, third], [second, home, third], [third, home, second]];
+                let spare = seats.into_iter().filter(|[_, one, other]| self.zones_of_pair(*one, *other) == zones);
+                let busiest = spare.map(|[owner, ..]| owner).max_by_key(|owner| self.loads[owner]);
+                self.pass_on(at, busiest.expect("two owners share a zone"));
             }
         }
     }
