@@ -204,12 +204,9 @@ impl World {
         let Some(node) = self.record.lossy_node.filter(|node| !self.machines[node.0].corrupted) else { return };
         let Some(status) = self.try_node(node).map(|node| node.status()) else { return };
         if status.ready {
-            self.check_all_copies(format_args!("{} says that it has recovered", self.name(node)));
-        }
-        // It is ready once it has read its co-owners. Until it has read all other nodes too, a second loss would close spaces.
-        if status.ready && !status.recovering {
             self.trace(node, format_args!("HAS RECOVERED"));
             self.record.lossy_node = None;
+            self.check_all_copies(format_args!("{} says that it has recovered", self.name(node)));
         }
     }
 

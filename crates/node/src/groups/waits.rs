@@ -33,6 +33,20 @@ impl Groups {
             || !self.has_late_spaces() && self.pacts_with_spaces(ledger).all(|(_, pact)| pact.vote() == Vote::Whole)
     }
 
+    /// Whether the node has read back all that it may have lost of its spaces.
+    pub fn has_recovered(&self, ledger: &Ledger, links: &Links) -> bool {
+        self.is_whole_in_all_spaces(ledger) && (!ledger.lossy || self.owes_only_votes(ledger, links))
+    }
+
+    /// Whether the node has yet to read some peers after a loss, but only to vote on a change of map.
+    pub fn owes_only_votes(&self, ledger: &Ledger, links: &Links) -> bool {
+        if ledger.owed.is_empty() || ledger.layout.is_sealed() {
+            return false;
+        }
+        let waits = self.waits(ledger, links);
+        ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }))
+    }
+
     /// Those of the awaited peers whose logs may have a saved change that the node lacks.
     pub fn awaited_co_owners(&self, ledger: &Ledger) -> BTreeSet<NodeIndex> {
         let mut needed = BTreeSet::new();

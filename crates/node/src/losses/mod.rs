@@ -126,11 +126,10 @@ impl LossWatch {
         ledger: &mut Ledger,
         ready: &mut Ready,
         links: &Links,
-        is_whole: bool,
+        has_recovered: bool,
         now: Now,
     ) {
         self.review_creations(log, ledger);
-        let has_recovered = is_whole && !ledger.lossy;
         if has_recovered {
             self.losses.clear();
         }

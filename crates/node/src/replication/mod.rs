@@ -314,8 +314,8 @@ impl Replication {
         if self.losses.take_due_births(now) {
             self.tell_losses(log, ledger, ready);
         }
-        let is_whole = !ledger.lossy && self.groups.is_whole_in_all_spaces(ledger);
-        self.losses.review_own(log, ledger, ready, &self.links, is_whole, now);
+        let has_recovered = self.groups.has_recovered(ledger, &self.links);
+        self.losses.review_own(log, ledger, ready, &self.links, has_recovered, now);
     }
 
     pub fn confirm_loss(&mut self, log: &Log, ledger: &mut Ledger, ready: &mut Ready, now: Now) {

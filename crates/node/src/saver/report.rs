@@ -104,12 +104,11 @@ impl Report<'_> {
         let durable = if ready.is_held() { self.saver.persister.durable() } else { ledger };
         let is_lossy = ledger.lossy || durable.lossy;
         let (answers, is_full) = (&self.saver.intake.answers, log.fullness >= Fullness::Full);
-        let owes_only_votes = !ledger.layout.is_sealed()
-            && ledger.owed.iter().all(|&peer| waits.contains(&Wait { peer, cause: WaitCause::Vote }));
+        let owes_only_votes = replication.groups().owes_only_votes(ledger, replication.links());
         Status {
             index: ledger.index,
             ready: replication.groups().is_whole_in_all_spaces(ledger)
-                && (!is_lossy || !ledger.owed.is_empty() && owes_only_votes)
+                && (!is_lossy || owes_only_votes)
                 && (ledger.losses.own.is_some() || durable.losses.own.is_none())
                 && serves_all
                 && hears_voter

@@ -12,7 +12,8 @@ impl Saver {
     /// Takes a turn's steps.
     pub(super) fn watch_losses(&mut self, beat: bool) {
         let Self { log, ledger, ready, replication, .. } = self;
-        let is_loss_ending = ledger.losses.own.is_some() && !ledger.lossy && replication.groups().is_all_whole();
+        let is_loss_ending =
+            ledger.losses.own.is_some() && replication.groups().has_recovered(ledger, replication.links());
         if beat || is_loss_ending {
             keeping::review(log, ledger, ready, self.salvage.salvaged());
         }

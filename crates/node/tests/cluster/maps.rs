@@ -571,6 +571,27 @@ fn a_loss_is_over_when_its_node_says_so_although_nodes_of_other_groups_do_not_fo
 }
 
 #[test]
+fn a_loss_is_over_when_its_node_is_ready_although_a_node_of_other_groups_is_dead() {
+    let mut cluster = in_groups(16);
+    let space = cluster.create_space("north");
+    let [first, second, third] = cluster.map.owners(&space);
+    let is_stranger = |node: &u16| [first, second].iter().all(|owner| !cluster.map.may_share_a_space(*node, *owner));
+    let stranger = (0..16).filter(|node| ![first, second].contains(node)).find(is_stranger).unwrap();
+    cluster.write(third.into(), space, 3, 100);
+    cluster.run(seconds(2));
+    cluster.stop(stranger.into());
+    for node in [first, second].map(usize::from) {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.until("it is ready", seconds(10), |it| it.status(node).ready);
+    }
+    cluster.run(seconds(2));
+    assert!(cluster.status(third.into()).closure.is_empty());
+    cluster.write(third.into(), space, 1, 100);
+    assert_eq!(cluster.agree(space), 4);
+}
+
+#[test]
 fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group_and_refuses_another_table() {
     let mut cluster = in_groups(7);
     for name in ["north", "south", "east", "west"] {
