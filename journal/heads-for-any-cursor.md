@@ -75,3 +75,4 @@ The new `new-tablets` does not count: the checker knew only the last head of eac
 So the cliff is gone, but no run has met the 3 ms. Nothing has been profiled.
 
 **Not measured:** any row at full size, `tunnel`, a week away, bytes against their true floor, and a tablet's peak memory.
+`night-hundredth` was cut off after 450 s of a play of 260 s, on a machine with a load of nearly 200. Why it had not ended is not known.
