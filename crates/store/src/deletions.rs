@@ -256,8 +256,9 @@ impl Store {
         self.side.deletions.is_dead(space, Subject::whole_type(ty, Subject::NOT_LOGGED))
     }
 
+    /// Whether one covers a record of the log.
     #[inline]
-    pub(crate) fn is_record_dead(&self, logged: &Logged) -> bool {
+    pub fn is_record_dead(&self, logged: &Logged) -> bool {
         self.side.deletions.is_dead(logged.space, subject(logged))
     }
 

@@ -88,8 +88,9 @@ fn shards_worth_lending(store: &Store, chosen: &[Chosen<'_>]) -> Option<Vec<u8>>
         counts[usize::from(shard?)] += 1;
     }
     let (all, most) = (counts.iter().sum::<usize>(), counts.iter().max()?);
-    store
-        .is_worth_lending(all - most)
+    // A deletion removes a type from its shard, while changes of it may still wait to be saved.
+    let has_dead = |(unsaved, count): &Chosen<'_>| unsaved.changes().range(..count).any(|it| store.is_record_dead(it));
+    (store.is_worth_lending(all - most) && !chosen.iter().any(has_dead))
         .then(|| (0..).zip(counts).filter(|(_, count)| *count > 0).map(|(shard, _)| shard).collect())
 }
 

@@ -1,7 +1,7 @@
 //! Deleted spaces and spaces that have moved away: their room comes back, and nothing of them does.
 
 use instep_model::{Change, ChangeId, Extension, Heads, Kind, SecretKey, SpaceId, TreeId};
-use instep_replica::{Error, SaveState};
+use instep_replica::{Error, SaveState, Target};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use instep_wire::{End, ToDevice};
 
@@ -294,4 +294,22 @@ fn a_space_that_has_moved_away_frees_its_room_and_can_come_back() {
     }
     world.settle();
     world.verify_disks();
+}
+
+#[test]
+fn changes_of_several_types_that_are_saved_just_after_the_deletion_do_not_stop_the_index() {
+    for seed in 0..12 {
+        let (mut world, space, owners) = cluster(packing(seed));
+        let tablet = filled(&mut world, space);
+        for turn in 0..60 {
+            if turn == 20 {
+                world.delete_space(space);
+            }
+            let writes = ["order", "photo"].map(|ty| (Target::Create(ty.parse().unwrap()), None));
+            assert!(matches!(world.write_batch(tablet, writes.to_vec()), Ok(_) | Err(Error::SpaceDeleted)));
+            world.run_for(ms(1));
+        }
+        world.settle();
+        assert!(owners.iter().all(|node| has_deleted(&world, *node, space) && world.node(*node).status().ready));
+    }
 }
