@@ -286,6 +286,8 @@ impl Local {
     }
 
     pub(super) fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
+        // A join gets the membership from its start, and only a device that it names is served.
+        let knows_role = || self.trees.members().has_named(&core.config.key.id()) && self.trees.has_members(core);
         if ty.is_members() {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
         } else if self.trees.members().is_deleted() {
@@ -293,8 +295,7 @@ impl Local {
         } else if !self.trees.selects(ty) {
             Err(Error::TypeNotSelected(ty.clone()))
         } else if self.trees.members().name().is_some()
-            && (self.is_denied
-                || !self.trees.members().may_write(&core.config.key.id(), ty) && self.trees.has_members(core))
+            && (self.is_denied || !self.trees.members().may_write(&core.config.key.id(), ty) && knows_role())
         {
             Err(Error::NotPermitted)
         } else {

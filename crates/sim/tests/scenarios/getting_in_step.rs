@@ -231,3 +231,19 @@ fn content_that_trails_when_the_disk_fills_is_fetched_once_there_is_room() {
     field.world.set_free_bytes(field.tablet, None);
     field.assert_fills_at_once();
 }
+
+#[test]
+fn a_new_tablet_may_write_while_the_membership_is_still_arriving() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    for _ in 0..12 {
+        world.join(space, TYPES);
+    }
+    world.settle();
+    let tablet = world.join(space, TYPES);
+    world.set_link(tablet, link(0.05, 20));
+    for _ in 0..150 {
+        world.create(tablet, "order");
+        world.run_for(ms(20));
+    }
+    world.wait_until("it knows its role", secs(60), |world| world.status(tablet).role.is_some());
+}
