@@ -7,7 +7,8 @@ use axum::{
 };
 use instep_device::{Error, Space};
 use instep_sql::Sql;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::Value;
 use utoipa::IntoParams;
 
 use super::writes::upload;
@@ -18,6 +19,7 @@ use crate::{
     extract::{Joined, Path, Patience, Query, SpacePath},
     limits,
     server::blocking,
+    streams::Upload,
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -27,6 +29,12 @@ pub struct TypePath {
     #[serde(rename = "type")]
     #[param(value_type = Type)]
     ty: String,
+}
+
+/// Reads a body that must be a JSON object. By itself, serde takes an array for the fields in order.
+fn fields<T: DeserializeOwned>(body: Upload) -> Result<T> {
+    T::deserialize(Value::Object(body.json()?))
+        .map_err(|error| Code::Invalid.because(format!("the body is wrong: {error}")))
 }
 
 /// Keeps a SQLite table `TYPE(id, name, value, held_heads, conflicted, unsaved)` of the type's live objects. Works offline.
@@ -42,7 +50,7 @@ pub async fn keep_table(
 ) -> Result<Json<Table>> {
     let body = upload(&headers, body, limits::SELECTION_BYTES)?;
     let keep = move |space: Space| {
-        let asked = body.json::<Table>()?;
+        let asked = fields::<Table>(body)?;
         let Table { indexes, search } = asked.clone();
         space.keep_table(&path.ty, &instep_sql::Table { indexes, search })?;
         Ok(Json(asked))
@@ -71,7 +79,7 @@ pub async fn query(
     body: Body,
 ) -> Result<Json<Rows>> {
     let body = upload(&headers, body, limits::JSON_BODY_BYTES)?;
-    let SqlQuery { sql, params, after } = blocking(move || body.json()).await?;
+    let SqlQuery { sql, params, after } = blocking(move || fields(body)).await?;
     let answer = |instep_sql::Rows { columns, rows, complete, next }| Json(Rows { columns, rows, complete, next });
     if let Some(after) = after {
         let (sql, params) = (sql.clone(), params.clone());
