@@ -3,7 +3,7 @@
 //! Not knowing a change proves nothing: damage or leaving may have taken it. So it is called saved only on a verdict, or
 //! because the cluster has shown it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{ChangeId, TreeId, TypeName};
 use instep_store::Stub;
@@ -89,12 +89,17 @@ impl Local {
         for (seq, id) in known.map(|(seq, it)| (*seq, it.id)).chain(retired.into_iter().map(|(seq, id, _)| (seq, id))) {
             self.recall_verdict(seq, id).then(|| self.outbox.unstored.seqs.push(seq));
         }
+        let mut stored = BTreeSet::new();
         for entry in Table::Verdicts.scan(&core.store, self.id) {
             let (name, value) = entry?;
-            if let (Ok(seq), Ok(id)) = (name.try_into().map(Seq::from_be_bytes), meta::decode(&value)) {
-                self.recall_verdict(seq, id);
+            if let (Ok(seq), Ok(id)) = (name.try_into().map(Seq::from_be_bytes), meta::decode(&value))
+                && self.recall_verdict(seq, id)
+            {
+                stored.insert(seq);
             }
         }
+        // A full disk cannot store them again, and frees no saved payload while a verdict counts as unstored.
+        self.outbox.unstored.seqs.retain(|seq| !stored.contains(seq));
         Ok(())
     }
 
