@@ -53,3 +53,15 @@ In the third run of the candidate the host took 823 s from the machine's process
 - **That two slow spans rule out the link.** One that stalls for 400 ms in 800 has them, and then wins the race between two stalls. A late echo now voids the measurement.
 - **That the simulator could show calm on a slow link.** Each of its connections had the whole link, so every race was won. The story now has them share it. Other stories and the seeds still do not.
 - **That a node without a pool knows when it is busy.** In the simulator nobody tells it, and saturated nodes gave 155 bursts in 251 races. It now also goes by whether widening has made it late.
+
+## Open: a device stays with a slow node while the others' machines are busy
+
+Three real nodes shared an overloaded machine, and a tablet on 8 Mbit/s returned to 2 MB, which takes 2.2 s. With its node held to 1 Mbit/s it stayed in 5 returns of 6, for 11 to 18 s,
+and at 2 Mbit/s in 3 of 4. At 200 kbit/s its `sync` timed out after 35 s. All answers were right, and a paused node was left at once.
+
+The first guess was that a chance packet loses the race, and that the sounding then makes the device forget what its link has shown. The code allows that, but no traced race went so.
+The device raced on time, and in every lost race **no sounding came**. The idle nodes took themselves for 72 to 99% busy, since that figure includes the whole machine's processors.
+In the two returns in which one reported under 60%, the tablet moved, and took 3.6 and 6.1 s.
+
+So a node refuses without knowing how slow the other is. It could give the smallest soundings even when busy, but that may send a crowd round nodes that are all full, and needs the crowds' benchmarks first.
+These returns have not been repeated on a quiet machine.
