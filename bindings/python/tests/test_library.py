@@ -226,7 +226,7 @@ def test_a_query_sees_unsaved_writes_and_takes_python_values(site: Site) -> None
     space.put_named("job", "J-1", instep.patch({"crew": "O'Hare", "due": 1.5}))
     assert (empty.rows, instep.query(space, sql, "O'Hare", 1, after=empty.next).rows) == ([], [["J-1", 1.5, 1]])
     with pytest.raises(TypeError, match="a list of strings"):
-        space.keep_table("job", ["crew"])  # type: ignore[list-item]
+        space.keep_table("job", ["crew"])
     space.drop_table("job")
     with pytest.raises(instep.Invalid, match="no such table"):
         instep.query(space, sql, "O'Hare", 1)
