@@ -11,9 +11,11 @@ use super::Log;
 use crate::ledger::Ledger;
 
 impl Ledger {
-    /// Whether the node needs to keep nothing that it had of a space before it dropped it.
+    /// Whether the node needs to keep nothing that it had of a space before it dropped it. A removed node has no
+    /// use for the room, and its folder may yet serve a restore.
     pub fn may_free(&self, space: SpaceId) -> bool {
         !self.losses.may_hold_last_copies()
+            && !self.is_removed()
             && !self.leftovers.contains_key(&space)
             && !self.stranded.contains_key(&space)
     }
