@@ -135,8 +135,8 @@ def restart_at_the_seal_stops_spaces_of_other_nodes(rig: Rig) -> Seen:
     restarted.restart()
     time.sleep(3)
     since = owners()
-    others = [space for space in spaces if not {restarted.index, dead.index} & (before[space] | since[space])]
-    need(any(before[space] != since[space] for space in others), "a space moves that neither of the two owns")
+    others = [space for space in spaces if restarted.index not in before[space] | since[space]]
+    need(any(before[space] != since[space] for space in others), "a space moves that the restarted node lacks")
     return _all_save(tablet, others, 45)
 
 
