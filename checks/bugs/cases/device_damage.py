@@ -30,8 +30,8 @@ def _saved_note_stays_queued(rig: Rig, tablet: Device, text: str) -> bool:
     """It does if the command ends before the feed has brought it back."""
     rig.instep("sync", "--device", tablet.data)
     rig.instep("put", "-", "--type", "note", "--wait", "--device", tablet.data, given=json.dumps({"text": text}))
-    # No command lists a saved change that is still queued, but the commit that takes it out is the first to have its text.
-    return sum(it.read_bytes().count(text.encode()) for it in tablet.data.glob("store/index-*/commits/*")) == 0
+    # No command lists a saved change that is still queued, but the commit that takes it out has its text again.
+    return sum(it.read_bytes().count(text.encode()) for it in tablet.data.glob("store/index-*/commits/*")) == 1
 
 
 @case(10)
