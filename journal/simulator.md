@@ -189,3 +189,12 @@ Six failed. Four were the product's: [undecided writes](bugs/undecided-writes-ar
 |---|---|---|
 | A device never opened again. A block of its metadata was unreadable in one copy, and flipped in the other | it [waits for the sector](second-copies.md), until `verify --repair` gives that up | runs the repair for a damaged device whose opening fails with `EIO`, requires that to report a loss in both copies, and then asks all that it did before. That showed [a bug in the repair](bugs/repair-ends-with-an-error-and-no-report.md) |
 | A tablet stayed out of step for a photo that had lost its second copy in a change of map. The only holder and the author were cut off | such a change can be shown before its payload is safe | excuses that after the 45 s, if the tablet has every head, its own writes are saved, and each pending object has such a payload that nobody in reach has |
+
+## Seeds with backups, deletions and the cache
+
+Of 1,500 new seeds, three failed, and neither cause is mended.
+
+| failure | seeds | what the trace shows |
+|---|---|---|
+| dead bytes in a file of the cache | 2 | The simulator had spoilt that very file before the deletion. One of its ways is to copy in the next file, which can be another space's. So it is probably the simulator's own doing |
+| a backup lacks `spare-catalog` | 1 | Not traced. A first run that is killed between the catalog's two copies would leave that, and `verify` then calls the backup damaged |
