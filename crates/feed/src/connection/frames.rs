@@ -7,6 +7,7 @@ use crate::{
     config::Config,
     failure::{Failure, Stop},
     origin::Visit,
+    port::THIN_FRAME_BYTES,
     requests::{Desk, Rank, Request, Want, soon},
     runs::Runs,
     session::Session,
@@ -150,6 +151,7 @@ impl Connection {
         let config =
             &Config { frame_bytes: if wanted < usual { 1 << wanted.ilog2() } else { usual }, ..(*settings).clone() };
         session.is_thin = wanted < usual;
+        session.is_known_thin = wanted < usual.min(THIN_FRAME_BYTES);
         let turn = &mut Turn { visit, space, reader: Some(self.device), config, runs, now };
         let is_seated = session.ring().is_some();
         assert!(!is_seated || session.may_be_answered_seated(turn.space), "a turn begins by taking such seats away");

@@ -44,7 +44,7 @@ const FRAME_OVERHEAD_BYTES: usize = 128;
 const LEAST_FRAME_BYTES: usize = 1 << 10;
 const MOST_FRAME_BYTES: usize = FRAME_BYTES / 4;
 /// A link that asks for frames shorter than a TLS record would take too long over a full one.
-const THIN_FRAME_BYTES: usize = 16 << 10;
+pub(crate) const THIN_FRAME_BYTES: usize = 16 << 10;
 /// A verdict waits for the write before it, so no further frame joins one of this length.
 const WRITE_BYTES: usize = 48 << 10;
 /// A frame goes in fragments if it is longer than this many of those that the device has asked for. A cut loses all of one

@@ -287,8 +287,9 @@ impl Pool {
         if guest.is_far || self.kept.contains_key(&guest.device) || guest.failed_relays.len() >= FAILED_RELAYS {
             return None;
         }
-        let is_starved = self.members.get(&self.me).is_some_and(|own| own.is_starved);
-        let most = if is_starved { u64::MAX } else { self.share.saturating_add(self.share / 8) };
+        // The share leaves out the devices of a node that is starved or sheds, so it may have no room for them.
+        let is_unfit = self.members.get(&self.me).is_some_and(|own| own.is_starved || own.shedding > 0);
+        let most = if is_unfit { u64::MAX } else { self.share.saturating_add(self.share / 8) };
         let open = self.serving().filter(|(node, _)| !guest.failed_relays.contains(node)).filter_map(|(node, it)| {
             let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
             let devices = it.load.devices.saturating_add(it.coming);
@@ -379,6 +380,17 @@ mod tests {
         assert_eq!(cluster.run(1, 100_000), 0);
         cluster.run(1, 100_000);
         assert!(cluster.devices[5] < before * 7 / 8, "{:?}", cluster.devices);
+    }
+
+    #[test]
+    fn a_hot_relay_sheds_to_relays_that_have_their_share_already() {
+        let mut pool = Pool::new(3);
+        let load = |busy_percent| Load { duty: RELAY, devices: 3, busy_percent, ..Load::default() };
+        for (now, relay) in [(Now::ZERO, None), (HOT_FOR, Some(4))] {
+            pool.hear(3, load(100), now);
+            pool.hear_roster(&[(3, load(100)), (4, load(0)), (5, load(0))], now);
+            assert_eq!(pool.hand(Guest::default(), true, now), relay);
+        }
     }
 
     #[test]

@@ -98,6 +98,8 @@ pub(crate) struct Session {
     pub(super) owes_level_round: bool,
     /// Whether the link takes only frames that are shorter than usual.
     pub is_thin: bool,
+    /// Whether its frames are shorter even than those of a device that has yet to measure its link.
+    pub is_known_thin: bool,
     /// The goal of the last round that ended.
     pub(super) rounded: Offset,
     /// The ring that it has a seat in, and until when it takes none.
@@ -167,6 +169,7 @@ impl Session {
             next_round: (Now::ZERO, false),
             owes_level_round: false,
             is_thin: false,
+            is_known_thin: false,
             rounded: 0,
             ring: None,
             rests_until: None,
@@ -276,7 +279,7 @@ impl Session {
     /// returning crowd's syncs wait too, so a long round does not count. Nor is any soon over on a thin link.
     pub fn is_live(&self) -> bool {
         let is_short = |round: &Round| !round.is_long && round.sent_bytes < SHORT_ROUND_BYTES;
-        !self.behind || self.is_awaited && !self.is_thin && self.round.as_ref().is_none_or(is_short)
+        !self.behind || self.is_awaited && !self.is_known_thin && self.round.as_ref().is_none_or(is_short)
     }
 
     /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.
