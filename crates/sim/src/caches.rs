@@ -15,9 +15,11 @@ impl World {
             self.trace(node, format_args!("SPOIL {path}"));
             // The disk may be full, or have crashed.
             _ = match (at % 4, files.get(at + 1)) {
-                (0, Some((next, _))) => {
-                    disk.read(next).and_then(|it| disk.create(path)?.write_at(0, &it.unwrap_or_default()))
-                }
+                (0, Some((next, _))) => disk.read(next).and_then(|bytes| {
+                    let bytes = bytes.unwrap_or_default();
+                    self.record.copied_into_caches.entry((node, path.clone())).or_default().extend_from_slice(&bytes);
+                    disk.create(path)?.write_at(0, &bytes)
+                }),
                 (1, _) => disk.open(path).and_then(|file| file.truncate(len / 2)),
                 (2, _) => disk.remove(path),
                 _ => {

@@ -47,8 +47,12 @@ impl World {
         let disk = self.disk(node).snapshot();
         disk.files().into_iter().map(|(path, _)| path).find(|path| {
             let bytes = disk.read(path).ok().flatten().unwrap_or_default();
+            let copied = self.record.copied_into_caches.get(&(node, path.clone()));
+            let is_copied = |signature: &[u8]| copied.is_some_and(|copied| memmem::find(copied, signature).is_some());
             path.starts_with(&format!("payloads/{space}/"))
-                || signatures.iter().any(|signature| memmem::find(&bytes, &signature.0).is_some())
+                || signatures
+                    .iter()
+                    .any(|signature| memmem::find(&bytes, &signature.0).is_some() && !is_copied(&signature.0))
         })
     }
 

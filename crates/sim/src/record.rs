@@ -42,6 +42,8 @@ pub(crate) struct Tree {
 
 #[derive(Debug, Default)]
 pub(crate) struct Record {
+    /// The bytes that the simulator itself has copied into a file of a node's cache. They may be another space's.
+    pub copied_into_caches: BTreeMap<(Host, String), Vec<u8>>,
     pub(crate) changes: BTreeMap<ChangeId, Written>,
     pub(crate) trees: BTreeMap<TreeId, Tree>,
     /// The changes that were written together, by the first of them.
