@@ -22,6 +22,8 @@ The rows that are marked are therefore checked again whenever the device's count
 The first version took each object's name from its history, and so read every object twice. Making the table took 21 and 33 s, on a machine with several times more threads than cores.
 With the name in the object's own read it took 14 s under like load. The profile was flat after that: finding stubs, hashing changes, copying.
 
+In one run with cores to spare, making the table took 9.7 s. Medians from Rust were 0.25 ms for one crew's 47 orders, 0.04 ms for a search, and 2.2 ms for an edit and a query together. Python was not timed.
+
 ## What a model found on real processes
 
 | find | outcome |
