@@ -104,6 +104,11 @@ impl From<Selection> for Types {
 pub struct Select {
     /// It replaces the old one.
     pub types: Types,
+    /// Further types, which are selected object by object. The device can create objects of these. It holds, and may
+    /// change, those that are pinned or whose writes are still on their way. It replaces the old list.
+    #[serde(default)]
+    #[schema(value_type = Vec<Type>)]
+    pub on_demand: Vec<String>,
 }
 
 /// Where a device stands in a space. Counts leave out the membership tree.
@@ -129,6 +134,10 @@ pub struct Status {
     pub deleted: bool,
     /// The selection.
     pub types: Types,
+    /// The types that are selected object by object.
+    #[serde(default)]
+    #[schema(value_type = Vec<Type>, required)]
+    pub on_demand: Vec<String>,
     /// Objects that are here in full.
     pub present: u64,
     /// Objects whose content is on its way.
@@ -174,6 +183,7 @@ impl Status {
             only_own_writes: status.only_own_writes,
             deleted: status.deleted,
             types: status.types.into(),
+            on_demand: status.on_demand.iter().map(TypeName::to_string).collect(),
             present: status.present,
             pending: status.pending,
             skipped: status.skipped,

@@ -130,6 +130,13 @@ impl Device {
         Ok(space)
     }
 
+    /// [`Device::join`], with [on-demand types](Space::select_with_on_demand).
+    pub fn join_with_on_demand(&self, space: SpaceId, types: Selection, on_demand: &[impl AsRef<str>]) -> Result<Space> {
+        let space = Space::new(self.driver.clone(), space);
+        space.select_with_on_demand(types, on_demand)?;
+        Ok(space)
+    }
+
     /// A space that the device has joined.
     pub fn space(&self, space: SpaceId) -> Result<Space> {
         self.driver.read(|replica| replica.members(space).map(drop))?;

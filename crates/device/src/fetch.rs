@@ -74,7 +74,7 @@ impl Inquiry {
         // The content comes while the barrier is on its way.
         let must_pin = self.driver.read(|replica| {
             let is_skipped = replica.entry(self.space, self.object)?.state == State::Skipped;
-            Ok(is_skipped || replica.has_unconfirmed_pin(self.space, self.object)?)
+            Ok(is_skipped || replica.has_passing_pin(self.space, self.object)?)
         })?;
         if must_pin {
             space.pin(self.object)?;

@@ -55,9 +55,16 @@ impl Space {
         self.id
     }
 
-    /// Changes the selection. Durable on return; works offline.
+    /// Changes the selection. Durable on return; works offline. No type is on demand afterwards.
     pub fn select(&self, types: Selection) -> Result<()> {
         self.driver.set(|replica, now| replica.select(self.id, types, now))
+    }
+
+    /// [`Space::select`], with further types that are selected object by object. The device can create objects of those. It
+    /// holds, and may change, the ones that are pinned or whose writes are still on their way. The rest are skipped.
+    pub fn select_with_on_demand(&self, types: Selection, on_demand: &[impl AsRef<str>]) -> Result<()> {
+        let on_demand = on_demand.iter().map(|name| TypeName::new(name.as_ref())).collect::<Result<_, _>>()?;
+        self.driver.set(|replica, now| replica.select_with_on_demand(self.id, types, on_demand, now))
     }
 
     /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
@@ -78,7 +85,7 @@ impl Space {
         }
     }
 
-    /// Keeps one object of a skipped type, read-only, and keeps it current.
+    /// Keeps one object of a skipped type, and keeps it current. It is read-only unless its type is on demand.
     ///
     /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`] means that it
     /// was not saved before the call, and [`Error::NotHeld`] that no node could be asked.
@@ -191,17 +198,18 @@ impl Space {
     }
 
     fn stage_each<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Batch<'_>> {
-        let (mut batch, mut selection, mut keyed) = (Batch::new(&self.driver, self.id), None, Vec::new());
+        let (mut batch, mut status, mut keyed) = (Batch::new(&self.driver, self.id), None, Vec::new());
         for write in writes {
             // Better to refuse now than after gigabytes have been copied.
             let streamed = match write.streams_to() {
-                Some(Target::Create(ty)) => Some(ty.clone()),
-                Some(Target::Append { object, .. }) => Some(self.entry_now(*object)?.ty),
+                Some(Target::Create(ty)) => Some((ty.clone(), false)),
+                Some(Target::Append { object, .. }) => Some(self.entry_now(*object).map(|entry| (entry.ty, entry.state == State::Skipped))?),
                 Some(Target::After(_)) | None => None,
             };
-            if let Some(ty) = streamed {
-                let selected = selection.take().map_or_else(|| self.status().map(|status| status.types), Ok)?;
-                if !selection.insert(selected).contains(&ty) {
+            if let Some((ty, is_skipped)) = streamed {
+                let known = status.take().map_or_else(|| self.status(), Ok)?;
+                let Status { types, on_demand, .. } = status.insert(known);
+                if is_skipped || !types.contains(&ty) && !on_demand.contains(&ty) {
                     return Err(Error::TypeNotSelected(ty));
                 }
             }

@@ -47,6 +47,8 @@ pub struct Status {
     pub deleted: bool,
     /// The selection.
     pub types: Selection,
+    /// The types that are selected object by object, in order of name.
+    pub on_demand: Vec<TypeName>,
     /// Objects that are here in full.
     pub present: u64,
     /// Objects whose content is on its way.
@@ -90,6 +92,7 @@ impl Status {
             only_own_writes: status.only_own_writes,
             deleted: status.deleted,
             types: status.selection,
+            on_demand: status.on_demand.into_iter().collect(),
             present: status.counts.present,
             pending: status.counts.pending,
             skipped: status.counts.skipped,

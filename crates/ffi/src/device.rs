@@ -59,8 +59,10 @@ impl Device {
     }
 
     /// Joins a space, or changes its selection. Null selects all types, and an empty list none. Backlogs come in its order.
-    pub fn join(&self, space_id: &str, types: Option<Vec<String>>) -> Result<Space> {
-        Ok(Space(self.0.join(space_id.parse()?, selection(types)?)?, self.1.clone()))
+    /// The types `on_demand` are selected object by object, as in `Space.select`.
+    #[uniffi::method(default(on_demand = []))]
+    pub fn join(&self, space_id: &str, types: Option<Vec<String>>, on_demand: Vec<String>) -> Result<Space> {
+        Ok(Space(self.0.join_with_on_demand(space_id.parse()?, selection(types)?, &on_demand)?, self.1.clone()))
     }
 
     /// A space that the device has joined.

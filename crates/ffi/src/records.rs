@@ -460,6 +460,9 @@ pub struct Status {
     /// The age of the heads: how long ago they were all that was saved. In step that is up to a beat. Null if unknown.
     #[uniffi(default = None)]
     pub seconds_behind: Option<f64>,
+    /// The types that are selected object by object.
+    #[uniffi(default = [])]
+    pub on_demand: Vec<String>,
 }
 
 impl From<device::Status> for Status {
@@ -485,6 +488,7 @@ impl From<device::Status> for Status {
             problem: status.problem,
             changes_behind: status.changes_behind,
             seconds_behind: status.seconds_behind,
+            on_demand: texts(&status.on_demand),
         }
     }
 }

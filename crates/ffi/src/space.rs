@@ -40,8 +40,12 @@ impl Space {
     }
 
     /// Changes the selection. Null selects all types, and an empty list none. Backlogs come in the order of the list. Works offline.
-    pub fn select(&self, types: Option<Vec<String>>) -> Result<()> {
-        Ok(self.0.select(selection(types)?)?)
+    ///
+    /// The device can also create objects of the types `on_demand`. It holds, and may change, those that are pinned or
+    /// whose writes are still on their way. The rest are skipped.
+    #[uniffi::method(default(on_demand = []))]
+    pub fn select(&self, types: Option<Vec<String>>, on_demand: Vec<String>) -> Result<()> {
+        Ok(self.0.select_with_on_demand(selection(types)?, &on_demand)?)
     }
 
     /// Forgets the space, and frees its disk. Fails while there are unsaved or refused writes. Works offline.
@@ -153,8 +157,8 @@ impl Space {
         Ok(self.0.bytes(id.parse()?)?.map(|reader| PayloadReader::new(reader, &self.1)))
     }
 
-    /// Keeps one object of a skipped type, read-only, and keeps it current. If the device does not know the object, it
-    /// first asks a node, for up to 10 s.
+    /// Keeps one object of a skipped type, and keeps it current. It is read-only unless its type is on demand. If the
+    /// device does not know the object, it first asks a node, for up to 10 s.
     pub fn pin(&self, id: &str) -> Result<()> {
         Ok(self.0.pin(id.parse()?)?)
     }

@@ -1,6 +1,8 @@
 //! The replica's records in the store's metadata. A key is one letter, then mostly a space id, then a name in that space.
 
-use instep_model::{DeviceId, Selection, SpaceId};
+use std::collections::BTreeSet;
+
+use instep_model::{DeviceId, Selection, SpaceId, TypeName};
 use instep_store::device::Store;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -73,6 +75,14 @@ pub(crate) enum Table {
 pub(crate) struct Joined {
     pub selection: Selection,
     pub index_complete: bool,
+    /// The types that are selected object by object. None of them is in the selection.
+    pub on_demand: BTreeSet<TypeName>,
+}
+
+impl Joined {
+    pub fn is_on_demand(&self, ty: &TypeName) -> bool {
+        !self.on_demand.is_empty() && self.on_demand.contains(&ty.plain())
+    }
 }
 
 impl Table {

@@ -12,6 +12,7 @@ use crate::{
     Error, Result,
     meta::{self, Joined, Table},
     outbox::{RefusedList, decode_record},
+    upgrade,
 };
 
 /// Holds the records from before the old store is removed until the new one is durable.
@@ -74,7 +75,7 @@ fn worth_keeping((key, mut value): (Vec<u8>, Vec<u8>)) -> Option<(Vec<u8>, Vec<u
     } else if is_in(Table::Refused) {
         RefusedList::decode(&value, space).is_ok_and(|(_, record, _)| record.change.is_signed())
     } else if is_in(Table::Spaces) {
-        value = instep_wire::encode(&Joined { index_complete: false, ..meta::decode(&value).ok()? }).into();
+        value = instep_wire::encode(&Joined { index_complete: false, ..upgrade::joined(&value).ok()? }).into();
         true
     } else {
         KEPT.into_iter().any(is_in)

@@ -1,16 +1,24 @@
 //! What earlier releases have stored, read as today's records. Nothing is rewritten for its age alone.
 
+use std::collections::BTreeSet;
+
 use instep_model::{TreeId, TypeName};
 use instep_wire::{Cursor, Cut};
 use serde::de::DeserializeOwned;
 
-use crate::{Error, Result, meta::decode};
+use crate::{Error, Result, meta::{Joined, decode}};
 
 /// The file in which 0.8.0 held the room for a backlog, beside its reserve.
 pub(crate) const BACKLOG_RESERVE_PATH: &str = "reserve-for-outbox";
 
 /// The stamp of what 0.7.0 wrote of the log of changed objects.
 pub(crate) const UNSTAMPED: u64 = 0;
+
+/// A joined space's record. Up to 0.8.0 it had no on-demand types.
+pub(crate) fn joined(stored: &[u8]) -> Result<Joined> {
+    let without = |(selection, index_complete)| Joined { selection, index_complete, on_demand: BTreeSet::new() };
+    decode(stored).or_else(|_| decode(stored).map(without))
+}
 
 /// A type's cursor. Up to 0.5.0 that was a cut alone.
 pub(crate) fn cursor(stored: &[u8]) -> Result<Cursor> {

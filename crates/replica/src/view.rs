@@ -1,6 +1,6 @@
 //! What reads return.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{collections::BTreeSet, fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{
@@ -268,6 +268,8 @@ pub struct Status {
     pub deleted: bool,
     /// The selected types.
     pub selection: Selection,
+    /// The types that are selected object by object.
+    pub on_demand: BTreeSet<TypeName>,
     /// Objects by state.
     pub counts: Counts,
     /// The same for each type that has objects, in order of name.

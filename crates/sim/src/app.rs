@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Selection, SpaceId, TreeId, TypeName};
 use instep_replica::{
-    Commit, Content, Edit, Entry, Event, Filter, Replica, Result, Status, SyncToken, Target, Written,
+    Commit, Content, Edit, Entry, Event, Filter, Replica, Result, State, Status, SyncToken, Target, Written,
 };
 use rand::{Rng, RngCore};
 
@@ -29,9 +29,9 @@ impl From<Tablet> for Host {
 #[derive(Debug, Default)]
 pub(crate) struct App {
     /// The last selection known to be durable, if any, then those made since.
-    pub(crate) selections: Vec<(Option<Commit>, Selection)>,
+    pub(crate) selections: Vec<(Option<Commit>, Chosen)>,
     /// Selections whose calls failed with the machine or an fsync, so that a restart may still find them.
-    in_doubt: Vec<Selection>,
+    in_doubt: Vec<Chosen>,
     /// How many changes were saved when it first joined.
     pub(crate) saved_at_join: usize,
     /// Writes not yet reported durable.
@@ -47,6 +47,12 @@ pub(crate) struct App {
     pub(crate) synced: usize,
 }
 
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Chosen {
+    pub(crate) types: Selection,
+    pub(crate) on_demand: BTreeSet<TypeName>,
+}
+
 #[derive(Debug)]
 struct SyncCall {
     /// How many changes were saved at the call.
@@ -58,7 +64,19 @@ struct SyncCall {
 
 impl App {
     pub(crate) fn selection(&self) -> Option<&Selection> {
-        self.selections.last().map(|(_, selection)| selection)
+        self.chosen().map(|chosen| &chosen.types)
+    }
+
+    pub(crate) fn chosen(&self) -> Option<&Chosen> {
+        self.selections.last().map(|(_, chosen)| chosen)
+    }
+
+    pub(crate) fn is_on_demand(&self, ty: &TypeName) -> bool {
+        self.chosen().is_some_and(|chosen| chosen.on_demand.contains(&ty.plain()))
+    }
+
+    pub(crate) fn may_create(&self, ty: &TypeName) -> bool {
+        self.selection().is_some_and(|types| types.contains(ty)) || self.is_on_demand(ty)
     }
 }
 
@@ -109,7 +127,20 @@ impl World {
 
     /// [`World::select`], for any selection and a disk that may fail.
     pub fn try_select(&mut self, tablet: Tablet, selection: Selection) -> Result<()> {
-        let result = self.call(tablet, |replica, now| replica.select(tablet.space, selection.clone(), now));
+        self.try_choose(tablet, Chosen { types: selection, on_demand: BTreeSet::new() })
+    }
+
+    /// [`World::select`], with further types on demand.
+    #[track_caller]
+    pub fn select_with_on_demand(&mut self, tablet: Tablet, types: &[&str], on_demand: &[&str]) {
+        let [types, on_demand] = [types, on_demand].map(|names| names.iter().map(|name| type_name(name)));
+        let chosen = Chosen { types: types.collect(), on_demand: on_demand.collect() };
+        self.try_choose(tablet, chosen).expect("the selection is taken");
+    }
+
+    pub(crate) fn try_choose(&mut self, tablet: Tablet, selection: Chosen) -> Result<()> {
+        let Chosen { types, on_demand } = selection.clone();
+        let result = self.call(tablet, |replica, now| replica.select_with_on_demand(tablet.space, types, on_demand, now));
         self.trace(tablet.host, format_args!("SELECT in {:?} {selection:?}: {result:?}", tablet.space));
         let machine = &self.machines[tablet.host.0];
         if result.is_err() && (machine.fails_syncs || machine.disk.has_crashed()) {
@@ -195,7 +226,10 @@ impl World {
         let time_ms = self.time_ms(tablet);
         let result = self.call(tablet, |replica, now| {
             let (content, payload) = body.stage(replica)?;
+            let is_skipped = matches!(target, Target::Append { object, .. }
+                if replica.entry(tablet.space, object).is_ok_and(|entry| entry.state == State::Skipped));
             let (commit, mut written) = replica.write(tablet.space, vec![Edit { target, content }], time_ms, now)?;
+            assert!(!is_skipped, "a write to a skipped object was taken: {written:?}");
             Ok((commit, written.pop().expect("one change for one edit"), payload))
         });
         self.note_write(tablet, &ty, result)
@@ -215,7 +249,7 @@ impl World {
         self.trace(tablet.host, format_args!("WRITE {ty:?} in {:?}: {outcome:?}", tablet.space));
         let (commit, written, payload) = made?;
         let app = self.apps.get_mut(&tablet).expect("only a device that has joined can write");
-        assert!(app.selection().is_some_and(|types| types.contains(ty)), "a write to the unselected {ty:?} was taken");
+        assert!(app.may_create(ty), "a write to the unselected {ty:?} was taken");
         app.unsynced.push((commit, written.change));
         self.record.add(tablet, ty, (written.object, written.change, written.parents.clone()), Some(payload));
         Ok(written)
@@ -296,7 +330,8 @@ impl World {
     /// Finds out what a device kept through a restart, and checks that it kept what it had to.
     pub(crate) fn restart_apps(&mut self, host: Host) {
         for tablet in self.tablets_on(host) {
-            let kept = self.replica(host).status(tablet.space, self.clock(host)).ok().map(|status| status.selection);
+            let kept = self.replica(host).status(tablet.space, self.clock(host)).ok();
+            let kept = kept.map(|status| Chosen { types: status.selection, on_demand: status.on_demand });
             let durable = self.replica(host).durable();
             let app = self.apps.get_mut(&tablet).expect("it was just listed");
             let allowed = match &kept {

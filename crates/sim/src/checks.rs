@@ -179,6 +179,9 @@ impl World {
             Counts { present: count(State::Present), pending: count(State::Pending), skipped: count(State::Skipped) };
         assert!(status.counts == listed || corrupted, "{name} counts {:?}, and lists {listed:?}", status.counts);
         assert!(!status.in_step || listed.pending + status.unsaved == 0, "{name} is in step too early: {status:?}");
+        if status.in_step && !corrupted {
+            self.check_on_demand_are_stubs(tablet, &entries);
+        }
 
         let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
         let app = &self.apps[&tablet];
@@ -239,7 +242,7 @@ impl World {
         let tree = self.record.trees.get(&entry.id).unwrap_or_else(|| panic!("{name} has the unknown {entry:?}"));
         assert!((tree.space, &tree.ty) == (tablet.space, &entry.ty), "{name} has the wrong type or space: {entry:?}");
         let selected = self.apps[&tablet].selection().is_some_and(|types| types.contains(&entry.ty));
-        let state = match (selected || entry.pinned, entry.heads == entry.held_heads) {
+        let state = match (selected || entry.pinned || self.is_kept_for_writes(tablet, entry), entry.heads == entry.held_heads) {
             (false, _) => State::Skipped,
             (true, false) => State::Pending,
             (true, true) => State::Present,

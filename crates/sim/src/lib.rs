@@ -20,6 +20,7 @@ mod logs;
 mod machine;
 mod named;
 mod network;
+mod on_demand;
 mod operator;
 mod overlaps;
 mod packs;

@@ -65,14 +65,15 @@ pub async fn select(
 ) -> Result<Json<Status>> {
     let body = upload(&headers, body, limits::SELECTION_BYTES)?;
     blocking(move || {
-        let selection = match body.json::<Select>()?.types {
+        let Select { types, on_demand } = body.json()?;
+        let selection = match types {
             Types::All(_) => Selection::All,
             Types::Only(names) => names
                 .iter()
                 .map(|name| TypeName::new(name).map_err(|error| Code::Invalid.because(error)))
                 .collect::<Result<_>>()?,
         };
-        once_done(Status::of(&api.device.join(space, selection)?))
+        once_done(Status::of(&api.device.join_with_on_demand(space, selection, &on_demand)?))
     })
     .await
 }

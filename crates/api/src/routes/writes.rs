@@ -269,7 +269,8 @@ fn batch_write(write: BatchWrite) -> Result<Write<'static>> {
     Ok(contents.fold(write, Write::then))
 }
 
-/// Keeps one object of a skipped type, read-only, and keeps it current. Its content arrives in the background.
+/// Keeps one object of a skipped type, and keeps it current. Its content arrives in the background. It is read-only
+/// unless its type is on demand.
 ///
 /// Before it says that the object does not exist, or that it is present, it asks a node, for up to `timeout_ms`.
 #[utoipa::path(

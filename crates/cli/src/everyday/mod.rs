@@ -114,7 +114,7 @@ pub enum Command {
     /// Wait until this device has all that was saved so far, and its own writes are saved
     #[command(after_help = "Example:\n  instep sync --timeout 2m")]
     Sync(OnSpace<sync::Sync>),
-    /// Keep one object of a skipped type, read-only, and wait for it
+    /// Keep one object of a skipped or on-demand type, and wait for it
     #[command(after_help = "Examples:\n  instep pin 3fa9\n  instep pin 3fa9 --remove")]
     Pin(OnSpace<read::Pin>),
     /// List the writes that wait to be saved

@@ -20,10 +20,12 @@ Examples:
   instep select work_order signoff --space depot  join, and keep these two types
   instep select --add photo                       widen
   instep select --remove photo                    narrow, and free the disk
+  instep select --on-demand photo                 take photos, and keep only the pinned ones
   instep select --all";
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("choice").required(true))]
+#[command(group = ArgGroup::new("choice"))]
+#[command(group = ArgGroup::new("any").args(["types", "all", "none", "add", "remove", "on_demand"]).multiple(true).required(true))]
 pub struct Select {
     /// The types to keep, most urgent first, in place of those kept so far
     #[arg(value_name = "TYPE", group = "choice")]
@@ -40,35 +42,46 @@ pub struct Select {
     /// Stop keeping these types
     #[arg(long, value_name = "TYPE", num_args = 1.., group = "choice")]
     remove: Vec<String>,
+    /// Select these types object by object: the device can create their objects, and keeps and can change the pinned ones
+    #[arg(long, value_name = "TYPE", num_args = 1.., conflicts_with = "all")]
+    on_demand: Vec<String>,
+}
+
+impl Select {
+    /// What these arguments make of the selection `before`.
+    fn apply_to(self, before: Option<&Status>) -> Result<bodies::Select> {
+        let is_edit = self.types.is_empty() && !self.all && !self.none;
+        let before = before.filter(|_| is_edit);
+        let old_on_demand = before.iter().flat_map(|before| &before.on_demand);
+        let still_on_demand = old_on_demand.filter(|name| !self.add.contains(name) && !self.remove.contains(name));
+        let on_demand = still_on_demand.chain(&self.on_demand).cloned().collect();
+        let stays = |name: &&String| !self.remove.contains(name) && !self.on_demand.contains(name);
+        let types = match before.map(|before| &before.types) {
+            None if self.all => Types::All(AllTypes::All),
+            None => Types::Only([self.types, self.add].concat()),
+            Some(Types::Only(names)) => Types::Only(names.iter().filter(stays).chain(&self.add).cloned().collect()),
+            Some(all) if self.remove.is_empty() && self.on_demand.is_empty() => all.clone(),
+            Some(_) => return Err(failure(Code::Invalid, "every type is selected; name the ones to keep instead")),
+        };
+        Ok(bodies::Select { types, on_demand })
+    }
 }
 
 impl Action for Select {
     const JOINS: bool = true;
 
     fn run(self, space: &Space, format: Format) -> Result<()> {
-        if let Some(name) = self.types.iter().chain(&self.add).find(|name| name.contains(',')) {
+        if let Some(name) = self.types.iter().chain(&self.add).chain(&self.on_demand).find(|name| name.contains(',')) {
             note(format_args!("warning: {name:?} is taken as one type; put spaces between types"));
         }
-        let is_edit = !(self.add.is_empty() && self.remove.is_empty());
-        let named: Vec<_> = self.types.iter().chain(&self.add).chain(&self.remove).cloned().collect();
+        let named: Vec<_> = self.types.iter().chain(&self.add).chain(&self.remove).chain(&self.on_demand).cloned().collect();
         let _turn = space.client.link.take_turn(Turn::Select)?;
         let before = match space.status() {
             Err(error) if code_of(&error) == Some(Code::NotFound) => None,
             status => Some(status?),
         };
-        let start = match &before {
-            _ if self.all => Types::All(AllTypes::All),
-            Some(before) if is_edit => before.types.clone(),
-            _ => Types::Only(self.types),
-        };
-        let types = match start {
-            Types::Only(names) => {
-                Types::Only(names.into_iter().chain(self.add).filter(|name| !self.remove.contains(name)).collect())
-            }
-            all if self.remove.is_empty() => all,
-            _ => return Err(failure(Code::Invalid, "every type is selected; name the ones to keep instead")),
-        };
-        let status: Status = space.client.write_json(space.request(Method::PUT, ""), &bodies::Select { types })?;
+        let selection = self.apply_to(before.as_ref())?;
+        let status: Status = space.client.write_json(space.request(Method::PUT, ""), &selection)?;
         warn_of_unknown_types(&named, &status, true);
         for (ty, counts) in before.iter().flat_map(|before| &before.by_type) {
             let dropped = counts.present.saturating_sub(status.by_type.get(ty).map_or(0, |now| now.present));
@@ -79,7 +92,7 @@ impl Action for Select {
         if !space.client.link.is_run() && (status.pending > 0 || !status.index_complete) {
             note("`instep sync` fetches the content");
         }
-        format.print(&status, format_args!("selected: {}", describe_types(&status.types)))
+        format.print(&status, format_args!("selected: {}", describe_types(&status)))
     }
 }
 

@@ -136,6 +136,7 @@ impl Space {
         self.status().is_ok_and(|status| {
             status.name.is_none()
                 && status.unsaved == 0
+                && status.on_demand.is_empty()
                 && matches!(&status.types, Types::Only(types) if types.is_empty())
         })
     }

@@ -85,12 +85,13 @@ impl Action for ShowStatus {
 }
 
 /// A selection in words.
-pub fn describe_types(types: &Types) -> String {
-    match types {
+pub fn describe_types(Status { types, on_demand, .. }: &Status) -> String {
+    let in_full = match types {
         Types::All(_) => "all types".into(),
         Types::Only(names) if names.is_empty() => "no type (heads only)".into(),
         Types::Only(names) => names.join(", "),
-    }
+    };
+    if on_demand.is_empty() { in_full } else { format!("{in_full}; on demand: {}", on_demand.join(", ")) }
 }
 
 fn why_offline(status: &Status) -> String {
@@ -131,7 +132,7 @@ fn describe(status: &Status) -> String {
         ),
         format!("state     {state}"),
         format!("digest    {}", status.digest),
-        format!("selected  {}", describe_types(&status.types)),
+        format!("selected  {}", describe_types(status)),
         format!("objects   {present} present, {pending} pending, {skipped} skipped{so_far}"),
         format!("writes    {unsaved} unsaved, {refused} refused"),
         format!("traffic   {} received, {} sent", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)),

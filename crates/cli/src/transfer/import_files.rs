@@ -80,7 +80,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
         let is_wanted = |ty: &str| types.iter().any(|wanted| wanted.as_str() == ty);
         let status = wait_for_types(space, is_wanted)?;
         let earlier = Holdings::of(space, &status, is_wanted).context(
-            "nothing was imported, as objects that have yet to arrive may be these very files (--always-new does not look)",
+            "nothing was imported, as objects that are not here may be these very files (--always-new does not look)",
         )?;
         match_earlier(&earlier, folder, &mut files).context("nothing was imported")?;
     }

@@ -105,7 +105,8 @@ impl Action for Import {
 
 /// Fails unless every one of `types` can be written, so that an import does not stop half way for that reason.
 fn ensure_selected<'a>(status: &Status, types: impl IntoIterator<Item = &'a TypeName>) -> Result<()> {
-    let missing: Vec<_> = types.into_iter().map(TypeName::as_str).filter(|ty| !status.types.contains(ty)).collect();
+    let is_missing = |ty: &&str| !status.types.contains(ty) && !status.on_demand.iter().any(|other| other == ty);
+    let missing: Vec<_> = types.into_iter().map(TypeName::as_str).filter(is_missing).collect();
     if missing.is_empty() {
         return Ok(());
     }

@@ -13,7 +13,7 @@ use crate::{
     Commit, Error, Event, Result,
     core::Core,
     meta::Joined,
-    trees::{Downloads, Gain, Move, Trees},
+    trees::{Downloads, Gain, Move, Trees, Unpinned},
 };
 
 #[derive(Debug)]
@@ -239,9 +239,9 @@ impl Local {
 /// # Choosing what to keep
 impl Local {
     /// Changes the selection, and gives the types for which that makes a difference. Call [`Local::reconsider`] for each.
-    pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<(Commit, BTreeSet<TypeName>)> {
+    pub fn select(&mut self, core: &mut Core, selection: Selection, on_demand: BTreeSet<TypeName>) -> Result<(Commit, BTreeSet<TypeName>)> {
         let queued = BTreeMap::from_iter(self.outbox.types.iter().map(|(ty, overlay)| (ty, &overlay.trees)));
-        let (commit, moved) = self.trees.select(core, selection, &queued)?;
+        let (commit, moved) = self.trees.select(core, selection, on_demand, &queued, |tree| self.outbox.is_written(tree))?;
         for ty in moved.iter().filter(|ty| !self.trees.selects(ty)) {
             self.marks.note_deselected(ty);
         }
@@ -264,7 +264,7 @@ impl Local {
             self.outbox.upset(tree);
             self.refresh_overlays(core, false)?;
         }
-        if self.trees.pins().has(tree) {
+        if self.trees.pins().is_of_app(tree) {
             return Ok((core.hurry(), None));
         }
         let (ty, stub) = self.locate(core, tree)?;
@@ -276,19 +276,25 @@ impl Local {
 
     /// Unpins a tree. Gives its type if it is no longer kept.
     pub fn unpin(&mut self, core: &mut Core, tree: TreeId) -> Result<(Commit, Option<TypeName>)> {
-        let Some(ty) = self.trees.pins().get(tree).map(|pin| pin.ty.clone()) else {
+        let pin = self.trees.pins().get(tree).filter(|_| self.trees.pins().is_of_app(tree));
+        let Some(ty) = pin.map(|pin| pin.ty.clone()) else {
             return self.locate(core, tree).map(|_| (core.hurry(), None));
         };
-        let (commit, left) = self.trees.unpin(core, &ty, tree)?;
+        let (commit, left) = self.trees.unpin(core, &ty, tree, self.outbox.is_written(tree))?;
         core.tell_durably(Event::Changed { space: self.id, ty: ty.clone(), objects: vec![tree] });
         let Some(left) = left else { return Ok((commit, None)) };
+        self.note_unpinned(&ty, tree, &left);
+        Ok((commit, Some(ty)))
+    }
+
+    /// Follows a tree's becoming a stub.
+    pub(super) fn note_unpinned(&mut self, ty: &TypeName, tree: TreeId, left: &Unpinned) {
         for key in &left.payloads {
             self.reclaim.note_payload(Some(key));
         }
-        self.reclaim.note(&ty, left.may_have_more);
+        self.reclaim.note(ty, left.may_have_more);
         self.outbox.note_entry(tree);
         self.has_moved = true;
-        Ok((commit, Some(ty)))
     }
 
     /// Moves a pending tree to the front of the queue.

@@ -155,6 +155,11 @@ impl Local {
         if !write.unstored.is_empty() {
             return Err(Error::Invalid("a write is finished only once all of it is stored".into()));
         }
+        if write.created.keys().any(|ty| self.trees.is_on_demand(ty)) {
+            for queued in write.apart.changes.values().filter(|queued| queued.has_name) {
+                self.check_named(core, &write.apart.trees[&queued.tree].ty, queued.tree)?;
+            }
+        }
         let (space, LongWrite { first, tag, mut apart, binder, created, leases, .. }) = (self.id, write);
         let seqs = first..first + apart.changes.len() as u64;
         let log = self.trees.changed_log();

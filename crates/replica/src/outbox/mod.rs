@@ -14,6 +14,7 @@ mod leaving;
 mod local;
 mod long_write;
 mod marks;
+mod on_demand;
 mod orphans;
 mod overlaid;
 mod overlay;

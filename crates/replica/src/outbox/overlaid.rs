@@ -54,7 +54,7 @@ impl Local {
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };
         let state = self.trees.state_of(&ty, id, &heads, &held_heads);
-        Entry { id, ty, state, heads, held_heads, pinned: self.trees.pins().has(id) }
+        Entry { id, ty, state, heads, held_heads, pinned: self.trees.pins().is_of_app(id) }
     }
 
     /// The entries of one type after `after`, in order.
@@ -118,6 +118,12 @@ impl Local {
     /// The counts of a skipped type that has so many `trees`, with the outbox laid over its pinned ones.
     fn count_skipped(&self, ty: &TypeName, trees: u64) -> Counts {
         let (mut present, mut pending) = (self.trees.pins().present(ty), self.trees.pins().pending(ty).len() as u64);
+        if let Some(overlay) = self.outbox.types.get(ty).filter(|_| self.trees.is_on_demand(ty) && !self.outbox.has_fetched()) {
+            // Every queued tree is kept, so the totals do, however long the backlog.
+            let kept = (present + pending).saturating_add_signed(overlay.created);
+            let present = present.saturating_add_signed(overlay.present);
+            return Counts { present, pending: kept.saturating_sub(present), skipped: trees.saturating_sub(kept) };
+        }
         let edited =
             self.outbox.types.get(ty).into_iter().flat_map(|it| it.trees.intersection(self.trees.pins().of_type(ty)));
         for (pin, edited) in edited.filter_map(|tree| self.trees.pins().get(*tree).zip(self.outbox.trees.get(tree))) {

@@ -152,13 +152,16 @@ impl Local {
     }
 
     fn remove_skipped_payloads(&mut self, core: &mut Core) {
-        let reclaim = &mut self.reclaim;
         let pinned = BTreeSet::from_iter(self.trees.pins().trees());
         let edited = BTreeSet::from_iter(self.outbox.trees_with_payloads());
         // A saved change leaves only after the heads that were missed, and those may need the room of its payload.
         let frees_saved = core.room.is_overdrawn(self.outbox.claim)
             && self.outbox.unstored.seqs.is_empty()
             && core.store.synced() == core.store.committed();
+        if frees_saved && !self.trees.on_demand().is_empty() {
+            self.free_saved_on_demand(core, edited.iter().copied());
+        }
+        let reclaim = &mut self.reclaim;
         let queued = edited.iter().flat_map(|tree| self.outbox.of_tree(*tree));
         let queued = queued.filter(|(seq, _)| !frees_saved || self.outbox.unsaved.contains(seq));
         let queued = queued.filter_map(|(_, it)| it.large.as_deref());

@@ -266,6 +266,11 @@ impl Local {
                 self.trees.note_changed(&ty, tree);
             }
             self.outbox.set_overlay(tree, overlay);
+            if is_upset && self.outbox.is_written(tree) {
+                self.keep_written(&ty, tree, stub.as_ref());
+            } else if retiring {
+                self.release_if_done(core, &ty, tree, stub.as_ref())?;
+            }
         }
         not_retired.into_iter().for_each(|tree| self.outbox.upset(tree));
         // Otherwise the end of the store's job brings the next turn.
@@ -359,6 +364,7 @@ impl Local {
     /// has left any queued change without a parent.
     fn retire(&mut self, core: &mut Core, ty: &TypeName, mut stub: Stub, covered: &BTreeSet<Seq>) -> Result<bool> {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
+        let is_released = self.trees.pins().is_for_writes(tree) && covered.len() == self.outbox.trees[&tree].seqs.len();
         for &seq in covered {
             self.retired.push((seq, self.outbox.changes[&seq].id, !self.outbox.unsaved.contains(&seq)));
             self.mark_saved(core, seq);
@@ -372,6 +378,8 @@ impl Local {
             let is_kept = has_room || stub.held.last.is_some() || self.outbox.of_tree(tree).nth(1).is_some();
             if !self.trees.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
+            } else if is_released {
+                self.reclaim.note_payload(large.as_deref());
             } else if stub.held.heads.has(&id) || stub.is_present() {
                 is_dropped = false;
             } else if *overlaid && is_kept && large.as_ref().is_none_or(|key| core.files.has(key)) {

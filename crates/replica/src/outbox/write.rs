@@ -52,7 +52,9 @@ impl Local {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.binder.store(&mut core.store, self.id)?;
             batch.trees.iter().for_each(|(tree, (ty, _))| changed.entry(ty.clone()).or_default().push(*tree));
-            changed.iter().try_for_each(|(ty, objects)| self.trees.log_changed(core, ty, objects))?;
+            for (ty, objects) in &changed {
+                self.trees.changed_log().add_objects(&mut core.store, ty, objects.iter().copied())?;
+            }
             also(&mut core.store)?;
             // It can be read before its fsync ends, and a kill must not take back what has been read.
             core.txn.write_at_once();
@@ -110,8 +112,12 @@ impl Local {
         self.outbox.check_room(more)
     }
 
+    /// Keeps the objects of a write that has been made, and tells of them. Any that the index has are kept already.
     pub(super) fn tell_written(&mut self, core: &mut Core, changed: BTreeMap<TypeName, Vec<TreeId>>) {
         for (ty, objects) in changed {
+            for &tree in &objects {
+                self.keep_written(&ty, tree, None);
+            }
             core.tell_durably(Event::Changed { space: self.id, ty, objects });
         }
         self.has_moved = true;
@@ -122,6 +128,7 @@ impl Local {
         let Signed { record, .. } = match (content.signed.take(), target) {
             (Some(signed), target) => {
                 self.check_writable(core, &signed.record.ty)?;
+                self.check_put(core, &signed.record)?;
                 signed.check_place(&core.stager, self.id, &target, &batch.written)?;
                 signed
             }
@@ -246,6 +253,7 @@ impl Local {
                     None => self.locate(core, tree)?,
                 };
                 self.check_writable(core, &ty)?;
+                self.check_kept(&ty, tree)?;
                 if let Some(stub) = &stub
                     && undamaged(core.store.is_deleted(self.id, &ty, stub.id, &stub.held))? == Some(true)
                 {
@@ -292,7 +300,7 @@ impl Local {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
         } else if self.trees.members().is_deleted() {
             Err(Error::SpaceDeleted)
-        } else if !self.trees.selects(ty) {
+        } else if !self.trees.selects(ty) && !self.trees.is_on_demand(ty) {
             Err(Error::TypeNotSelected(ty.clone()))
         } else if self.trees.members().name().is_some()
             && (self.is_denied || !self.trees.members().may_write(&core.config.key.id(), ty) && knows_role())

@@ -15,7 +15,7 @@ use std::{
 };
 
 use instep_disk::Disk;
-use instep_model::{ClusterMap, Selection, SpaceId, TreeId, limits::TYPES_PER_SPACE};
+use instep_model::{ClusterMap, Selection, SpaceId, TreeId, TypeName, limits::TYPES_PER_SPACE};
 use instep_store::device::Store;
 use instep_wire::{Now, limits::CHANNELS};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -29,6 +29,7 @@ use crate::{
     read::LongHistories,
     scrub::Scrub,
     space::Space,
+    upgrade,
     value::Memos,
 };
 
@@ -134,20 +135,29 @@ impl Replica {
         self.stirred = true;
     }
 
-    /// Joins a space or changes its selection.
+    /// Joins a space or changes its selection. No type is on demand afterwards.
     pub fn select(&mut self, space: SpaceId, selection: Selection, now: Now) -> Result<Commit> {
+        self.select_with_on_demand(space, selection, BTreeSet::new(), now)
+    }
+
+    /// [`Replica::select`], with further types of which only the pinned objects and those with queued writes are kept.
+    pub fn select_with_on_demand(&mut self, space: SpaceId, selection: Selection, on_demand: BTreeSet<TypeName>, now: Now) -> Result<Commit> {
         self.stir(now);
-        if matches!(&selection, Selection::Only(types) if types.len() > TYPES_PER_SPACE) {
+        if matches!(&selection, Selection::Only(types) if types.len() + on_demand.len() > TYPES_PER_SPACE) {
             return Err(Error::TooLarge(format!("at most {TYPES_PER_SPACE} types can be selected")));
+        }
+        if let Some(ty) = on_demand.iter().find(|ty| selection.contains(ty)) {
+            let advice = "name the types to keep in full, and leave it out";
+            return Err(Error::Invalid(format!("the type {ty:?} cannot be both selected and on demand: {advice}")));
         }
         if self.spaces.contains_key(&space) {
             let (space, core) = self.enter(space, now)?;
-            return space.select(core, selection);
+            return space.select(core, selection, on_demand);
         }
         if self.spaces.len() >= CHANNELS {
             return Err(Error::TooLarge(format!("a device can join at most {CHANNELS} spaces")));
         }
-        let joined = Joined { selection, index_complete: false };
+        let joined = Joined { selection, index_complete: false, on_demand };
         let (commit, ()) = self.core.transact(|core| {
             meta::put_identity(&mut core.store, core.config.key.id())?;
             Table::ProvenEra.put(&mut core.store, space, &[], &0u64)?;
@@ -167,9 +177,10 @@ impl Replica {
         if pinned { space.pin(core, object) } else { space.unpin(core, object) }
     }
 
-    /// Whether the object has a pin that a power cut may undo.
-    pub fn has_unconfirmed_pin(&self, space: SpaceId, object: TreeId) -> Result<bool> {
-        Ok(self.space(space)?.local().trees().pins().is_unconfirmed(object, self.durable()))
+    /// Whether the object has a pin that a power cut may undo, or that ends once its writes are saved.
+    pub fn has_passing_pin(&self, space: SpaceId, object: TreeId) -> Result<bool> {
+        let pins = self.space(space)?.local().trees().pins();
+        Ok(pins.is_unconfirmed(object, self.durable()) || pins.is_for_writes(object))
     }
 
     /// Moves a pending object to the front of the queue; [`crate::Event::Changed`] tells when it has come. A skipped
@@ -286,7 +297,7 @@ fn joined_spaces(store: &Store) -> Result<BTreeMap<SpaceId, Joined>> {
     let prefix = [Table::Spaces as u8];
     for entry in store.scan_meta(&prefix, &prefix) {
         if let Some((key, value)) = undamaged(entry)? {
-            spaces.extend(Table::space_of(&key).zip(meta::decode(&value).ok()));
+            spaces.extend(Table::space_of(&key).zip(upgrade::joined(&value).ok()));
         }
     }
     let mut ids = BTreeSet::from_iter(store.spaces());
@@ -300,7 +311,7 @@ fn joined_spaces(store: &Store) -> Result<BTreeMap<SpaceId, Joined>> {
             types.extend(decode_record(&entry?.1, id).map(|record| record.ty));
         }
         let selection = types.into_iter().filter(|ty| !ty.is_members()).collect();
-        spaces.insert(id, Joined { selection, index_complete: false });
+        spaces.insert(id, Joined { selection, index_complete: false, on_demand: BTreeSet::new() });
     }
     Ok(spaces)
 }

@@ -10,7 +10,7 @@ mod untold;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_model::{Selection, SpaceId, TreeId};
+use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_store::Damage;
 use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
@@ -242,8 +242,8 @@ impl Space {
 
 /// # From the application
 impl Space {
-    pub fn select(&mut self, core: &mut Core, selection: Selection) -> Result<Commit> {
-        let (commit, moved) = self.local.select(core, selection)?;
+    pub fn select(&mut self, core: &mut Core, selection: Selection, on_demand: BTreeSet<TypeName>) -> Result<Commit> {
+        let (commit, moved) = self.local.select(core, selection, on_demand)?;
         for ty in &moved {
             self.local.reconsider(core, ty);
             self.untold.add(ty);

@@ -162,6 +162,7 @@ impl Monitor {
             index_complete,
             only_own_writes: trees.are_untouched(core) && !stream.has_cursors() && !local.must_reload(),
             selection: trees.selection().clone(),
+            on_demand: trees.on_demand().clone(),
             counts: total(&by_type),
             unsaved: local.outbox().unsaved.len() as u64,
             refused: local.refused().changes.len() as u64,

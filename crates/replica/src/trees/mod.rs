@@ -33,12 +33,14 @@ pub(crate) use self::{
     content::Source,
     downloads::{Demand, Downloads},
     heads::{Item, Move},
+    selection::Unpinned,
 };
 use self::{likely::LikelyTypes, pins::Pins, remains::Remains, trust::Trust};
 use crate::{
     Error, Event, Result,
     core::Core,
     meta::{self, Joined, Table, undamaged},
+    upgrade,
 };
 
 /// Something that has happened to a tree in the open commit, and that may bear on the changes laid over it.
@@ -93,7 +95,7 @@ impl Trees {
     pub fn load(&mut self, core: &Core) -> Result<()> {
         let (store, space) = (&core.store, self.space);
         if let Some(value) = undamaged(Table::Spaces.get(store, space, &[]))? {
-            self.joined = meta::decode(&value)?;
+            self.joined = upgrade::joined(&value)?;
         }
         self.trust.load(store, space)?;
         self.stored_name = undamaged(Table::Names.get(store, space, &[]).and_then(|name| meta::decode(&name)))?;
@@ -145,7 +147,7 @@ impl Trees {
     }
 
     /// Logs in the open commit those of a type's `objects` that are kept.
-    pub fn log_changed(&self, core: &mut Core, ty: &TypeName, objects: &[TreeId]) -> Result<()> {
+    fn log_changed(&self, core: &mut Core, ty: &TypeName, objects: &[TreeId]) -> Result<()> {
         if !self.changed_log.may_exist() || !self.keeps_any(ty) {
             return Ok(());
         }

@@ -1,4 +1,6 @@
 //! The trees that are kept whatever the selection, and how many of each type's are here.
+//!
+//! The application's pins are stored. A tree of an on-demand type also has one, in memory alone, while it has queued writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +12,17 @@ use crate::{
     meta::{self, Table, undamaged},
 };
 
+/// Why a tree is kept.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Holder {
+    App,
+    Writes,
+}
+
 #[derive(Debug)]
 pub(crate) struct Pin {
     pub ty: TypeName,
+    holder: Holder,
     /// `None` while the index lacks the tree.
     pub present: Option<bool>,
 }
@@ -28,6 +38,8 @@ struct OfType {
 pub(crate) struct Pins {
     pins: BTreeMap<TreeId, Pin>,
     types: BTreeMap<TypeName, OfType>,
+    /// How many are the application's.
+    of_app: usize,
     /// The latest pins, which may not be durable yet, with their commits.
     latest: Vec<(TreeId, Commit)>,
 }
@@ -41,10 +53,11 @@ impl Pins {
             let (name, value) = entry?;
             let (Ok(tree), Ok(ty)) = (name.try_into().map(TreeId), meta::decode(&value)) else { continue };
             let stub = undamaged(store.stub(space, &ty, tree))?.flatten();
-            pins.add(tree, ty, stub.as_ref());
+            pins.add(tree, ty, stub.as_ref(), Holder::App);
         }
         self.pins = pins.pins;
         self.types = pins.types;
+        self.of_app = pins.of_app;
         Ok(())
     }
 
@@ -56,17 +69,21 @@ impl Pins {
 
     /// Whether the tree has a pin that is later than the `durable` commit.
     pub fn is_unconfirmed(&self, tree: TreeId, durable: Commit) -> bool {
-        self.has(tree) && self.latest.iter().any(|&(pinned, commit)| pinned == tree && commit > durable)
+        self.is_of_app(tree) && self.latest.iter().any(|&(pinned, commit)| pinned == tree && commit > durable)
     }
 
-    pub(super) fn add(&mut self, tree: TreeId, ty: TypeName, stub: Option<&Stub>) {
+    /// Takes the place of any pin that the tree has.
+    pub(super) fn add(&mut self, tree: TreeId, ty: TypeName, stub: Option<&Stub>, holder: Holder) {
+        self.remove(tree);
+        self.of_app += usize::from(holder == Holder::App);
         self.types.entry(ty.clone()).or_default().trees.insert(tree);
-        self.pins.insert(tree, Pin { ty, present: None });
+        self.pins.insert(tree, Pin { ty, holder, present: None });
         self.note(tree, stub);
     }
 
     pub(super) fn remove(&mut self, tree: TreeId) {
         self.note(tree, None);
+        self.of_app -= usize::from(self.is_of_app(tree));
         if let Some(of_type) = self.pins.remove(&tree).and_then(|pin| self.types.get_mut(&pin.ty)) {
             of_type.trees.remove(&tree);
         }
@@ -97,8 +114,21 @@ impl Pins {
         self.pins.contains_key(&tree)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&TreeId, &Pin)> {
-        self.pins.iter()
+    pub fn is_of_app(&self, tree: TreeId) -> bool {
+        self.get(tree).is_some_and(|pin| pin.holder == Holder::App)
+    }
+
+    /// Whether only its queued writes keep the tree.
+    pub fn is_for_writes(&self, tree: TreeId) -> bool {
+        self.get(tree).is_some_and(|pin| pin.holder == Holder::Writes)
+    }
+
+    pub(super) fn count_of_app(&self) -> usize {
+        self.of_app
+    }
+
+    pub fn of_app(&self) -> impl Iterator<Item = (&TreeId, &Pin)> {
+        self.pins.iter().filter(|(_, pin)| pin.holder == Holder::App)
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> {

@@ -1,6 +1,7 @@
-//! Which trees are kept: those of the selected types, and the pinned ones. All other code asks here.
+//! Which trees are kept: those of the selected types, the pinned ones, and those of on-demand types that have queued
+//! writes. All other code asks here.
 //!
-//! Each change is one commit of its own, and memory follows once that has succeeded.
+//! Each change that the application makes is one commit of its own, and memory follows once that has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,7 +9,7 @@ use instep_model::{Heads, Selection, TreeId, TypeName};
 use instep_store::Stub;
 use instep_wire::{PayloadKey, Record};
 
-use super::{Pins, Remains, Trees};
+use super::{Pins, Remains, Trees, pins::Holder, remains::OfType};
 use crate::{
     Commit, Error, Event, Result, State,
     core::Core,
@@ -25,11 +26,22 @@ pub(crate) struct Unpinned {
     pub payloads: Vec<PayloadKey>,
     /// Whether it may have others. Only a search finds those of changes that are damaged, or not yet stored.
     pub may_have_more: bool,
+    /// Its stub if it has content, and its type's remains with that.
+    content: Option<(Stub, OfType)>,
 }
 
 impl Trees {
     pub fn selection(&self) -> &Selection {
         &self.joined.selection
+    }
+
+    pub fn on_demand(&self) -> &BTreeSet<TypeName> {
+        &self.joined.on_demand
+    }
+
+    /// Whether a type is selected object by object.
+    pub fn is_on_demand(&self, ty: &TypeName) -> bool {
+        self.joined.is_on_demand(ty)
     }
 
     pub fn pins(&self) -> &Pins {
@@ -69,27 +81,39 @@ impl Trees {
     }
 
     /// Changes the selection, and gives the types for which that makes a difference. Call [`Trees::reconsider`] for each.
-    /// The trees that are `queued` in the outbox may not be in the index.
+    /// The trees that are `queued` in the outbox may not be in the index, and each that has a local write there `is_written`.
     pub fn select(
         &mut self,
         core: &mut Core,
         selection: Selection,
+        on_demand: BTreeSet<TypeName>,
         queued: &BTreeMap<&TypeName, &BTreeSet<TreeId>>,
+        is_written: impl Fn(TreeId) -> bool,
     ) -> Result<(Commit, BTreeSet<TypeName>)> {
         // An app may join at each start, which must work on a full disk.
-        if selection == self.joined.selection {
+        if selection == self.joined.selection && on_demand == self.joined.on_demand {
             return Ok((core.hurry(), BTreeSet::new()));
         }
         let types = core.store.types(self.space).map(|(ty, _)| ty).chain(queued.keys().copied());
-        let moved = BTreeSet::from_iter(types.filter(|ty| self.selects(ty) != selection.contains(ty)).cloned());
-        let joined = Joined { selection, ..self.joined };
+        let joined = Joined { selection, on_demand, ..self.joined };
+        let has_moved = |ty: &&TypeName| {
+            self.selects(ty) != joined.selection.contains(ty)
+                || self.is_on_demand(ty) != joined.is_on_demand(ty) && queued.contains_key(ty)
+        };
+        let moved = BTreeSet::from_iter(types.filter(has_moved).cloned());
+        let queued_of = |ty: &TypeName| queued.get(ty).into_iter().flat_map(|trees| trees.iter().copied());
+        let is_kept_for_writes = |pins: &Pins, ty, tree| joined.is_on_demand(ty) && is_written(tree) && !pins.is_of_app(tree);
         let dropped = Vec::from_iter(moved.iter().filter(|ty| !joined.selection.contains(ty)));
-        let pinned =
-            Vec::from_iter(dropped.iter().flat_map(|ty| self.pins.of_type(ty).iter().map(|tree| (*ty, *tree))));
+        let mut pinned = Vec::new();
+        for &ty in &dropped {
+            let of_app = self.pins.of_type(ty).iter().copied().filter(|tree| self.pins.is_of_app(*tree));
+            let written = queued_of(ty).filter(|tree| is_kept_for_writes(&self.pins, ty, *tree));
+            pinned.extend(of_app.chain(written).map(|tree| (ty, tree)));
+        }
         let store = |core: &mut Core, keeps_pinned: bool| {
             core.txn.write_at_once();
             for ty in &dropped {
-                let kept = self.pins.of_type(ty).iter().copied().filter(|_| keeps_pinned);
+                let kept = pinned.iter().filter(|(of, _)| keeps_pinned && of == ty).map(|(_, tree)| *tree);
                 core.store.narrow(self.space, ty, &Vec::from_iter(kept))?;
             }
             for ty in moved.iter().filter(|ty| self.remains.has(ty)) {
@@ -98,8 +122,7 @@ impl Trees {
             for ty in &moved {
                 self.changed_log.add_type(&mut core.store, ty)?;
                 // Those that the index lacks may be refused before that note is read.
-                let queued = queued.get(ty).into_iter().flat_map(|trees| trees.iter().copied());
-                self.changed_log.add_objects(&mut core.store, ty, queued)?;
+                self.changed_log.add_objects(&mut core.store, ty, queued_of(ty))?;
             }
             Table::Spaces.put(&mut core.store, self.space, &[], &joined)
         };
@@ -120,10 +143,18 @@ impl Trees {
             }
             outcome => outcome?,
         };
-        self.joined = joined;
         for ty in &moved {
             self.remains.set(ty, None);
+            for tree in queued_of(ty) {
+                if is_kept_for_writes(&self.pins, ty, tree) {
+                    let stub = core.store.stub(self.space, ty, tree).ok().flatten();
+                    self.pins.add(tree, ty.clone(), stub.as_ref(), Holder::Writes);
+                } else if self.pins.is_for_writes(tree) {
+                    self.pins.remove(tree);
+                }
+            }
         }
+        self.joined = joined;
         Ok((commit, moved))
     }
 
@@ -147,8 +178,8 @@ impl Trees {
 
     /// Pins a tree that is not pinned. It has no `stub` if it is only in the outbox.
     pub fn pin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Commit> {
-        assert!(!self.pins.has(tree), "a tree is pinned once");
-        if self.pins.len() >= PINS {
+        assert!(!self.pins.is_of_app(tree), "a tree is pinned once");
+        if self.pins.count_of_app() >= PINS {
             return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
         }
         let (commit, ()) = core.transact(|core| {
@@ -156,7 +187,7 @@ impl Trees {
             self.changed_log.add_objects(&mut core.store, ty, [tree])?;
             Table::Pins.put(&mut core.store, self.space, &tree.0, ty)
         })?;
-        self.pins.add(tree, ty.clone(), stub);
+        self.pins.add(tree, ty.clone(), stub, Holder::App);
         self.pins.note_commit(tree, commit, Commit(core.store.synced()));
         if stub.is_some_and(|stub| !stub.is_present()) {
             self.downloads.want(core, ty, tree);
@@ -164,14 +195,55 @@ impl Trees {
         Ok(commit)
     }
 
-    /// Unpins a pinned tree. If its type is skipped, its content goes.
-    pub fn unpin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) -> Result<(Commit, Option<Unpinned>)> {
-        let is_skipped = !self.selects(ty);
+    /// Unpins a pinned tree. Its content goes, unless its type is selected, or is on demand and the tree `is_written`.
+    pub fn unpin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, is_written: bool) -> Result<(Commit, Option<Unpinned>)> {
         let stub = undamaged(core.store.stub(self.space, ty, tree))?.flatten();
-        let held = stub.filter(|stub| is_skipped && stub.held.last.is_some());
+        let is_kept_for_writes = is_written && self.is_on_demand(ty);
+        let is_kept = is_kept_for_writes || self.selects(ty);
+        let left = (!is_kept).then(|| self.what_is_left(core, ty, tree, stub.as_ref())).transpose()?;
+        let commit = core.transact_freeing(|core| {
+            if let Some(left) = &left {
+                self.store_left(core, ty, left)?;
+            }
+            self.changed_log.add_objects(&mut core.store, ty, [tree])?;
+            Table::Pins.remove(&mut core.store, self.space, &tree.0)
+        })?;
+        self.pins.remove(tree);
+        if is_kept_for_writes {
+            self.pins.add(tree, ty.clone(), stub.as_ref(), Holder::Writes);
+        }
+        if let Some(left) = &left {
+            self.note_left(core, ty, tree, left);
+        }
+        Ok((commit, left))
+    }
+
+    /// Keeps a tree of an on-demand type, because it has queued writes. It has no `stub` if it is only in the outbox.
+    pub fn keep_for_writes(&mut self, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) {
+        assert!(!self.wants(ty, tree), "a tree is kept for one reason");
+        self.pins.add(tree, ty.clone(), stub, Holder::Writes);
+        if stub.is_some_and(|stub| !stub.is_present()) {
+            self.downloads.note_pending(ty, tree);
+        }
+    }
+
+    /// Makes such a tree a stub, in the open commit, which has taken its last write out of the outbox.
+    pub fn release(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Unpinned> {
+        assert!(self.pins.is_for_writes(tree), "only the application ends its own pins");
+        let left = self.what_is_left(core, ty, tree, stub)?;
+        self.store_left(core, ty, &left)?;
+        self.changed_log.add_objects(&mut core.store, ty, [tree])?;
+        self.pins.remove(tree);
+        self.note_left(core, ty, tree, &left);
+        self.note_changed(ty, tree);
+        Ok(left)
+    }
+
+    fn what_is_left(&self, core: &Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Unpinned> {
+        let mut left = Unpinned { payloads: Vec::new(), may_have_more: self.downloads.stash().has(tree), content: None };
+        let Some(stub) = stub.filter(|stub| stub.held.last.is_some()) else { return Ok(left) };
         let mut remains = self.remains.of(ty);
-        let mut left = Unpinned { payloads: Vec::new(), may_have_more: false };
-        for stored in held.iter().flat_map(|stub| core.store.history(self.space, ty, tree, &stub.held)) {
+        for stored in core.store.history(self.space, ty, tree, &stub.held) {
             let Some(stored) = undamaged(stored)? else {
                 left.may_have_more = true;
                 break;
@@ -180,23 +252,22 @@ impl Trees {
             left.payloads
                 .extend(Record { ty: ty.clone(), nonce: None, change: stored.change }.large_payload(self.space));
         }
-        let commit = core.transact_freeing(|core| {
-            if let Some(stub) = &held {
-                self.drop_content(core, ty, stub)?;
-                Remains::store(&mut core.store, self.space, ty, Some(remains))?;
-            }
-            self.changed_log.add_objects(&mut core.store, ty, [tree])?;
-            Table::Pins.remove(&mut core.store, self.space, &tree.0)
-        })?;
-        self.pins.remove(tree);
-        if held.is_some() {
+        left.content = Some((stub.clone(), remains));
+        Ok(left)
+    }
+
+    fn store_left(&self, core: &mut Core, ty: &TypeName, left: &Unpinned) -> Result<()> {
+        let Some((stub, remains)) = &left.content else { return Ok(()) };
+        self.drop_content(core, ty, stub)?;
+        Remains::store(&mut core.store, self.space, ty, Some(*remains))
+    }
+
+    /// Has memory follow [`Trees::store_left`].
+    fn note_left(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, left: &Unpinned) {
+        if let Some((_, remains)) = left.content {
             self.remains.set(ty, Some(remains));
         }
-        if is_skipped {
-            left.may_have_more |= self.downloads.stash().trees_of(ty).any(|other| other == tree);
-            self.downloads.note_gone(core, ty, tree);
-        }
-        Ok((commit, is_skipped.then_some(left)))
+        self.downloads.note_gone(core, ty, tree);
     }
 
     /// Whether unpinned trees may have left content that is worth freeing.

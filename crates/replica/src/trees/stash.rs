@@ -63,6 +63,10 @@ impl Stash {
         Self { trees: BTreeMap::new(), bytes: 0, room_bytes, downloading: BTreeMap::new() }
     }
 
+    pub(super) fn has(&self, tree: TreeId) -> bool {
+        self.trees.contains_key(&tree)
+    }
+
     pub fn is_downloading(&self, tree: TreeId) -> bool {
         self.trees.get(&tree).is_some_and(|waiting| !waiting.payloads.is_empty())
     }

@@ -117,7 +117,7 @@ impl Trees {
         self.changed_log.discard(store)?;
         self.joined.index_complete = false;
         Table::Spaces.put(store, self.space, &[], &self.joined)?;
-        for (tree, pin) in self.pins.iter() {
+        for (tree, pin) in self.pins.of_app() {
             Table::Pins.put(store, self.space, &tree.0, &pin.ty)?;
         }
         self.trust.set_outdated(store, self.space, self.trust.is_outdated)

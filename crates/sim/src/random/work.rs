@@ -7,7 +7,7 @@ use rand::{Rng, seq::IteratorRandom};
 use super::Run;
 use crate::{
     Tablet,
-    app::{Body, type_name},
+    app::{Body, Chosen, type_name},
 };
 
 pub(crate) const TYPES: [&str; 3] = ["order", "photo", "log"];
@@ -64,13 +64,13 @@ impl Run {
     fn overlap(&mut self, tablet: Tablet, long: Vec<(Target, Body)>, rest: Vec<(Target, Body)>) {
         let Ok(begun) = self.world.begin_write(tablet, long, rest) else { return };
         self.later(|world| world.finish_write(begun));
-        let selection = self.world.apps[&tablet].selection().cloned();
+        let selection = self.world.apps[&tablet].chosen().cloned();
         if let Some(selection) = selection.filter(|_| self.chance(50) && self.world.is_up(tablet)) {
             self.select(tablet);
             let pause = self.up_to(&[0, 10, 200]);
             self.world.run_for(pause);
             if self.chance(70) && self.world.is_up(tablet) {
-                drop(self.world.try_select(tablet, selection));
+                drop(self.world.try_choose(tablet, selection));
             }
         }
     }
@@ -91,13 +91,12 @@ impl Run {
     /// Mostly short. One in ten is long enough to go in parts, and to outlast a node's turn.
     fn batch(&mut self, tablet: Tablet) {
         let (mut writes, most) = (Vec::new(), if self.chance(10) { 200 } else { 5 });
-        let selection = self.world.apps[&tablet].selection().cloned();
         for at in 0..self.world.random.random_range(2..=most) {
             let (ty, object) = (type_name(self.pick(&TYPES)), (at < 3).then(|| self.some_object(tablet)).flatten());
             let target = match object.filter(|_| self.chance(50)) {
                 Some(object) => Target::Append { object, parents: None },
                 None if !writes.is_empty() && self.chance(70) => Target::After(writes.len() - 1),
-                None if selection.as_ref().is_some_and(|types| types.contains(&ty)) => Target::Create(ty),
+                None if self.world.apps[&tablet].may_create(&ty) => Target::Create(ty),
                 None => continue,
             };
             writes.push((target, (at < 5 && self.chance(20)).then(|| self.pick(&[10, 15_000, 20_000, 200_000]))));
@@ -124,8 +123,9 @@ impl Run {
 
     pub(super) fn select(&mut self, tablet: Tablet) {
         let types = TYPES.into_iter().filter(|_| self.chance(65)).map(type_name).collect();
-        let selection = if self.chance(15) { Selection::All } else { types };
-        drop(self.world.try_select(tablet, selection));
+        let types = if self.chance(15) { Selection::All } else { types };
+        let on_demand = TYPES.into_iter().map(type_name).filter(|ty| !types.contains(ty) && self.chance(60)).collect();
+        drop(self.world.try_choose(tablet, Chosen { types, on_demand }));
     }
 
     /// Half the time the object with the most changes, so that edits collide.
