@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::BTreeMap};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use instep_device as device;
-pub use instep_device::State;
+pub use instep_device::{Pace, State};
 use instep_model::{ChangeId, DeviceId, Digest, Heads, Kind, Selection, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::{
@@ -51,6 +51,22 @@ pub struct DeviceInfo {
     /// The spaces that it has joined.
     #[schema(value_type = Vec<Id>)]
     pub spaces: Vec<SpaceId>,
+}
+
+/// How freely a device uses its link, in all its spaces.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Pacing {
+    /// The pace.
+    #[schema(schema_with = pace_schema)]
+    pub pace: Pace,
+}
+
+fn pace_schema() -> openapi::Object {
+    let meaning = "With `thrifty`, the heads of skipped types come every 30 s, and large payloads wait for a sync or a \
+                   fetch. With `paused`, the device makes no connection.";
+    let text = ObjectBuilder::new().schema_type(openapi::Type::String);
+    text.description(Some(meaning)).enum_values(Some(Pace::ALL.map(Pace::as_str))).build()
 }
 
 /// The full id that a name or a prefix stands for.

@@ -10,7 +10,7 @@ use std::{
 use instep_disk::Disk;
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
 use instep_net::{Dialer, Endpoint, TcpDialer};
-use instep_replica::{Config, Now, Replica};
+use instep_replica::{Config, Now, Pace, Replica};
 
 use crate::{
     Event, Result, Space, Verified,
@@ -146,6 +146,16 @@ impl Device {
     /// Every space that the device has joined.
     pub fn spaces(&self) -> Result<Vec<SpaceId>> {
         self.driver.read(|replica| Ok(replica.spaces()))
+    }
+
+    /// How freely the device uses its link.
+    pub fn pace(&self) -> Result<Pace> {
+        self.driver.read(|replica| Ok(replica.pace()))
+    }
+
+    /// Changes that for all spaces, and stops the transfers that the new pace does not allow. Durable on return.
+    pub fn set_pace(&self, pace: Pace) -> Result<()> {
+        self.driver.set(|replica, now| replica.set_pace(pace, now))
     }
 
     /// The network is back: reconnect now.

@@ -57,7 +57,7 @@ pub use instep_model::{
 };
 pub use instep_net::{Approach, Dialer, Dialing, Stream, TcpDialer, Way};
 pub use instep_replica::{
-    ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Page, PayloadReader, Refusal,
+    ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Pace, Page, PayloadReader, Refusal,
     Refused as RefusedChange, Side, State, Unsaved as UnsavedChange,
 };
 pub use named::PutRow;

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use instep_device::Options;
+use instep_device::{Options, Pace};
 
 use crate::{
     Space,
@@ -33,6 +33,17 @@ pub fn verify_device(folder: &str, repair: bool) -> Result<Vec<String>> {
 #[uniffi::export]
 pub fn close_inherited_locks() {
     instep_device::close_inherited_locks();
+}
+
+/// How freely a device uses its link, in all its spaces.
+#[uniffi::remote(Enum)]
+pub enum Pace {
+    /// Everything travels at once.
+    Live,
+    /// The heads of skipped types come every 30 s. Large payloads wait for a `sync`, or for a `fetch` of their object.
+    Thrifty,
+    /// The device makes no connection.
+    Paused,
 }
 
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.
@@ -73,6 +84,16 @@ impl Device {
     /// The ids of the spaces that the device has joined.
     pub fn spaces(&self) -> Result<Vec<String>> {
         Ok(texts(&self.0.spaces()?))
+    }
+
+    /// How freely the device uses its link.
+    pub fn pace(&self) -> Result<Pace> {
+        Ok(self.0.pace()?)
+    }
+
+    /// Changes the pace of all spaces. Durable on return.
+    pub fn set_pace(&self, pace: Pace) -> Result<()> {
+        Ok(self.0.set_pace(pace)?)
     }
 
     /// The network is back: reconnect now.

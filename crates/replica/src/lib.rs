@@ -8,7 +8,7 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `error`, `problem`, `view`, `event`, `config` | the terms of the interface |
+//! | `error`, `pace`, `problem`, `view`, `event`, `config` | the terms of the interface |
 //! | `meta`, `upgrade` | the layout of the stored records, and of earlier releases' |
 //! | `stage` | content and signatures, which are made without the replica |
 //! | `clock`, `links` | the time, and the connections to nodes |
@@ -33,6 +33,7 @@ mod links;
 mod meta;
 mod outage;
 mod outbox;
+mod pace;
 mod problem;
 mod read;
 mod rebuild;
@@ -59,6 +60,7 @@ pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
 pub use outbox::{Keyed, LongWrite, Retry, Stored};
+pub use pace::Pace;
 pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Snapshot};
 pub use replica::Replica;

@@ -15,6 +15,8 @@ pub(crate) const FORMAT_KEY: &[u8] = b"f";
 pub(crate) const OWNER_KEY: &[u8] = b"k";
 /// The newest cluster map learnt from a node.
 pub(crate) const MAP_KEY: &[u8] = b"m";
+/// The [`Pace`](crate::Pace), once the application has set one.
+pub(crate) const PACE_KEY: &[u8] = b"P";
 
 /// A family of keys.
 #[derive(Debug, Clone, Copy)]

@@ -38,6 +38,10 @@ pub enum Problem {
     HeldForSync,
     /// Damage has taken some of the device's own records in both their copies. It stays until a repair has reported it.
     RecordsLost,
+    /// The application has paused the device.
+    Paused,
+    /// Large payloads wait, because the pace is thrifty.
+    Thrifty,
 }
 
 impl fmt::Display for Problem {
@@ -62,6 +66,8 @@ impl fmt::Display for Problem {
                     round_trip.as_millis()
                 )
             }
+            Self::Paused => f.write_str("the device is paused, until its pace is set to live or thrifty"),
+            Self::Thrifty => f.write_str("the pace is thrifty, so large payloads wait for a sync or a fetch"),
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
             Self::ClusterFull(bytes) => {

@@ -66,7 +66,7 @@ pub(crate) fn rebuild_if_needed(disk: &Arc<dyn Disk>, lock: instep_disk::Lock) -
 
 /// The record as the new store is to have it, if at all.
 fn worth_keeping((key, mut value): (Vec<u8>, Vec<u8>)) -> Option<(Vec<u8>, Vec<u8>)> {
-    if key == meta::MAP_KEY {
+    if key == meta::MAP_KEY || key == meta::PACE_KEY {
         return Some((key, value));
     }
     let (space, is_in) = (Table::space_of(&key)?, |table: Table| key[0] == table as u8);

@@ -23,6 +23,7 @@ mod network;
 mod on_demand;
 mod operator;
 mod overlaps;
+mod paces;
 mod packs;
 mod payloads;
 mod process;

@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::Role;
+use instep_replica::Pace;
 
 use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
 
@@ -44,6 +45,7 @@ impl World {
         let is_writer = |(grant, role): &(_, Option<Role>)| *role >= Some(Role::Writer) && self.is_saved(*grant);
         self.is_up(tablet)
             && !self.machines[tablet.host.0].corrupted
+            && self.pace_of(tablet.host) == Pace::Live
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)
             && pairs.into_iter().any(serves)

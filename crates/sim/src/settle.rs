@@ -31,6 +31,7 @@ impl World {
     pub fn settle(&mut self) -> Duration {
         self.trace(OPERATOR, format_args!("SETTLE"));
         self.end_faults();
+        self.go_live();
         let (began, limit) = (self.now, CONVERGENCE + self.time_for_thin_content());
         self.wait_until("the writes on thin links are decided", limit, |world| {
             let is_going_up = |(id, change): (&ChangeId, &Written)| {

@@ -49,6 +49,7 @@ impl World {
     }
 
     pub(crate) fn note_dial(&mut self, host: Host) {
+        self.check_not_paused(host);
         self.wiretap.traffic.entry(host).or_default().dials += 1;
     }
 
@@ -61,6 +62,7 @@ impl World {
     pub(crate) fn overhear(&mut self, from: Host, to: Host, frame: Bytes) -> Bytes {
         self.wiretap.fingerprint = xxh3_64_with_seed(&frame, self.wiretap.fingerprint ^ self.now.as_nanos() as u64);
         assert!(frame.len() <= limits::FRAME_BYTES, "{} sent a frame of {} bytes", self.name(from), frame.len());
+        self.check_not_paused(from);
         if frame.is_empty() {
             return frame;
         }

@@ -52,6 +52,7 @@ fn described() -> OpenApiRouter<Api> {
     OpenApiRouter::with_openapi(<Description as utoipa::OpenApi>::openapi())
         .routes(routes!(spaces::get_device))
         .routes(routes!(spaces::wake))
+        .routes(routes!(spaces::get_pace, spaces::set_pace))
         .routes(routes!(spaces::resolve_space))
         .routes(routes!(spaces::select, spaces::get_status, spaces::leave))
         .routes(routes!(spaces::sync))

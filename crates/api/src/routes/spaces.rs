@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 use super::writes::upload;
 use crate::{
     Code,
-    bodies::{DeviceInfo, Resolved, Select, Status, Types},
+    bodies::{DeviceInfo, Pacing, Resolved, Select, Status, Types},
     error::{Result, once_done},
     extract::{Joined, Path, Patience, Query, SpacePath},
     limits,
@@ -35,6 +35,27 @@ pub async fn wake(State(Api { device, .. }): State<Api>) -> Result<Json<Value>> 
     blocking(move || {
         device.wake();
         Ok(Json(json!({})))
+    })
+    .await
+}
+
+/// How freely the device uses its link.
+#[utoipa::path(get, path = "/v1/pace", tag = "device", responses((status = 200, description = "The pace", body = Pacing)))]
+pub async fn get_pace(State(Api { device, .. }): State<Api>) -> Result<Json<Pacing>> {
+    blocking(move || Ok(Json(Pacing { pace: device.pace()? }))).await
+}
+
+/// Changes the pace of all spaces. Durable on return.
+#[utoipa::path(
+    put, path = "/v1/pace", tag = "device", request_body = Pacing,
+    responses((status = 200, description = "The new pace", body = Pacing)),
+)]
+pub async fn set_pace(State(api): State<Api>, headers: HeaderMap, body: Body) -> Result<Json<Pacing>> {
+    let body = upload(&headers, body, limits::SELECTION_BYTES)?;
+    blocking(move || {
+        let pacing: Pacing = body.json()?;
+        api.device.set_pace(pacing.pace)?;
+        Ok(Json(pacing))
     })
     .await
 }

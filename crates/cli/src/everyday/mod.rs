@@ -3,6 +3,7 @@
 mod device;
 mod input;
 mod lists;
+mod pace;
 mod prefixes;
 mod read;
 mod select;
@@ -114,6 +115,9 @@ pub enum Command {
     /// Wait until this device has all that was saved so far, and its own writes are saved
     #[command(after_help = "Example:\n  instep sync --timeout 2m")]
     Sync(OnSpace<sync::Sync>),
+    /// Show or set how freely the device uses its link, in all its spaces
+    #[command(after_help = pace::EXAMPLES)]
+    Pace(pace::Pace),
     /// Keep one object of a skipped or on-demand type, and wait for it
     #[command(after_help = "Examples:\n  instep pin 3fa9\n  instep pin 3fa9 --remove")]
     Pin(OnSpace<read::Pin>),
@@ -151,6 +155,7 @@ impl Command {
             Self::Watch(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Sync(command) => command.run(),
+            Self::Pace(command) => command.run(),
             Self::Pin(command) => command.run(),
             Self::Unsaved(command) => command.run(),
             Self::Refused(command) => command.run(),

@@ -10,6 +10,7 @@ mod txn;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Mutex},
+ time::Duration,
 };
 
 use bytes::Bytes;
@@ -27,14 +28,16 @@ pub(crate) use self::{
     room::{Claim, DiskRoom, Level, Purpose, Reserve},
 };
 use crate::{
-    Config, Event, Output, Result, Stager,
+    Config, Event, Output, Pace, Result, Stager,
     clock::Clock,
     links::{Links, Net},
+    meta::{self, undamaged},
 };
 
 #[derive(Debug)]
 pub(crate) struct Core {
     pub config: Config,
+    pub pace: Pace,
     pub store: Store,
     pub txn: Txn,
     pub files: Files,
@@ -69,10 +72,12 @@ impl Core {
     ) -> Result<Self> {
         let files = Files::open_on_device(reserve.plain_disk().clone(), seed)?;
         let room = DiskRoom::new(reserve, config.reserve_bytes, store.overlay_bytes());
+        let pace = undamaged(store.meta(meta::PACE_KEY))?.flatten().and_then(|pace| meta::decode(&pace).ok()).unwrap_or_default();
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         Ok(Self {
             stager: Stager { files: files.clone(), key: config.key.clone(), nonces },
             config,
+            pace,
             store,
             txn: Txn::default(),
             fetcher: Fetcher::new(files.clone()),
@@ -93,14 +98,19 @@ impl Core {
         })
     }
 
+    /// How often nodes are asked to send the heads of skipped types.
+    pub fn beat(&self) -> Duration {
+        self.pace.beat(self.config.beat)
+    }
+
     pub fn tell(&mut self, event: Event) {
         self.outputs.push_back(Output::Event(event));
     }
 
     /// The connections, for acting on them. The commonest acts have short ways below.
     pub fn net(&mut self) -> Net<'_> {
-        let Self { links, config, clock, outputs, fetcher, .. } = self;
-        Net { links, config, clock, outputs, fetcher }
+        let Self { links, config, pace, clock, outputs, fetcher, .. } = self;
+        Net { links, config, pace: *pace, clock, outputs, fetcher }
     }
 
     /// [`Net::dial`].

@@ -7,7 +7,7 @@ mod doubts;
 mod hush;
 mod lanes;
 mod openings;
-mod pace;
+mod spacing;
 mod positions;
 mod stall;
 mod uplink;
@@ -33,11 +33,11 @@ use self::{
     uplink::{Path, Uplink},
 };
 pub(crate) use self::{
-    pace::Pace,
+    spacing::Spacing,
     positions::Positions,
     stall::{Debtor, Stall},
 };
-use crate::{Config, Output, clock::Clock};
+use crate::{Config, Output, Pace, clock::Clock};
 
 /// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
@@ -189,7 +189,7 @@ pub(crate) struct Links {
     /// How long a message from a node waits behind feed and content, as of the last input.
     queue: Duration,
     uplink: Uplink,
-    /// See [`Pace`].
+    /// See [`Spacing`].
     next_upload_at: Now,
     downlink: Downlink,
     pub doubts: Doubts,
@@ -362,6 +362,7 @@ impl Links {
 pub(crate) struct Net<'a> {
     pub links: &'a mut Links,
     pub config: &'a Config,
+    pub pace: Pace,
     pub clock: &'a mut Clock,
     pub outputs: &'a mut VecDeque<Output>,
     /// It is told of each connection that ends.
@@ -377,7 +378,7 @@ impl Net<'_> {
         bytes
     }
 
-    /// The connection to `node`, which may still be dialling. `None` if the map has no such node.
+    /// The connection to `node`, which may still be dialling. `None` if the map has no such node, or the device is paused.
     pub fn dial(&mut self, node: NodeIndex) -> Option<ConnId> {
         self.dial_with(node, self.links.approach(self.clock.now))
     }
@@ -390,7 +391,7 @@ impl Net<'_> {
     }
 
     fn dial_another(&mut self, node: NodeIndex, approach: Approach) -> Option<ConnId> {
-        let info = self.config.map.node(node)?.clone();
+        let info = self.config.map.node(node).filter(|_| self.pace != Pace::Paused)?.clone();
         self.links.last += 1;
         let conn = ConnId(self.links.last);
         self.links.open.insert(conn, Connection::dialling(node, self.links.round_trip, self.clock.now));
@@ -500,6 +501,12 @@ impl Net<'_> {
             tracing::debug!(node = link.node, why, "closing a connection");
             self.outputs.push_back(Output::Close { conn });
             self.forget_link(conn);
+        }
+    }
+
+    pub fn close_all(&mut self, why: &str) {
+        for conn in Vec::from_iter(self.links.open.keys().chain(self.links.overdue.keys()).copied()) {
+            self.close(conn, why);
         }
     }
 

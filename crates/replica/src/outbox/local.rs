@@ -304,7 +304,7 @@ impl Local {
             return Err(Error::NotHeld("the object's type is not selected: select the type, or pin the object"));
         }
         if stub.is_some_and(|stub| !stub.is_present()) {
-            self.trees.downloads_mut().want(core, &ty, tree);
+            self.trees.downloads_mut().fetch(core, &ty, tree);
         }
         Ok(())
     }

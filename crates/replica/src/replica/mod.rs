@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use self::{agenda::Agenda, leave::Leaving};
 use crate::{
-    Barrier, Commit, Config, Error, LargeWrite, Passage, Result, SyncToken,
+    Barrier, Commit, Config, Error, LargeWrite, Pace, Passage, Result, SyncToken,
     core::{Core, DiskRoom, Reserve},
     meta::{self, Joined, Table, undamaged},
     outbox::{Work, decode_record},
@@ -168,6 +168,24 @@ impl Replica {
         joined.load(&mut self.core).ok();
         self.spaces.insert(space, joined);
         self.agenda.stir(space);
+        Ok(commit)
+    }
+
+    /// How freely the device uses its link.
+    pub fn pace(&self) -> Pace {
+        self.core.pace
+    }
+
+    /// Changes the pace. All connections end, which stops what is on its way. Each space then subscribes with the new beat.
+    pub fn set_pace(&mut self, pace: Pace, now: Now) -> Result<Commit> {
+        self.stir(now);
+        if pace == self.core.pace {
+            return Ok(self.core.hurry());
+        }
+        let (commit, ()) = self.core.transact(|core| Ok(core.store.put_meta(meta::PACE_KEY, &instep_wire::encode(&pace))?))?;
+        self.core.pace = pace;
+        self.core.net().close_all("the pace has changed");
+        self.wake_afresh(now);
         Ok(commit)
     }
 

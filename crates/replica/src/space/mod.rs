@@ -16,7 +16,7 @@ use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
 use self::untold::Untold;
 use crate::{
-    Barrier, Commit, Passage, Result, Retry, Status, SyncToken,
+    Barrier, Commit, Pace, Passage, Result, Retry, Status, SyncToken,
     core::{Core, Level},
     meta::Joined,
     outage::Outage,
@@ -117,6 +117,8 @@ impl Space {
 impl Space {
     /// Does all that is due, and commits.
     pub fn take_turn(&mut self, core: &mut Core) {
+        let holds_payloads = self.holds_payloads(core);
+        self.local.downloads_mut().hold(core, holds_payloads);
         if core.clock.due(self.rest.until) {
             if self.local.must_reload() {
                 self.reload(core);
@@ -141,6 +143,11 @@ impl Space {
             Parts { local: &self.local, uploader: &self.uploader, stream: &self.stream, syncs: &self.syncs },
         );
         self.stream.watch_node(core, &self.local, self.monitor.received(), self.syncs.are_waiting());
+    }
+
+    /// Whether large payloads wait, both ways.
+    fn holds_payloads(&self, core: &Core) -> bool {
+        core.pace != Pace::Live && !self.syncs.are_waiting()
     }
 
     fn sync_on(&mut self, core: &mut Core) -> Result<()> {
@@ -170,7 +177,7 @@ impl Space {
             || self.stream.conn().is_some() && self.syncs.hold_the_inbox()
             || self.syncs.are_waiting() && core.links.is_up()
             || self.local.is_reclaiming()
-            || self.local.trees().downloads().stash().payloads().next().is_some()
+            || self.local.trees().downloads().awaits_payloads()
     }
 
     /// Delivers what each part has queued for those above it.

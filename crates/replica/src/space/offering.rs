@@ -104,6 +104,7 @@ impl Space {
                 && (is_denied || have_members_matched && self.local.trees().has_members(core)),
             durable: core.store.synced(),
             is_disk_stuck: core.check_disk().is_err(),
+            holds_uploads: self.holds_payloads(core),
         }
     }
 

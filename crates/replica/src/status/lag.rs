@@ -117,7 +117,7 @@ impl Lag {
             self.slowness = None;
             return;
         }
-        let span = LOOK_EVERY + 2 * core.links.round_trip() + core.config.beat;
+        let span = LOOK_EVERY + 2 * core.links.round_trip() + core.beat();
         if self.look.is_some_and(|look| !core.clock.due(look.at + span)) {
             return;
         }

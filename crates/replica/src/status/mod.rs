@@ -11,7 +11,7 @@ use instep_wire::{Now, ToDevice};
 
 use self::lag::Lag;
 use crate::{
-    Counts, Error, Event, Link, Problem, Progress, Result, Status,
+    Counts, Error, Event, Link, Pace, Problem, Progress, Result, Status,
     core::{Core, Level},
     outbox::Local,
     stream::Stream,
@@ -61,7 +61,7 @@ impl Parts<'_> {
             && !core.store.needs_scrub()
             && self.local.outbox().changes.is_empty()
             && types.all(|(ty, summary)| is_followed(ty, summary.trees) && trees.pending(core, ty) == 0);
-        following.beat().filter(|_| is_whole).map(|beat| beat.at + 3 * core.config.beat + BEAT_GRACE)
+        following.beat().filter(|_| is_whole).map(|beat| beat.at + 3 * core.beat() + BEAT_GRACE)
     }
 }
 
@@ -254,7 +254,13 @@ impl Monitor {
         if let Some(why) = self.storage_failure.clone().or(failure) {
             return Some(Problem::Storage(why));
         }
+        if core.pace == Pace::Paused {
+            return Some(Problem::Paused);
+        }
         if stream.connected(core).is_some() {
+            if uploader.holds_payloads() || local.trees().downloads().holds_payloads() {
+                return Some(Problem::Thrifty);
+            }
             let held = (syncs.hold_the_feed() && self.lag.withheld().is_some()).then_some(Problem::HeldForSync);
             let full = uploader.lacks_room_for().map(Problem::ClusterFull);
             // Asking for it again brings a few bytes each time, which pass for progress.

@@ -50,7 +50,7 @@ pub(crate) use self::{
     requests::channel_of,
 };
 use crate::{
-    Result,
+    Pace, Result,
     core::Core,
     links::{Debtor, Stall},
     outbox::Local,
@@ -151,7 +151,7 @@ impl Stream {
     /// Whether the index may lack much more than the changes of a beat or two, so that a barrier would take long to pass.
     pub fn is_behind(&self, core: &Core) -> bool {
         let beat = self.following().filter(|following| following.covers(0)).and_then(Following::beat);
-        beat.is_none_or(|beat| core.clock.now > beat.at + 2 * core.config.beat + BEHIND_AFTER)
+        beat.is_none_or(|beat| core.clock.now > beat.at + 2 * core.beat() + BEHIND_AFTER)
     }
 
     /// The session, once its stream has begun.
@@ -213,7 +213,7 @@ impl Stream {
         if self.conn().is_some_and(|conn| core.using(conn).is_none()) {
             self.fail_session(core, "the connection ended");
         }
-        if matches!(self.phase, Phase::Idle) {
+        if matches!(self.phase, Phase::Idle) && core.pace != Pace::Paused {
             self.dial(core);
         }
         let Some(conn) = self.conn() else { return };
@@ -424,7 +424,7 @@ impl Stream {
         let following = self.following();
         let is_through = || {
             following.is_some_and(|it| it.covers(0) && !it.awaits_content())
-                && local.trees().downloads().stash().payloads().next().is_none()
+                && !local.trees().downloads().awaits_payloads()
         };
         match &self.phase {
             Phase::Dialling(line) if core.net().has_lasted(line.conn) => self.route.worked(),

@@ -191,7 +191,7 @@ impl Opening {
             channel: line.channel,
             space,
             selection: selection.clone(),
-            beat_ms: core.config.beat.as_millis().try_into().unwrap_or(u32::MAX),
+            beat_ms: core.beat().as_millis().try_into().unwrap_or(u32::MAX),
             cursors: fitting(cursors),
             opening: Box::new(instep_wire::Opening { has_samples: !unplaced.is_empty(), groups, is_replica, ..terms }),
         };

@@ -35,15 +35,16 @@ impl Echoes {
     }
 
     /// Whether they call for a barrier. Only the oldest has had its time: asking for the others at every turn would make
-    /// the beat race.
-    pub fn are_overdue(&mut self, outbox: &Outbox, clock: &mut Clock) -> bool {
-        if self.covering.is_some() || self.saved.is_empty() || !clock.due(self.saved_at + ECHO_PATIENCE) {
+    /// the beat race. They wait for so much `longer` than the feed needs.
+    pub fn are_overdue(&mut self, outbox: &Outbox, longer: Duration, clock: &mut Clock) -> bool {
+        let patience = ECHO_PATIENCE + longer;
+        if self.covering.is_some() || self.saved.is_empty() || !clock.due(self.saved_at + patience) {
             return false;
         }
         let is_overdue = self.saved.front().is_some_and(|seq| outbox.changes.contains_key(seq));
         while self.saved.pop_front_if(|seq| !outbox.changes.contains_key(seq)).is_some() {}
         self.saved_at = clock.now;
-        clock.wake(self.saved_at + ECHO_PATIENCE);
+        clock.wake(self.saved_at + patience);
         is_overdue
     }
 

@@ -235,6 +235,7 @@ impl LookUps {
             Uptake::Covered => return Ok(Step::Passed),
             Uptake::Unfit => return Ok(Step::Dropped),
             Uptake::NotYet => {}
+            Uptake::NeedsPayloads(_) if !local.trees().downloads().may_download(tree) => return Ok(Step::Dropped),
             Uptake::NeedsPayloads(keys) => storing.download(core, stream, keys),
         }
         storing.retry_at = core.clock.now + RETRY;

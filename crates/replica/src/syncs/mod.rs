@@ -22,7 +22,7 @@ use self::{
     owed::Owed,
 };
 use crate::{
-    Error, Event, Result, SyncToken,
+    Error, Event, Pace, Result, SyncToken,
     core::{Core, Level},
     outbox::{Lane, Local, Seq},
     stream::Stream,
@@ -151,6 +151,7 @@ impl Syncs {
 
     fn is_out_of_reach(&self, core: &Core, stream: &Stream) -> bool {
         stream.is_shut_out()
+            || core.pace == Pace::Paused
             || stream.route().has_every_owner_failed() && !stream.is_subscribed()
             || core.room.level() == Level::Nothing
             || self.aftermath.is_held() && self.aftermath.is_final
@@ -338,7 +339,9 @@ impl Syncs {
             return;
         }
         let has_beat = stream.following().is_some_and(|following| following.beat().is_some());
-        let is_covering = has_beat && self.echoes.are_overdue(local.outbox(), &mut core.clock);
+        // A barrier brings all skipped heads, for which a thrifty device waits.
+        let longer = if core.pace == Pace::Thrifty && !self.are_waiting() { core.beat() } else { Duration::ZERO };
+        let is_covering = has_beat && self.echoes.are_overdue(local.outbox(), longer, &mut core.clock);
         let is_wanted = is_called || self.barriers.need(stream.next_token());
         if !std::mem::take(&mut self.is_hurried) && !is_wanted && !is_covering && !is_paused {
             return;

@@ -1,12 +1,12 @@
 //! The content that is on its way: changes that wait in the `stash`, their large payloads, and what the application wants first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use instep_model::{Change, Payload, SpaceId, TreeId, TypeName};
 use instep_wire::{Channel, ConnId, PayloadKey};
 
 use super::stash::{DOWNLOADS, Stash};
-use crate::core::Core;
+use crate::{Pace, core::Core};
 
 /// The most trees that go ahead of the others.
 const WANTED: usize = 1024;
@@ -46,14 +46,18 @@ pub(crate) struct Downloads {
     stash: Stash,
     /// Pending trees that the application is waiting for.
     wanted: BTreeMap<TreeId, TypeName>,
+    /// Whether large payloads wait, because of the pace,
+    is_held: bool,
+    /// and the wanted trees whose payloads come all the same, because a `fetch` has named them.
+    named: BTreeSet<TreeId>,
     /// The last subscription that has begun. Payloads are asked of its node for as long as it lasts.
     source: Option<(ConnId, Channel)>,
     demands: VecDeque<Demand>,
 }
 
 impl Downloads {
-    pub(super) fn new(space: SpaceId, stash_bytes: usize) -> Self {
-        Self { space, stash: Stash::new(stash_bytes), wanted: BTreeMap::new(), source: None, demands: VecDeque::new() }
+    pub(super) fn new(core: &Core, space: SpaceId) -> Self {
+        Self { space, stash: Stash::new(core.config.stash_bytes), wanted: BTreeMap::new(), is_held: core.pace != Pace::Live, named: BTreeSet::new(), source: None, demands: VecDeque::new() }
     }
 
     pub fn stash(&self) -> &Stash {
@@ -77,10 +81,43 @@ impl Downloads {
         self.hurry_wanted(core);
     }
 
+    /// Whether any large payload is being fetched, or is about to be.
+    pub fn awaits_payloads(&self) -> bool {
+        (!self.is_held || !self.named.is_empty()) && self.stash.payloads().next().is_some()
+    }
+
+    /// Whether any waits because of the pace.
+    pub fn holds_payloads(&self) -> bool {
+        self.is_held && self.stash.payloads().any(|key| !self.named.contains(&key.tree))
+    }
+
+    /// Stops fetching large payloads while it `is_held`. What has arrived of them stays for a while.
+    pub fn hold(&mut self, core: &mut Core, is_held: bool) {
+        if std::mem::replace(&mut self.is_held, is_held) == is_held {
+            return;
+        }
+        for key in Vec::from_iter(self.stash.payloads().cloned()) {
+            if self.may_download(key.tree) { self.download(core, &key) } else { core.fetcher.cancel(&key) }
+        }
+    }
+
+    pub fn may_download(&self, tree: TreeId) -> bool {
+        !self.is_held || self.named.contains(&tree)
+    }
+
+    /// [`Downloads::want`] for a `fetch`, which gets the tree's large payloads at any pace.
+    pub fn fetch(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        self.named.insert(tree);
+        self.want(core, ty, tree);
+    }
+
     /// Moves a pending tree to the front of the queue.
-    pub fn want(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
-        if self.wanted.len() >= WANTED {
-            self.wanted.pop_last();
+    pub(super) fn want(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
+        if self.wanted.len() >= WANTED
+            && !self.wanted.contains_key(&tree)
+            && let Some((last, _)) = self.wanted.pop_last()
+        {
+            self.named.remove(&last);
         }
         self.wanted.insert(tree, ty.clone());
         self.hurry(core, ty.clone(), tree);
@@ -111,6 +148,7 @@ impl Downloads {
     /// Forgets what was to be fetched for a tree that is present. A payload on its way still comes.
     pub(super) fn note_present(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
         self.wanted.remove(&tree);
+        self.named.remove(&tree);
         if self.stash.is_downloading(tree) {
             self.demands.push_back(Demand::Settled { ty: ty.clone(), tree });
         } else {
@@ -121,6 +159,7 @@ impl Downloads {
     /// Forgets all that was to be fetched for a tree that is gone, or is no longer kept.
     pub(super) fn note_gone(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) {
         self.wanted.remove(&tree);
+        self.named.remove(&tree);
         self.forget(core, ty, tree);
     }
 
@@ -143,15 +182,28 @@ impl Downloads {
     pub(super) fn reconsider(&mut self, core: &mut Core, ty: &TypeName, is_kept: impl Fn(TreeId) -> bool) {
         self.drop_stashed(core, |other, tree| other == ty && !is_kept(tree));
         self.wanted.retain(|tree, other| other != ty || is_kept(*tree));
+        self.named.retain(|tree| self.wanted.contains_key(tree));
         self.note_unknown(ty);
         self.hurry_wanted(core);
     }
 
     /// Keeps a change that lacks only its large payload, and fetches that.
     pub(super) fn await_payload(&mut self, core: &mut Core, change: Change, key: &PayloadKey) {
+        if self.is_held && self.wanted.contains_key(&key.tree) {
+            self.make_room_for(core, key);
+        }
         if self.stash.keep(&key.ty, change, Some(key)) {
             self.demands.push_back(Demand::Downloading { ty: key.ty.clone(), tree: key.tree });
             self.download(core, key);
+        }
+    }
+
+    /// Gives up trees whose payloads are held, since those never make room by themselves. They are pulled again later.
+    fn make_room_for(&mut self, core: &mut Core, key: &PayloadKey) {
+        while !self.stash.has_room_for_payload(&key.ty) {
+            let Some(tree) = self.stash.trees_of(&key.ty).find(|tree| !self.wanted.contains_key(tree)) else { return };
+            self.forget(core, &key.ty, tree);
+            self.note_pending(&key.ty, tree);
         }
     }
 
@@ -221,6 +273,7 @@ impl Downloads {
         // An inbox may outlast its connection. The next subscription then asks.
         let is_open = |(conn, channel): &_| core.space_of(*channel).is_some() && core.links.open.contains_key(conn);
         if let Some((conn, _)) = self.source.filter(is_open)
+            && self.may_download(key.tree)
             && !core.fetcher.want(key, conn, self.wanted.contains_key(&key.tree))
         {
             self.stash.take(key.tree);

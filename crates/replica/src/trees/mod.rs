@@ -83,7 +83,7 @@ impl Trees {
             members: Members::new(space, core.config.map.admin),
             stored_name: None,
             trust: Trust::default(),
-            downloads: Downloads::new(space, core.config.stash_bytes),
+            downloads: Downloads::new(core, space),
             likely_types: LikelyTypes::default(),
             changed_log: ChangedLog::open(core, space),
             changed: BTreeMap::new(),

@@ -143,14 +143,14 @@ impl Stash {
         waiting.misses >= MISSES
     }
 
+    /// A payload is fetched only for a change that waits here, so one always may.
+    pub(super) fn has_room_for_payload(&self, ty: &TypeName) -> bool {
+        self.downloading(ty) == 0 || self.downloading(ty) < 4 * DOWNLOADS && self.bytes < 2 * self.room_bytes
+    }
+
     /// Keeps a change if there is room, and says whether it did. `payload` is given if that is all it waits for.
     pub(super) fn keep(&mut self, ty: &TypeName, change: Change, payload: Option<&PayloadKey>) -> bool {
-        let has_room = match payload {
-            // A payload is fetched only for a change that waits here, so one always may.
-            Some(_) if self.downloading(ty) == 0 => true,
-            Some(_) => self.downloading(ty) < 4 * DOWNLOADS && self.bytes < 2 * self.room_bytes,
-            None => self.bytes < self.room_bytes,
-        };
+        let has_room = if payload.is_some() { self.has_room_for_payload(ty) } else { self.bytes < self.room_bytes };
         if !has_room {
             return false;
         }

@@ -7,7 +7,7 @@ use instep_wire::{ConnId, Now};
 use super::{Facts, OfferState, Sent, Uploader, lingering::Progress, offers::Stage};
 use crate::{
     clock::Clock,
-    links::Pace,
+    links::Spacing,
     outbox::{Outbox, Seq, Size},
 };
 
@@ -23,7 +23,7 @@ pub(super) struct Round {
     pub now: Now,
     pub facts: Facts,
     pub takes_uploads: bool,
-    pub pace: Pace,
+    pub spacing: Spacing,
     pub frame_bytes: usize,
     pub looks: usize,
 }
@@ -35,7 +35,7 @@ impl Round {
     }
 
     fn may_upload(&self, clock: &mut Clock) -> bool {
-        self.takes_uploads && clock.due(self.pace.next_at)
+        self.takes_uploads && clock.due(self.spacing.next_at)
     }
 }
 
@@ -142,6 +142,9 @@ impl Uploader {
         if commit > round.facts.durable {
             return Some(if round.facts.is_disk_stuck { OfferState::Stranded } else { OfferState::Unsynced(commit) });
         }
+        if round.facts.holds(outbox, last) {
+            return Some(OfferState::Held);
+        }
         let is_ahead = |parent: &Seq| self.offers.sent(*parent).is_some_and(|sent| sent.is_ahead_on(round.conn));
         let parents = outbox.batches_before(last).filter(|parent| outbox.unsaved.contains(parent));
         if let Some(parent) = parents.filter(|parent| !is_ahead(parent)).max() {
@@ -154,7 +157,7 @@ impl Uploader {
             }
             self.offers.place(last, share);
             // A longer one goes in parts, which the node keeps.
-            round.pace.note_offer(size.bytes.min(round.frame_bytes), round.now);
+            round.spacing.note_offer(size.bytes.min(round.frame_bytes), round.now);
         }
         None
     }

@@ -143,6 +143,11 @@ impl Uploader {
         self.offers.is_any_resting()
     }
 
+    /// Whether an upload waits because of the pace.
+    pub fn holds_payloads(&self) -> bool {
+        self.offers.is_any_held()
+    }
+
     pub fn awaits_members(&self) -> bool {
         self.awaits_members
     }

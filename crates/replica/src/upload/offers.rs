@@ -25,6 +25,8 @@ pub(super) enum OfferState {
     InTurn,
     /// For this batch, which it follows, to be saved or ahead of it on the link.
     Blocked(Seq),
+    /// For a `sync` or another pace, since it has a large payload.
+    Held,
     /// For a place among the uploads.
     Unplaced(Box<Share>),
     /// For its verdict. [`Offers::sent`] tells more.
@@ -104,6 +106,7 @@ pub(super) struct Offers {
     due: BTreeSet<Seq>,
     unsynced: BTreeSet<(u64, Seq)>,
     stranded: BTreeSet<Seq>,
+    held: BTreeSet<Seq>,
     /// Also has the batches in `unfinished`, which take a turn for each part.
     turns: Turns,
     in_turn: usize,
@@ -131,6 +134,7 @@ impl Offers {
             OfferState::Due => _ = self.due.insert(last),
             OfferState::Unsynced(commit) => _ = self.unsynced.insert((*commit, last)),
             OfferState::Stranded => _ = self.stranded.insert(last),
+            OfferState::Held => _ = self.held.insert(last),
             OfferState::InTurn => self.in_turn += 1,
             OfferState::Blocked(parent) => _ = self.blocked.insert((*parent, last)),
             OfferState::Unplaced(share) => self.places.wait(share, last),
@@ -147,6 +151,7 @@ impl Offers {
             OfferState::Due => _ = self.due.remove(&last),
             OfferState::Unsynced(commit) => _ = self.unsynced.remove(&(commit, last)),
             OfferState::Stranded => _ = self.stranded.remove(&last),
+            OfferState::Held => _ = self.held.remove(&last),
             OfferState::InTurn => self.in_turn -= 1,
             OfferState::Blocked(parent) => _ = self.blocked.remove(&(parent, last)),
             OfferState::Unplaced(share) => self.places.stop_waiting(&share, last),
@@ -232,6 +237,16 @@ impl Offers {
 
     pub fn wake_stranded(&mut self) {
         while let Some(&last) = self.stranded.first() {
+            self.set(last, OfferState::Due);
+        }
+    }
+
+    pub fn is_any_held(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn wake_held(&mut self) {
+        while let Some(&last) = self.held.first() {
             self.set(last, OfferState::Due);
         }
     }

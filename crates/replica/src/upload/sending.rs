@@ -60,7 +60,7 @@ impl Uploader {
             facts,
             // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
             takes_uploads: !facts.is_seeking_node || node == io.owner(0) || self.hedging.has_keeper(),
-            pace: links.pace(),
+            spacing: links.spacing(),
             frame_bytes: links.frame_bytes(),
             looks: 0,
         };
@@ -73,7 +73,7 @@ impl Uploader {
         {
             io.clock().again();
         }
-        io.links_mut().keep_pace(round.pace);
+        io.links_mut().keep_spacing(round.spacing);
         Ok(())
     }
 
@@ -92,6 +92,9 @@ impl Uploader {
         }
         if !facts.is_disk_stuck {
             self.offers.wake_stranded();
+        }
+        if !facts.holds_uploads {
+            self.offers.wake_held();
         }
     }
 
@@ -123,7 +126,7 @@ impl Uploader {
             if outbox.commit_of(last).is_none() {
                 continue;
             }
-            if self.offers.begun_at(last) == Some(round.node) {
+            if self.offers.begun_at(last) == Some(round.node) && !round.facts.holds(outbox, last) {
                 self.begin_parts(io, outbox, round, Choice { last, turn: None });
             } else if outbox.size(last).payload.is_some() || outbox.is_batch(last) {
                 // A recall tells only that the node shows a change, and nothing of its large payloads. Nor does it tell of

@@ -1,7 +1,7 @@
 //! What the apps do in a random run.
 
 use instep_model::{Heads, Selection, TreeId};
-use instep_replica::Target;
+use instep_replica::{Pace, Target};
 use rand::{Rng, seq::IteratorRandom};
 
 use super::Run;
@@ -48,6 +48,10 @@ impl Run {
             (28..30, _) => self.world.call(tablet, |replica, now| replica.wake(now)),
             (30..36, object) if self.bursts > 0 => self.burst(tablet, object),
             (36..46, _) => self.batch(tablet),
+            (97.., _) => {
+                let pace = self.pick(&[Pace::Live, Pace::Live, Pace::Thrifty, Pace::Thrifty, Pace::Paused]);
+                drop(self.world.set_pace(tablet, pace));
+            }
             (30..70, Some(object)) => self.edit(tablet, object),
             _ => {
                 let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());

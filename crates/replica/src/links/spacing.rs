@@ -18,13 +18,13 @@ const BURST: Duration = Duration::from_millis(250);
 
 /// All spaces share one.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Pace {
+pub(crate) struct Spacing {
     /// When the next may go.
     pub next_at: Now,
     bytes_per_s: f64,
 }
 
-impl Pace {
+impl Spacing {
     pub fn note_offer(&mut self, bytes: usize, now: Now) {
         let allowance = Duration::from_secs_f64(SHARE * (bytes + OFFER_BYTES) as f64 / self.bytes_per_s);
         self.next_at = self.next_at.max(now.saturating_sub(BURST)) + allowance;
@@ -32,10 +32,10 @@ impl Pace {
 }
 
 impl Links {
-    /// Give it back to [`Links::keep_pace`].
-    pub fn pace(&self) -> Pace {
+    /// Give it back to [`Links::keep_spacing`].
+    pub fn spacing(&self) -> Spacing {
         let bytes_per_s = self.uplink.bytes_per_s().unwrap_or(self.uplink.first_bytes.max(1) as f64);
-        Pace { next_at: self.next_upload_at, bytes_per_s }
+        Spacing { next_at: self.next_upload_at, bytes_per_s }
     }
 
     /// Lets the next go at once, in place of one that is saved or refused.
@@ -43,7 +43,7 @@ impl Links {
         self.next_upload_at = Now::ZERO;
     }
 
-    pub fn keep_pace(&mut self, pace: Pace) {
-        self.next_upload_at = pace.next_at;
+    pub fn keep_spacing(&mut self, spacing: Spacing) {
+        self.next_upload_at = spacing.next_at;
     }
 }
