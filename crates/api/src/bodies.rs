@@ -522,6 +522,53 @@ pub struct Changed {
     pub gone: bool,
 }
 
+impl From<device::Changed> for Changed {
+    fn from(device::Changed { id, ty, heads, deleted, gone, .. }: device::Changed) -> Self {
+        Self { id, ty, heads, deleted, gone }
+    }
+}
+
+/// An object of any space that has changed, as it is now.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ChangedInSpace {
+    /// Its space.
+    #[schema(value_type = Id)]
+    pub space: SpaceId,
+    /// Its id, type and heads, and whether it is deleted or gone.
+    #[serde(flatten)]
+    pub changed: Changed,
+    /// With `with=value`, unless it is gone. A `pending` object has an older value or none, and is listed again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<StateName>, nullable = false)]
+    pub state: Option<State>,
+    /// Likewise, if it is a named object.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub name: Option<String>,
+    /// Likewise: the merged JSON, or null.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "even_null")]
+    #[schema(value_type = Option<Value>)]
+    pub value: Option<JsonText>,
+}
+
+fn even_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<JsonText>, D::Error> {
+    JsonText::deserialize(input).map(Some)
+}
+
+/// A page of the changed objects of all spaces.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ChangedInSpaces {
+    /// The spaces that the device has left, whose objects are all gone. Apply these first: a space can be joined again.
+    #[schema(value_type = Vec<Id>)]
+    pub left: Vec<SpaceId>,
+    /// The objects.
+    pub objects: Vec<ChangedInSpace>,
+    /// Whether the page has ended because it was full.
+    pub more: bool,
+    /// The next `after`. It is always given.
+    pub next: String,
+}
+
 /// A page of changed objects.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ChangedObjects {

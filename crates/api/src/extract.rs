@@ -9,7 +9,7 @@ use std::{
 };
 
 use axum::{extract::FromRequestParts, http::request::Parts};
-use instep_device::{ChangeId, Heads, Inquiry, Space, SpaceId, TreeId};
+use instep_device::{Device, ChangeId, Heads, Inquiry, Space, SpaceId, TreeId};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
@@ -21,7 +21,7 @@ use crate::{
     server::{Api, blocking},
 };
 
-const WAIT_SLICE: Duration = Duration::from_secs(1);
+pub const WAIT_SLICE: Duration = Duration::from_secs(1);
 
 /// A route's path parameters.
 pub struct Path<T>(pub T);
@@ -129,6 +129,30 @@ impl FromRequestParts<Api> for Joined {
     }
 }
 
+impl Api {
+    /// Waits for the cluster, for at most `timeout` in all. Waits share a limited number of threads, so that they
+    /// cannot hold up reads and writes, and they end when the server stops.
+    pub async fn wait<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        wait: impl FnOnce(Device, Duration) -> instep_device::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        let waiting = async {
+            let turn = tokio::time::timeout_at(deadline, self.waiters.clone().acquire_owned()).await;
+            let turn = turn.map_err(|_| instep_device::Error::TimedOut)?;
+            let left = deadline.saturating_duration_since(tokio::time::Instant::now());
+            let device = self.device.clone();
+ let work = move || {
+                let _turn = turn;
+                Ok(wait(device, left)?)
+            };
+            blocking(work).await
+        };
+        self.stopping.run_until_cancelled(waiting).await.ok_or(instep_device::Error::Closed)?
+    }
+}
+
 impl Joined {
     /// Works on the space, on a thread that may block.
     pub async fn call<T: Send + 'static>(&self, work: impl FnOnce(Space) -> Result<T> + Send + 'static) -> Result<T> {
@@ -136,25 +160,14 @@ impl Joined {
         blocking(move || work(device.space(id)?)).await
     }
 
-    /// Waits for the cluster, for at most `timeout` in all. Waits share a limited number of threads, so that they
-    /// cannot hold up reads and writes, and they end when the server stops.
+    /// [`Api::wait`], in the space.
     pub async fn wait<T: Send + 'static>(
         &self,
         timeout: Duration,
         wait: impl FnOnce(Space, Duration) -> instep_device::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let deadline = tokio::time::Instant::now() + timeout;
-        let waiting = async {
-            let turn = tokio::time::timeout_at(deadline, self.api.waiters.clone().acquire_owned()).await;
-            let turn = turn.map_err(|_| instep_device::Error::TimedOut)?;
-            let left = deadline.saturating_duration_since(tokio::time::Instant::now());
-            let work = move |space| {
-                let _turn = turn;
-                Ok(wait(space, left)?)
-            };
-            self.call(work).await
-        };
-        self.api.stopping.run_until_cancelled(waiting).await.ok_or(instep_device::Error::Closed)?
+        let id = self.id;
+        self.api.wait(timeout, move |device, left| wait(device.space(id)?, left)).await
     }
 
     /// Asks the cluster about one object, and waits for what `then` makes of that.
@@ -251,6 +264,11 @@ pub struct Patience {
 impl Patience {
     /// How long to wait.
     pub fn timeout(&self) -> Duration {
-        self.timeout_ms.map_or(limits::DEFAULT_WAIT, |ms| Duration::from_millis(ms.0)).min(limits::WAIT)
+        wait_time(self.timeout_ms, limits::DEFAULT_WAIT)
     }
+}
+
+/// How long a `timeout_ms` waits.
+pub fn wait_time(timeout_ms: Option<Amount>, default: Duration) -> Duration {
+    timeout_ms.map_or(default, |ms| Duration::from_millis(ms.0)).min(limits::WAIT)
 }

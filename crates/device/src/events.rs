@@ -192,6 +192,11 @@ impl EventLog {
         EventCursor { opening: self.opening, seen: locked(&self.kept).end() }
     }
 
+    /// Waits until any space has had an event after `cursor`, or the device closes.
+    pub(crate) fn wait_for_any(&self, cursor: EventCursor, timeout: Duration) {
+        drop(self.grown.wait_timeout_while(locked(&self.kept), timeout, |kept| kept.end() == cursor.seen && !kept.closed));
+    }
+
     pub(crate) fn after(
         &self,
         space: SpaceId,

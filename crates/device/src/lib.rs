@@ -27,6 +27,7 @@
 //! The protocol itself is in `instep-replica`. This crate gives it a disk, a clock, links and threads.
 
 mod batch;
+mod changed;
 mod clock;
 mod derived;
 mod device;
@@ -43,6 +44,7 @@ mod space;
 mod views;
 mod write;
 
+pub use changed::{ChangedPage, ChangedQuery, HeldValue};
 #[doc(hidden)]
 pub use derived::Derived;
 pub use device::{Device, Observer, Options, repair, verify};

@@ -467,7 +467,7 @@ impl Space {
     }
 }
 
-fn check_limit(limit: usize) -> Result<()> {
+pub(crate) fn check_limit(limit: usize) -> Result<()> {
     if limit == 0 { Err(Error::Invalid("the limit must be at least 1".into())) } else { Ok(()) }
 }
 

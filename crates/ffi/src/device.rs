@@ -48,7 +48,7 @@ pub enum Pace {
 
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.
 #[derive(uniffi::Object)]
-pub struct Device(instep_device::Device, Arc<Opening>);
+pub struct Device(pub(crate) instep_device::Device, Arc<Opening>);
 
 #[uniffi::export]
 impl Device {

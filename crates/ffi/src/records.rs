@@ -310,7 +310,7 @@ pub struct ChangedObject {
 }
 
 impl From<device::Changed> for ChangedObject {
-    fn from(device::Changed { id, ty, heads, deleted, gone }: device::Changed) -> Self {
+    fn from(device::Changed { id, ty, heads, deleted, gone, .. }: device::Changed) -> Self {
         Self { id: id.to_string(), type_name: ty.to_string(), heads: texts(&heads), deleted, gone }
     }
 }

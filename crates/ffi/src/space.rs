@@ -222,7 +222,7 @@ impl Space {
     }
 }
 
-fn parse<T: FromStr>(text: Option<String>) -> std::result::Result<Option<T>, T::Err> {
+pub(crate) fn parse<T: FromStr>(text: Option<String>) -> std::result::Result<Option<T>, T::Err> {
     text.map(|text| text.parse()).transpose()
 }
 

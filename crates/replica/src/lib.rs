@@ -62,7 +62,7 @@ pub use instep_wire::{ConnId, Now};
 pub use outbox::{Keyed, LongWrite, Retry, Stored};
 pub use pace::Pace;
 pub use problem::Problem;
-pub use read::{Changed, ChangedCursor, Snapshot};
+pub use read::{Changed, ChangedCursor, Passed, Snapshot};
 pub use replica::Replica;
 pub use stage::{
     Content, Edit, PayloadReader, Put, Puts, Stager, Target, Written,

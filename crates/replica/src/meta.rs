@@ -59,6 +59,8 @@ pub(crate) enum Table {
     Keys = b'i',
     /// No name, and the extent of the log of changed objects; or a big-endian number, and that note of it.
     Changed = b'j',
+    /// The same for the log of all spaces, under the id zero.
+    AllChanged = b'J',
     /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
     Left = b'l',
     /// No name and no value. Damage may have set the index back, and it has not matched a node's since.

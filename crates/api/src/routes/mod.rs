@@ -76,6 +76,7 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(tables::keep_table, tables::drop_table))
         .routes(routes!(tables::query))
         .routes(routes!(changed::list_changed))
+        .routes(routes!(changed::list_changed_in_all_spaces))
         .routes(routes!(events::stream_events))
 }
 

@@ -1,4 +1,4 @@
-//! `instep ls`, `log`, `changed`, `conflicts`, `unsaved` and `refused`: lists of any length, printed a page at a time.
+//! `instep ls`, `log`, `conflicts`, `unsaved` and `refused`: lists of any length, printed a page at a time.
 
 use std::{
     io::{self, BufWriter, StdoutLock, Write},
@@ -9,9 +9,10 @@ use anyhow::Result;
 use clap::Args;
 use instep_api::{
     Code,
-    bodies::{ChangedObjects, Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
+    bodies::{Conflicted, Entries, Listed, Object, Refusals, Status, UnsavedChanges},
     limits::PAGE_ITEMS,
 };
+use instep_device::SpaceId;
 use serde::Serialize;
 use ureq::http::Method;
 
@@ -29,19 +30,19 @@ fn date_and_time(time_ms: u64) -> humantime::Rfc3339Timestamp {
 }
 
 /// Prints a list as lines, or as one JSON document in the shape of the API's page.
-struct Listing {
+pub(super) struct Listing {
     out: BufWriter<StdoutLock<'static>>,
     json_field: Option<&'static str>,
     started: bool,
 }
 
 impl Listing {
-    fn new(format: Format, field: &'static str) -> Self {
+    pub fn new(format: Format, field: &'static str) -> Self {
         let out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
         Self { out, json_field: format.json.then_some(field), started: false }
     }
 
-    fn add<T: Serialize>(&mut self, items: &[T], line: impl Fn(&T) -> String) -> Result<()> {
+    pub fn add<T: Serialize>(&mut self, items: &[T], line: impl Fn(&T) -> String) -> Result<()> {
         for item in items {
             match (self.json_field, std::mem::replace(&mut self.started, true)) {
                 (None, _) => writeln!(self.out, "{}", line(item))?,
@@ -53,12 +54,15 @@ impl Listing {
     }
 
     fn finish(self) -> Result<()> {
-        self.finish_at(None)
+        self.finish_at(None, None)
     }
 
-    /// Ends a list, with the `cursor` that goes on from it if there is one.
-    fn finish_at(mut self, cursor: Option<&str>) -> Result<()> {
-        let next = cursor.map_or(String::new(), |cursor| format!(",\"next\":\"{cursor}\""));
+    /// Ends a list, with the `cursor` that goes on from it if there is one. The JSON of all spaces' changes has those that were `left`.
+    pub fn finish_at(mut self, cursor: Option<&str>, left: Option<&[SpaceId]>) -> Result<()> {
+        let mut next = cursor.map_or(String::new(), |cursor| format!(",\"next\":\"{cursor}\""));
+        if let Some(left) = left {
+            next += &format!(",\"left\":{}", serde_json::to_string(left)?);
+        }
         match (self.json_field, self.started) {
             (None, _) => cursor.into_iter().try_for_each(|cursor| writeln!(self.out, "next {cursor}"))?,
             (Some(field), false) => writeln!(self.out, "{{\"{field}\":[]{next}}}")?,
@@ -126,39 +130,6 @@ impl Action for Log {
             })
         })?;
         listing.finish()
-    }
-}
-
-#[derive(Args)]
-pub struct Changed {
-    /// The cursor that an earlier run gave [default: list all selected and pinned objects]
-    #[arg(long, value_name = "CURSOR")]
-    after: Option<String>,
-}
-
-impl Action for Changed {
-    const OFFLINE: bool = true;
-
-    fn run(mut self, space: &Space, format: Format) -> Result<()> {
-        let mut listing = Listing::new(format, "objects");
-        loop {
-            let request = space.get("/changed").query_if("after", self.after).query("limit", PAGE_ITEMS);
-            let ChangedObjects { objects, next } = space.client.call(request)?;
-            listing.add(&objects, |object| {
-                let mark = if object.gone {
-                    "  (gone)"
-                } else if object.deleted {
-                    "  (deleted)"
-                } else {
-                    ""
-                };
-                format!("{}  {}{mark}", object.id, object.ty)
-            })?;
-            if objects.len() < PAGE_ITEMS {
-                return listing.finish_at(Some(&next));
-            }
-            self.after = Some(next);
-        }
     }
 }
 

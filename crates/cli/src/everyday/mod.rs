@@ -1,5 +1,6 @@
 //! The commands that work on a device. Each is a client of its HTTP API, whether or not `device run` is up.
 
+mod changed;
 mod device;
 mod input;
 mod lists;
@@ -104,8 +105,8 @@ pub enum Command {
     #[command(after_help = "Examples:\n  instep conflicts --type work_order\n  instep conflicts 3fa9 --json")]
     Conflicts(OnSpace<lists::Conflicts>),
     /// List the kept objects that have changed since a cursor, and give the next cursor
-    #[command(after_help = "Examples:\n  instep changed --json\n  instep changed --after CURSOR")]
-    Changed(OnSpace<lists::Changed>),
+    #[command(after_help = changed::EXAMPLES)]
+    Changed(OnSpace<changed::Changed>),
     /// Print events as they happen, until interrupted
     #[command(after_help = "Example:\n  instep watch --type work_order --json")]
     Watch(OnSpace<watch::Watch>),
@@ -151,7 +152,7 @@ impl Command {
             Self::Table(command) => command.run(),
             Self::Query(command) => command.run(),
             Self::Conflicts(command) => command.run(),
-            Self::Changed(command) => command.run(),
+            Self::Changed(command) => command.run_on_one_or_all(),
             Self::Watch(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Sync(command) => command.run(),

@@ -48,8 +48,13 @@ pub struct Target {
 impl Target {
     /// Does `work` on the space, and then closes the device if this process had it open.
     pub fn with<A: Action>(&self, watches: bool, work: impl FnOnce(&Space) -> Result<()>) -> Result<()> {
+        self.with_device::<A>(watches, |client| work(&self.find(client, A::JOINS)?))
+    }
+
+    /// The same for work on all of its spaces.
+    pub fn with_device<A: Action>(&self, watches: bool, work: impl FnOnce(&Client) -> Result<()>) -> Result<()> {
         let signal = if watches { Meaning::Stop } else { A::SIGNAL };
-        with_device(&self.device, signal, A::OFFLINE && !watches, |client| work(&self.find(client, A::JOINS)?))
+        with_device(&self.device, signal, A::OFFLINE && !watches, work)
     }
 
     fn find(&self, client: &Client, may_join: bool) -> Result<Space> {

@@ -13,7 +13,7 @@ use crate::{
     Commit, Error, Event, Result,
     core::Core,
     meta::Joined,
-    trees::{Downloads, Gain, Move, Trees, Unpinned},
+    trees::{Downloads, Gain, Log, Move, Trees, Unpinned},
 };
 
 #[derive(Debug)]
@@ -137,6 +137,11 @@ impl Local {
     /// They hold no stub and no content, so the outbox need not hear of them.
     pub fn downloads_mut(&mut self) -> &mut Downloads {
         self.trees.downloads_mut()
+    }
+
+    /// [`Trees::log_to`].
+    pub fn log_to(&mut self, log: Log) {
+        self.trees.log_to(log);
     }
 
     pub fn set_denied(&mut self, is_denied: bool) {

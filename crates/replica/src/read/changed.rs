@@ -5,16 +5,16 @@
 
 use std::{fmt, ops::Bound, str::FromStr};
 
-use instep_model::{Heads, TreeId, TypeName};
+use instep_model::{Heads, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use super::Reader;
-use crate::{Error, Result, trees::Extent, upgrade};
+use crate::{Error, Result, core::Core, trees::{Extent, Log}, upgrade};
 
 /// The most objects that one call looks up.
 const STEP: usize = 128;
 
-/// A place among a space's changes on one device. Keep its text beside what was derived from them.
+/// A place among the changes of one space, or of all, on one device. Keep its text beside what was derived from them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangedCursor {
     epoch: u64,
@@ -33,6 +33,8 @@ enum Within {
     Note(usize),
     /// In a note of a whole type, after this object.
     Type(TreeId),
+    /// As `All`, in the list of all spaces' kept objects.
+    Spaces(SpaceId, Option<(TypeName, TreeId)>),
 }
 
 impl ChangedCursor {
@@ -67,6 +69,8 @@ impl FromStr for ChangedCursor {
 /// An object that has changed, as it is now.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Changed {
+    /// Its space.
+    pub space: SpaceId,
     /// The object.
     pub id: TreeId,
     /// Its type.
@@ -80,59 +84,129 @@ pub struct Changed {
     pub gone: bool,
 }
 
-impl Reader<'_> {
+/// What one step of a cursor has passed.
+#[derive(Debug)]
+pub enum Passed {
+    /// Objects of one space, or none.
+    Objects(Vec<Changed>),
+    /// The device has left this space, and no longer keeps any object that it had then.
+    Leaving(SpaceId),
+}
+
+/// A log, and the spaces that write to it.
+pub(crate) struct Changes<'a> {
+    pub core: &'a Core,
+    pub log: Log,
+    /// The first of those spaces from this id on.
+    pub reader_from: &'a dyn Fn(Bound<SpaceId>) -> Option<Reader<'a>>,
+    /// Objects of other types are passed over.
+    pub only: Option<&'a TypeName>,
+}
+
+fn is_among(ty: &TypeName, only: Option<&TypeName>) -> bool {
+    only.is_none_or(|only| ty.plain() == *only)
+}
+
+impl Changes<'_> {
     /// Moves the cursor a bounded step, past at most `limit` objects.
-    pub fn changed(&self, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {
-        self.local.check_index(self.core)?;
-        let mut moved = cursor.clone();
-        let objects = self.pass_changed(&mut moved, limit.clamp(1, STEP))?;
-        let changed = objects.into_iter().map(|(ty, id)| self.as_changed(ty, id)).collect::<Result<_>>()?;
+    pub fn step(&self, cursor: &mut ChangedCursor, limit: usize) -> Result<Passed> {
+        let (mut moved, limit) = (cursor.clone(), limit.clamp(1, STEP));
+        let end = self.check(&mut moved)?;
+        let passed = match moved.within.clone() {
+            Within::All(after) => self.pass_kept(&mut moved, None, after, limit)?,
+            Within::Spaces(space, after) => self.pass_kept(&mut moved, Some(space), after, limit)?,
+            _ if moved.note == end => Passed::Objects(Vec::new()),
+            _ => self.pass_note(&mut moved, limit)?,
+        };
         // The keys of a damaged block read as absent, and only the store's doubt shows it.
-        if self.core.store.entries_in_doubt() || !self.local.trees().unheeded().is_empty() {
+        if self.core.store.entries_in_doubt() {
             return Err(Error::Damaged);
         }
         *cursor = moved;
-        Ok(changed)
+        Ok(passed)
     }
 
-    fn pass_changed(&self, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<(TypeName, TreeId)>> {
-        let extent = self.local.trees().changed_log().extent(&self.core.store)?;
+    /// Fails unless the cursor is of this log as it is now. Gives the log's end.
+    fn check(&self, cursor: &mut ChangedCursor) -> Result<u64> {
+        let extent = self.log.extent(&self.core.store)?;
         let extent = extent.filter(|it| it.epoch == cursor.epoch && (it.first..=it.end).contains(&cursor.note));
         let (end, (known_end, stamp)) = (extent.ok_or(Error::CursorExpired)?.end, cursor.known);
-        let stamp_before =
-            |end| self.local.trees().changed_log().stamp_before(&self.core.store, end)?.ok_or(Error::CursorExpired);
+        let stamp_before = |end| self.log.stamp_before(&self.core.store, end)?.ok_or(Error::CursorExpired);
         if stamp_before(known_end)? != stamp {
             return Err(Error::CursorExpired);
         } else if known_end != end {
             cursor.known = (end, stamp_before(end)?);
         }
-        if let Within::All(after) = &cursor.within {
-            let objects = self.kept_after(after.as_ref(), limit)?;
-            cursor.within = objects.last().map_or(Within::Note(0), |last| Within::All(Some(last.clone())));
-            return Ok(objects);
-        } else if cursor.note == end {
-            return Ok(Vec::new());
+        Ok(end)
+    }
+
+    fn pass_kept(&self, cursor: &mut ChangedCursor, space: Option<SpaceId>, after: Option<(TypeName, TreeId)>, limit: usize) -> Result<Passed> {
+        cursor.within = Within::Note(0);
+        let Some(reader) = (self.reader_from)(space.map_or(Bound::Unbounded, Bound::Included)) else {
+            return Ok(Passed::Objects(Vec::new()));
+        };
+        let id = reader.local.id();
+        // The cursor's own space may have been left.
+        let after = after.filter(|_| space.is_none_or(|space| space == id));
+        let objects = reader.kept_after(after.as_ref(), self.only, limit)?;
+        if let Some(last) = objects.last() {
+            cursor.within = Within::Spaces(id, Some(last.clone()));
+        } else if let Some(next) = (self.reader_from)(Bound::Excluded(id)) {
+            cursor.within = Within::Spaces(next.local.id(), None);
         }
-        let note = self.local.trees().changed_log().note(&self.core.store, cursor.note)?.ok_or(Error::CursorExpired)?;
+        reader.report(objects)
+    }
+
+    fn pass_note(&self, cursor: &mut ChangedCursor, limit: usize) -> Result<Passed> {
+        let note = self.log.note(&self.core.store, cursor.note)?.ok_or(Error::CursorExpired)?;
+        let before = std::mem::replace(&mut cursor.within, Within::Note(0));
+        let reader = (self.reader_from)(Bound::Included(note.space)).filter(|reader| reader.local.id() == note.space);
+        let Some(reader) = reader.filter(|_| !note.ty.is_members() && is_among(&note.ty, self.only)) else {
+            cursor.note += 1;
+            return Ok(if note.ty.is_members() { Passed::Leaving(note.space) } else { Passed::Objects(Vec::new()) });
+        };
         let (ids, within) = if note.objects.is_empty() {
-            let after = if let Within::Type(after) = cursor.within { Some(after) } else { None };
-            let ids = self.ids_after(&note.ty, after, limit)?;
+            let after = if let Within::Type(after) = before { Some(after) } else { None };
+            let ids = reader.ids_after(&note.ty, after, limit)?;
             let within = ids.last().copied().map(Within::Type);
             (ids, within)
         } else {
-            let passed = if let Within::Note(passed) = cursor.within { passed.min(note.objects.len()) } else { 0 };
+            let passed = if let Within::Note(passed) = before { passed.min(note.objects.len()) } else { 0 };
             let ids = Vec::from_iter(note.objects[passed..].iter().take(limit).copied());
             let within = Some(passed + ids.len()).filter(|passed| *passed < note.objects.len()).map(Within::Note);
             (ids, within)
         };
         cursor.note += u64::from(within.is_none());
         cursor.within = within.unwrap_or(Within::Note(0));
-        Ok(ids.into_iter().map(|id| (note.ty.clone(), id)).collect())
+        reader.report(ids.into_iter().map(|id| (note.ty.clone(), id)).collect())
+    }
+}
+
+impl Reader<'_> {
+    /// [`Changes::step`] in the space's own log.
+    pub fn changed(&self, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {
+        self.check_trusted()?;
+        let reader_from = |from| Some(*self).filter(|_| !matches!(from, Bound::Excluded(_)));
+        let changes = Changes { core: self.core, log: self.local.trees().changed_log().own, reader_from: &reader_from, only: None };
+        match changes.step(cursor, limit)? {
+            Passed::Objects(objects) => Ok(objects),
+            Passed::Leaving(_) => Err(Error::CursorExpired),
+        }
+    }
+
+    fn check_trusted(&self) -> Result<()> {
+        self.local.check_index(self.core)?;
+        if self.local.trees().unheeded().is_empty() { Ok(()) } else { Err(Error::Damaged) }
+    }
+
+    fn report(&self, objects: Vec<(TypeName, TreeId)>) -> Result<Passed> {
+        self.check_trusted()?;
+        objects.into_iter().map(|(ty, id)| self.as_changed(ty, id)).collect::<Result<_>>().map(Passed::Objects)
     }
 
     /// The next selected or pinned objects of one type, in order of type and id.
-    fn kept_after(&self, after: Option<&(TypeName, TreeId)>, limit: usize) -> Result<Vec<(TypeName, TreeId)>> {
-        for ty in self.local.counts(self.core).into_keys().filter(|ty| after.is_none_or(|(first, _)| ty >= first)) {
+    fn kept_after(&self, after: Option<&(TypeName, TreeId)>, only: Option<&TypeName>, limit: usize) -> Result<Vec<(TypeName, TreeId)>> {
+        for ty in self.local.counts(self.core).into_keys().filter(|ty| is_among(ty, only) && after.is_none_or(|(first, _)| ty >= first)) {
             let after = after.filter(|(first, _)| *first == ty).map(|(_, id)| *id);
             let ids = if self.local.trees().selects(&ty) {
                 self.ids_after(&ty, after, limit)?
@@ -158,6 +232,6 @@ impl Reader<'_> {
         let deleted = is_stored_deleted || self.local.outbox().shows_tombstone(id);
         let heads = self.local.entry(ty.clone(), id, stub).heads;
         let gone = heads.is_empty() || !self.local.trees().wants(&ty, id);
-        Ok(Changed { id, ty, heads, deleted: deleted && !gone, gone })
+        Ok(Changed { space: self.local.id(), id, ty, heads, deleted: deleted && !gone, gone })
     }
 }

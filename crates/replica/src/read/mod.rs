@@ -12,10 +12,10 @@ use std::{io, ops::Bound};
 
 use instep_model::{Body, ChangeId, Heads, Kind, Payload, TreeId, TypeName};
 
-pub(crate) use self::{bookmarks::Bookmarks, replay::LongHistories};
+pub(crate) use self::{bookmarks::Bookmarks, changed::Changes, replay::LongHistories};
 use self::{bookmarks::HistoryMark, replay::Replay};
 pub use self::{
-    changed::{Changed, ChangedCursor},
+    changed::{Changed, ChangedCursor, Passed},
     snapshot::Snapshot,
 };
 use crate::{

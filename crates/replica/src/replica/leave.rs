@@ -15,6 +15,7 @@ use crate::{
     Commit, Error, Event, Replica, Result,
     meta::{Table, undamaged},
     outbox::remove_payload,
+    trees::Log,
 };
 
 /// A space that has been left, and whose large payloads are still here.
@@ -32,7 +33,10 @@ impl Replica {
     pub fn leave(&mut self, id: SpaceId, now: Now) -> Result<Commit> {
         let (space, core) = self.enter(id, now)?;
         space.local().check_leaving(core)?;
-        let commit = core.transact_freeing(|core| remove_stored(&mut core.store, id))?;
+        let commit = core.transact_freeing(|core| {
+            Log::of_device(core).add_leaving(&mut core.store, id)?;
+            remove_stored(&mut core.store, id)
+        })?;
         core.room.note_outbox(id, Default::default(), false);
         core.room.note_need_of_members(id, false);
         self.spaces.remove(&id).expect("it has been entered").close(&mut self.core);

@@ -1,15 +1,18 @@
-//! The calls that read. All take `&self`, but for the one that begins the log of changed objects.
+//! The calls that read. All take `&self`, but for those that begin a log of changed objects.
+
+use std::ops::Bound;
 
 use instep_model::{ChangeId, DeviceId, Digest, Heads, Members, SpaceId, TreeId, TypeName};
 use instep_wire::Now;
 
 use super::Replica;
 use crate::{
-    ChangeInfo, Changed, ChangedCursor, Entry, Filter, Object, Page, PayloadReader, Refused, Result, Snapshot, Status,
+    ChangeInfo, Changed, ChangedCursor, Entry, Filter, Object, Page, Passed, PayloadReader, Refused, Result, Snapshot, Status,
     Unsaved,
     core::Core,
     outbox::Local,
-    read::{NO_CONTENT, Reader},
+    read::{Changes, NO_CONTENT, Reader},
+ trees::Log,
     value::{self, Lender, Memos},
 };
 
@@ -176,5 +179,25 @@ impl Replica {
     /// A crash can take back what it has passed, so give it out only once [`Replica::make_durable`] is.
     pub fn changed(&self, space: SpaceId, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {
         self.reader(space)?.changed(cursor, limit)
+    }
+
+    /// [`Replica::first_changed_cursor`] for all spaces, those that are joined later included.
+    pub fn first_cursor_of_all_spaces(&mut self, now: Now) -> Result<ChangedCursor> {
+        self.stir(now);
+        let mut log = Log::of_device(&self.core);
+        let (extent, stamp) = log.ensure(&mut self.core)?;
+        for space in self.spaces.values_mut() {
+            space.local_mut().log_to(log);
+        }
+        Ok(ChangedCursor::first(extent, stamp))
+    }
+
+    /// [`Replica::changed`] for such a cursor, which passes over the objects of types other than `only`.
+    pub fn changed_in_all_spaces(&self, cursor: &mut ChangedCursor, only: Option<&TypeName>, limit: usize) -> Result<Passed> {
+        let reader_from = |from| {
+            let (_, space) = self.spaces.range((from, Bound::Unbounded)).next()?;
+            Some(space.reader(&self.core, &self.long_histories))
+        };
+        Changes { core: &self.core, log: Log::of_device(&self.core), reader_from: &reader_from, only }.step(cursor, limit)
     }
 }

@@ -1,6 +1,7 @@
 //! The stored log of which objects have changed. Each note is written in the commit that it tells of, so no crash parts them.
 //!
-//! A space has no log until an application first asks what has changed, and so pays nothing for it.
+//! Each space can have a log, and the device one more for all spaces together, whose cursors are as short as any other's.
+//! None exists until an application first asks for it, and so none costs anything before.
 //!
 //! A folder that is restored from a copy gives the same numbers to other notes. So each note has a random *stamp* of the
 //! opening that wrote it, and a cursor holds only while the last note that it knows of has the same stamp.
@@ -31,8 +32,10 @@ pub(crate) struct Extent {
     weight: u64,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub(crate) struct Note {
+    pub space: SpaceId,
+    /// That of the membership says that the space has been left.
     pub ty: TypeName,
     /// None stands for all of the type.
     pub objects: Vec<TreeId>,
@@ -45,35 +48,55 @@ impl Note {
     }
 }
 
+/// One log.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct ChangedLog {
-    space: SpaceId,
+pub(crate) struct Log {
+    /// `None` for the device's.
+    space: Option<SpaceId>,
     /// False only if the store is known to have no log.
     may_exist: bool,
     most_weight: u64,
     stamp: u64,
 }
 
-impl ChangedLog {
-    pub fn open(core: &Core, space: SpaceId) -> Self {
-        let may_exist = !matches!(core.store.meta(&Table::Changed.key(space, &[])), Ok(None));
-        Self { space, may_exist, most_weight: core.config.changed_log_objects, stamp: core.salt.max(UNSTAMPED + 1) }
+impl Log {
+    pub fn of_device(core: &Core) -> Self {
+        Self::open(core, None)
     }
 
-    pub fn may_exist(&self) -> bool {
-        self.may_exist
+    fn open(core: &Core, space: Option<SpaceId>) -> Self {
+        let log = Self { space, may_exist: true, most_weight: core.config.changed_log_objects, stamp: core.salt.max(UNSTAMPED + 1) };
+        let (table, space) = log.place();
+        Self { may_exist: !matches!(core.store.meta(&table.key(space, &[])), Ok(None)), ..log }
+    }
+
+    fn place(&self) -> (Table, SpaceId) {
+        self.space.map_or((Table::AllChanged, SpaceId::default()), |space| (Table::Changed, space))
     }
 
     pub fn extent(&self, store: &Store) -> Result<Option<Extent>> {
-        undamaged(Table::Changed.get(store, self.space, &[]).and_then(|value| meta::decode(&value)))
+        let (table, space) = self.place();
+        undamaged(table.get(store, space, &[]).and_then(|value| meta::decode(&value)))
     }
 
     /// `None` if it has been dropped, or is lost to damage.
     pub fn note(&self, store: &Store, number: u64) -> Result<Option<Note>> {
-        let Some(value) = undamaged(Table::Changed.get(store, self.space, &number.to_be_bytes()))? else {
-            return Ok(None);
+        let (table, space) = self.place();
+        let Some(value) = undamaged(table.get(store, space, &number.to_be_bytes()))? else { return Ok(None) };
+        let parts = match self.space {
+            Some(space) => upgrade::note(&value).map(|rest| (space, rest)),
+            None => meta::decode(&value),
         };
-        undamaged(upgrade::note(&value).map(|(ty, objects, stamp)| Note { ty, objects, stamp }))
+        undamaged(parts.map(|(space, (ty, objects, stamp))| Note { space, ty, objects, stamp }))
+    }
+
+    fn put_note(&self, store: &mut Store, number: u64, note: &Note) -> Result<()> {
+        let (table, space) = self.place();
+        let rest = (&note.ty, &note.objects, note.stamp);
+        match self.space {
+            Some(_) => table.put(store, space, &number.to_be_bytes(), &rest),
+            None => table.put(store, space, &number.to_be_bytes(), &(note.space, rest)),
+        }
     }
 
     /// The stamp of the last note before `end`, if that is still here.
@@ -83,7 +106,7 @@ impl ChangedLog {
     }
 
     /// The log's extent, and the stamp at its end. It begins a log if there is none that is sound.
-    pub(super) fn ensure(&mut self, core: &mut Core) -> Result<(Extent, u64)> {
+    pub fn ensure(&mut self, core: &mut Core) -> Result<(Extent, u64)> {
         let epoch = core.rng.random();
         let extent = self.extent(&core.store)?;
         let stamp = extent.map(|extent| self.stamp_before(&core.store, extent.end)).transpose()?.flatten();
@@ -94,43 +117,36 @@ impl ChangedLog {
     }
 
     fn begin(&mut self, store: &mut Store, epoch: u64) -> Result<Extent> {
+        let (table, space) = self.place();
         self.may_exist = true;
         self.discard(store)?;
         let extent = Extent { epoch, first: 0, end: 0, weight: 0 };
-        Table::Changed.put(store, self.space, &[], &extent).map(|()| extent)
+        table.put(store, space, &[], &extent).map(|()| extent)
     }
 
-    /// Ends the log, because it can no longer be trusted to be whole. Its cursors then fail.
-    pub fn discard(&self, store: &mut Store) -> Result<()> {
+    fn discard(&self, store: &mut Store) -> Result<()> {
         if !self.may_exist {
             return Ok(());
         }
-        Table::Changed.clear(store, self.space)?;
+        let (table, space) = self.place();
+        table.clear(store, space)?;
         // The scan passes over what is damaged.
-        Table::Changed.remove(store, self.space, &[])
+        table.remove(store, space, &[])
     }
 
-    pub fn add_objects(
-        &self,
-        store: &mut Store,
-        ty: &TypeName,
-        objects: impl IntoIterator<Item = TreeId>,
-    ) -> Result<()> {
-        let objects = if self.may_exist { Vec::from_iter(objects) } else { Vec::new() };
-        objects.chunks(NOTE_OBJECTS).try_for_each(|some| self.add(store, ty, some.to_vec()))
+    /// Notes that all of a space's objects have gone with it.
+    pub fn add_leaving(&self, store: &mut Store, space: SpaceId) -> Result<()> {
+        self.add(store, space, &TypeName::members(), &[])
     }
 
-    pub fn add_type(&self, store: &mut Store, ty: &TypeName) -> Result<()> {
-        self.add(store, ty, Vec::new())
-    }
-
-    fn add(&self, store: &mut Store, ty: &TypeName, objects: Vec<TreeId>) -> Result<()> {
-        if !self.may_exist || ty.is_members() {
+    fn add(&self, store: &mut Store, space: SpaceId, ty: &TypeName, objects: &[TreeId]) -> Result<()> {
+        if !self.may_exist {
             return Ok(());
         }
-        let Some(mut extent) = self.extent(store)? else { return Table::Changed.remove(store, self.space, &[]) };
-        let note = Note { ty: ty.clone(), objects, stamp: self.stamp };
-        Table::Changed.put(store, self.space, &extent.end.to_be_bytes(), &note)?;
+        let note = Note { space, ty: ty.clone(), objects: objects.to_vec(), stamp: self.stamp };
+        let (table, space) = self.place();
+        let Some(mut extent) = self.extent(store)? else { return table.remove(store, space, &[]) };
+        self.put_note(store, extent.end, &note)?;
         extent.end += 1;
         extent.weight += note.weight();
         while extent.weight > self.most_weight && extent.first + 1 < extent.end {
@@ -139,10 +155,56 @@ impl ChangedLog {
             if extent.weight.saturating_sub(weight) <= self.most_weight {
                 break;
             }
-            Table::Changed.remove(store, self.space, &extent.first.to_be_bytes())?;
+            table.remove(store, space, &extent.first.to_be_bytes())?;
             extent.first += 1;
             extent.weight = extent.weight.saturating_sub(weight);
         }
-        Table::Changed.put(store, self.space, &[], &extent)
+        table.put(store, space, &[], &extent)
+    }
+}
+
+/// The two logs that a space writes to.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ChangedLog {
+    space: SpaceId,
+    pub own: Log,
+    pub(super) of_device: Log,
+}
+
+impl ChangedLog {
+    pub fn open(core: &Core, space: SpaceId) -> Self {
+        Self { space, own: Log::open(core, Some(space)), of_device: Log::of_device(core) }
+    }
+
+    pub fn may_exist(&self) -> bool {
+        self.own.may_exist || self.of_device.may_exist
+    }
+
+    /// Ends the logs, because they can no longer be trusted to be whole. Their cursors then fail.
+    pub fn discard(&self, store: &mut Store) -> Result<()> {
+        self.own.discard(store)?;
+        self.of_device.discard(store)
+    }
+
+    pub fn add_objects(
+        &self,
+        store: &mut Store,
+        ty: &TypeName,
+        objects: impl IntoIterator<Item = TreeId>,
+    ) -> Result<()> {
+        let objects = if self.may_exist() { Vec::from_iter(objects) } else { Vec::new() };
+        objects.chunks(NOTE_OBJECTS).try_for_each(|some| self.add(store, ty, some))
+    }
+
+    pub fn add_type(&self, store: &mut Store, ty: &TypeName) -> Result<()> {
+        self.add(store, ty, &[])
+    }
+
+    fn add(&self, store: &mut Store, ty: &TypeName, objects: &[TreeId]) -> Result<()> {
+        if ty.is_members() {
+            return Ok(());
+        }
+        self.own.add(store, self.space, ty, objects)?;
+        self.of_device.add(store, self.space, ty, objects)
     }
 }

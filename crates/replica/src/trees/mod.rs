@@ -29,7 +29,7 @@ use instep_store::{Found, Stub};
 use instep_wire::{PayloadKey, Record, TreeRef};
 
 pub(crate) use self::{
-    changed_log::{ChangedLog, Extent},
+    changed_log::{ChangedLog, Extent, Log},
     content::Source,
     downloads::{Demand, Downloads},
     heads::{Item, Move},
@@ -156,7 +156,12 @@ impl Trees {
 
     /// The extent of the log of changed objects, and the stamp at its end. The log is kept from the first call on.
     pub fn ensure_changed_log(&mut self, core: &mut Core) -> Result<(Extent, u64)> {
-        self.changed_log.ensure(core)
+        self.changed_log.own.ensure(core)
+    }
+
+    /// Has the space write to the device's `log` too.
+    pub fn log_to(&mut self, log: Log) {
+        self.changed_log.of_device = log;
     }
 
     pub fn next_gain(&mut self) -> Option<Gain> {

@@ -1,0 +1,132 @@
+//! One feed of changed objects over all of a device's spaces.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use instep_model::{SpaceId, TreeId, TypeName};
+use instep_replica::Passed;
+
+use crate::{Changed, ChangedCursor, Device, Error, Result, Space, State, space::check_limit};
+
+/// A page ends early once its values take this much.
+const VALUE_BYTES: usize = 4 << 20;
+/// So that it does not end far beyond that, a step reads only so many.
+const VALUES_PER_STEP: usize = 32;
+
+/// What to ask of [`Device::changed`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ChangedQuery {
+    /// The `next` of an earlier page. Without it, all kept objects are listed first.
+    pub after: Option<ChangedCursor>,
+    /// Only this type. The cursor passes over the others for good.
+    pub ty: Option<TypeName>,
+    /// Whether to read each object's value.
+    pub with_values: bool,
+    /// The most objects to return.
+    pub limit: usize,
+    /// How long to wait while there is nothing to return.
+    pub timeout: Duration,
+}
+
+impl Default for ChangedQuery {
+    fn default() -> Self {
+        Self { after: None, ty: None, with_values: false, limit: 1000, timeout: Duration::ZERO }
+    }
+}
+
+/// A part of the feed. Apply `left` before `objects`, since a space can be joined again.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ChangedPage {
+    /// The spaces that the device has left. Their objects are gone, and are not listed one by one.
+    pub left: Vec<SpaceId>,
+    /// Each object as it is now, with its value if that was asked for and the object is not gone.
+    pub objects: Vec<(Changed, Option<HeldValue>)>,
+    /// Whether the page has ended because it was full.
+    pub more: bool,
+    /// The cursor to go on from, after a restart too.
+    pub next: ChangedCursor,
+}
+
+/// What is held of a changed object.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HeldValue {
+    /// A pending object has an older value or none, and is listed again when its content arrives.
+    pub state: State,
+    /// Its name, if it is a named object.
+    pub name: Option<String>,
+    /// The text of [`Object::value`](crate::Object::value).
+    pub json: String,
+}
+
+impl Device {
+    /// [`Space::changed`] over all spaces, those that are joined later included. The cursor's size, and the cost of a call
+    /// that finds nothing, do not depend on their number.
+    pub fn changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
+        check_limit(query.limit)?;
+        self.driver.ensure_unforked()?;
+        let began = Instant::now();
+        let first = || self.driver.update(|core, now| Ok(core.replica.first_cursor_of_all_spaces(now)?));
+        let next = query.after.clone().map_or_else(first, Ok)?;
+        let mut page = ChangedPage { left: Vec::new(), objects: Vec::new(), more: false, next };
+        loop {
+            let seen = self.driver.events.cursor();
+            self.fill(&mut page, query)?;
+            let time_left = query.timeout.saturating_sub(began.elapsed());
+            if !page.objects.is_empty() || !page.left.is_empty() || time_left.is_zero() {
+                break;
+            }
+            self.driver.events.wait_for_any(seen, time_left);
+        }
+        if query.after.as_ref() != Some(&page.next) {
+            self.driver.make_durable()?;
+        }
+        Ok(page)
+    }
+
+    fn fill(&self, page: &mut ChangedPage, query: &ChangedQuery) -> Result<()> {
+        let (mut places, mut value_bytes) = (HashMap::<TreeId, usize>::new(), 0);
+        let step = if query.with_values { VALUES_PER_STEP } else { usize::MAX };
+        while page.objects.len() < query.limit && value_bytes < VALUE_BYTES {
+            let (before, limit) = (page.next.clone(), step.min(query.limit - page.objects.len()));
+            match self.driver.read(|replica| replica.changed_in_all_spaces(&mut page.next, query.ty.as_ref(), limit))? {
+                _ if page.next == before => return Ok(()),
+                Passed::Leaving(space) => {
+                    page.objects.retain(|(object, _)| object.space != space);
+                    places = page.objects.iter().map(|(object, _)| object.id).zip(0..).collect();
+                    page.left.retain(|other| *other != space);
+                    page.left.push(space);
+                }
+                Passed::Objects(objects) => {
+                    for mut object in objects {
+                        let value = if query.with_values && !object.gone { self.read_value(&mut object)? } else { None };
+                        value_bytes += value.as_ref().map_or(0, |value| value.json.len());
+                        match *places.entry(object.id).or_insert(page.objects.len()) {
+                            place if place < page.objects.len() => page.objects[place] = (object, value),
+                            _ => page.objects.push((object, value)),
+                        }
+                    }
+                }
+            }
+        }
+        page.more = true;
+        Ok(())
+    }
+
+    /// The object may have moved on since it was passed, so the rest of what is said of it is renewed with its value.
+    fn read_value(&self, changed: &mut Changed) -> Result<Option<HeldValue>> {
+        let object = match Space::new(self.driver.clone(), changed.space).get(changed.id) {
+            Ok(object) if object.entry.state != State::Skipped => object,
+            Ok(_) | Err(Error::NotFound(_) | Error::NotJoined(_)) => {
+                changed.gone = true;
+                changed.deleted = false;
+                return Ok(None);
+            }
+            Err(error) => return Err(error),
+        };
+        changed.heads = object.entry.heads;
+        changed.deleted = object.deleted;
+        Ok(Some(HeldValue { state: object.entry.state, name: object.name, json: object.value.to_string() }))
+    }
+}
