@@ -401,23 +401,24 @@ impl Space {
     }
 
     fn list_now(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
-        let filter = Filter { ty: query.ty.clone(), state: query.state };
-        self.fill(query.after, query.limit, |replica, after, limit| {
-            replica.list(self.id, &filter, after, limit.min(LIST_STEP))
-        })
+        self.list_by(&Filter { ty: query.ty.clone(), state: query.state, may_conflict: false }, query.after, query.limit)
     }
 
-    /// Lists the present objects that have a conflict. It reads every one that it passes, so give a type where you can.
+    fn list_by(&self, filter: &Filter, after: Option<TreeId>, limit: usize) -> Result<Page<Entry, TreeId>> {
+        self.fill(after, limit, |replica, after, limit| replica.list(self.id, filter, after, limit.min(LIST_STEP)))
+    }
+
+    /// Lists the present objects that have a conflict. It reads only those whose history may have a fork.
     pub fn conflicted(
         &self,
         ty: Option<TypeName>,
-        after: Option<TreeId>,
+        mut after: Option<TreeId>,
         limit: usize,
     ) -> Result<Page<Object, TreeId>> {
         check_limit(limit)?;
-        let (mut query, mut items) = (Query { ty, state: Some(State::Present), after, limit: LIST_STEP }, Vec::new());
+        let (filter, mut items) = (Filter { ty, state: Some(State::Present), may_conflict: true }, Vec::new());
         loop {
-            let page = self.list_now(&query)?;
+            let page = self.list_by(&filter, after, LIST_STEP)?;
             for entry in page.items {
                 match self.get(entry.id) {
                     Ok(object) if object.entry.state == State::Present && !object.conflicts.is_empty() => {
@@ -434,7 +435,7 @@ impl Space {
             if page.next.is_none() {
                 return Ok(Page { items, next: None });
             }
-            query.after = page.next;
+            after = page.next;
         }
     }
 

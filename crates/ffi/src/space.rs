@@ -129,7 +129,7 @@ impl Space {
         Ok(self.0.list(&Query { ty: parse(type_name)?, state, after: parse(after)?, limit: limit as usize })?.into())
     }
 
-    /// Lists the present objects that have a conflict. It reads every one that it passes, so give a type where you can.
+    /// Lists the present objects that have a conflict. It reads only those whose history may have a fork.
     #[uniffi::method(default(type_name = None, after = None, limit = 1000))]
     pub fn conflicted(&self, type_name: Option<String>, after: Option<String>, limit: u32) -> Result<ObjectPage> {
         Ok(self.0.conflicted(parse(type_name)?, parse(after)?, limit as usize)?.into())

@@ -192,6 +192,8 @@ pub struct Filter {
     pub ty: Option<TypeName>,
     /// Only this state.
     pub state: Option<State>,
+    /// Only objects whose history may have a fork, and so a conflict.
+    pub may_conflict: bool,
 }
 
 /// Part of a list. To bound the work of one call, a page may be short or empty and still have a `next`.

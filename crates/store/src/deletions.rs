@@ -341,7 +341,7 @@ impl Store {
         let old = self.index.stub(number, id)?;
         let held = Tip { last: logged.tip.last, heads: logged.tip.heads.clone(), length: 1, ..Tip::default() };
         let created = old.as_ref().map_or(logged.end, |old| old.created);
-        let new = Stub { id, known: held.heads.clone(), held, pinned: false, created, changed: logged.end };
+        let new = Stub { id, known: held.heads.clone(), held, created, changed: logged.end };
         self.put_root(number, id, root, old.is_some())?;
         self.index.put_stub(number, id, old.as_ref(), Some(new))
     }

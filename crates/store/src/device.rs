@@ -95,6 +95,7 @@ impl Store {
         }
         self.index.edit(number).ok_or(NO_TYPE)?.content.uncommitted = records;
         outcome?;
+        tip.is_straight = tip.last.is_none() || tip.is_straight && change.parents == tip.heads;
         tip.last = Some(offset);
         tip.heads.advance(change);
         tip.has_tombstone |= change.kind == Kind::Tombstone;

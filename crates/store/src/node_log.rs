@@ -428,13 +428,13 @@ impl Store {
         if first.is_extension && self.index_deletion(first)? {
             return Ok(());
         }
-        let (created, pinned) = old.as_ref().map_or((first.end, false), |old| (old.created, old.pinned));
+        let created = old.as_ref().map_or(first.end, |old| old.created);
         let (mut held, changed) = old.as_ref().map(|old| (old.held.clone(), old.changed)).unwrap_or_default();
         for next in run.filter(|next| next.end > changed) {
             (held.last, held.heads) = (next.tip.last, next.tip.heads.clone());
             self.note_place(number, id, &mut held, next.id)?;
         }
-        let new = Stub { id, known: held.heads.clone(), held, pinned, created, changed: logged.end };
+        let new = Stub { id, known: held.heads.clone(), held, created, changed: logged.end };
         if let Some(root) = &first.root {
             self.put_root(number, id, root, old.is_some())?;
         }

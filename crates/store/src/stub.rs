@@ -13,7 +13,7 @@ use crate::Offset;
 /// The length of a [`prefix_key`].
 pub const PREFIX_KEY_BYTES: usize = 16;
 
-const PINNED: u8 = 1;
+const STRAIGHT: u8 = 1;
 const HELD: u8 = 2;
 const PRESENT: u8 = 4;
 const LOGGED: u8 = 8;
@@ -47,6 +47,8 @@ pub struct Tip {
     pub edition: Option<Edition>,
     /// On a device, whether the history has a tombstone. Ask [`Store::is_deleted`](crate::Store::is_deleted).
     pub has_tombstone: bool,
+    /// On a device, whether the history is known to have no fork, and so no conflict. Up to 0.8.0 that was not noted.
+    pub is_straight: bool,
 }
 
 /// The hot half of a tree's entry.
@@ -58,8 +60,6 @@ pub struct Stub {
     pub known: Heads,
     /// What is held here.
     pub held: Tip,
-    /// Whether the content is wanted whatever the selection.
-    pub pinned: bool,
     /// On a node, the log offset just AFTER the tree's first change. 0 on a device.
     pub created: Offset,
     /// On a node, the log offset just AFTER its latest change. 0 on a device.
@@ -76,7 +76,7 @@ impl Stub {
         let (present, logged) = (self.is_present(), self.created | self.changed != 0);
         let count = self.held.length | if self.held.has_tombstone { TOMBSTONE } else { 0 };
         let flags = [
-            (PINNED, self.pinned),
+            (STRAIGHT, self.held.is_straight),
             (HELD, self.held.last.is_some()),
             (PRESENT, present),
             (LOGGED, logged),
@@ -144,6 +144,7 @@ impl Stub {
         if flags & HELD != 0 {
             (held.last, held.length) = (Some(input.varint()?), 1);
             held.heads = if flags & PRESENT == 0 { Heads::decode(input)? } else { known.clone() };
+            held.is_straight = flags & STRAIGHT != 0;
         }
         let (created, changed) = if flags & LOGGED != 0 { (input.varint()?, input.varint()?) } else { (0, 0) };
         if flags & COUNTED != 0 {
@@ -153,7 +154,7 @@ impl Stub {
         if flags & INDEXED != 0 {
             held.edition = Edition::new(u64::from_le_bytes(input.array()?));
         }
-        Ok(Self { id, known, held, pinned: flags & PINNED != 0, created, changed })
+        Ok(Self { id, known, held, created, changed })
     }
 }
 

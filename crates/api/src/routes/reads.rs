@@ -118,7 +118,7 @@ pub struct OfType {
     ty: Option<TypeName>,
 }
 
-/// Lists the present objects that have a conflict. It reads every one that it passes.
+/// Lists the present objects that have a conflict. It reads only those whose history may have a fork.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/conflicts", tag = "objects", params(SpacePath, OfType, Paging),
     responses((status = 200, description = "A page", body = Conflicted)),

@@ -57,13 +57,13 @@ impl Local {
         Entry { id, ty, state, heads, held_heads, pinned: self.trees.pins().is_of_app(id) }
     }
 
-    /// The entries of one type after `after`, in order.
-    pub fn entries<'a>(
+    /// The trees of one type after `after`, in order, each with its stub unless it is only in the outbox.
+    pub fn scan<'a>(
         &'a self,
         core: &'a Core,
         ty: &'a TypeName,
         after: Option<TreeId>,
-    ) -> impl Iterator<Item = Result<Entry>> + 'a {
+    ) -> impl Iterator<Item = Result<(TreeId, Option<Stub>)>> + 'a {
         let stubs = core.store.scan(self.id, ty, after.map_or(Prefix::MIN, |after| after.prefix()));
         let mut stubs = stubs.skip_while(move |stub| stub.as_ref().is_ok_and(|stub| Some(stub.id) <= after)).peekable();
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
@@ -75,10 +75,10 @@ impl Local {
             Some(match stubs.next_if(is_next) {
                 Some(Ok(stub)) => {
                     queued.next_if_eq(&stub.id);
-                    Ok(self.entry(ty.clone(), stub.id, Some(stub)))
+                    Ok((stub.id, Some(stub)))
                 }
                 Some(Err(error)) => Err(error.into()),
-                None => Ok(self.entry(ty.clone(), queued.next()?, None)),
+                None => Ok((queued.next()?, None)),
             })
         })
     }

@@ -222,7 +222,7 @@ impl Reader<'_> {
     }
 
     fn ids_after(&self, ty: &TypeName, after: Option<TreeId>, limit: usize) -> Result<Vec<TreeId>> {
-        self.local.entries(self.core, ty, after).take(limit).map(|entry| Ok(entry?.id)).collect()
+        self.local.scan(self.core, ty, after).take(limit).map(|tree| Ok(tree?.0)).collect()
     }
 
     fn as_changed(&self, ty: TypeName, id: TreeId) -> Result<Changed> {

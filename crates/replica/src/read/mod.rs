@@ -199,9 +199,13 @@ impl Reader<'_> {
             if !has_any || first_type.as_ref().is_some_and(|first| ty < *first || filter.ty.is_some() && ty != *first) {
                 continue;
             }
-            for entry in local.entries(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
-                let entry = entry?;
-                let is_listed = filter.state.is_none_or(|state| state == entry.state);
+            for tree in local.scan(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
+                let (id, stub) = tree?;
+                let is_ruled_out = filter.may_conflict
+                    && stub.as_ref().is_some_and(|stub| stub.held.is_straight)
+                    && !local.outbox().trees.contains_key(&id);
+                let entry = local.entry(ty.clone(), id, stub);
+                let is_listed = !is_ruled_out && filter.state.is_none_or(|state| state == entry.state);
                 if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
                     let next = last.map(|(id, ty)| (self.bookmarks.mark_list(id, ty), id).1);
                     return checked(Page { items, next });

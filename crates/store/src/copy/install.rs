@@ -111,7 +111,7 @@ impl Import {
                 }
                 trees += 1;
                 value.clear();
-                Stub { id: item.id, known: item.heads, held, pinned: false, created, changed }
+                Stub { id: item.id, known: item.heads, held, created, changed }
                     .encode_relative(&mut value);
                 Ok(run.push(&tree_key(number, item.id), Some(&value))?)
             })?;

@@ -68,7 +68,7 @@ impl HeadsWriter {
         let mut left = Vec::new();
         for &(place, head) in heads.iter() {
             let is_next = |old: &Stub| trees.last().is_none_or(|(last, _)| *last < old.id);
-            match candidates.stub_in_run(place).filter(|old| old.held.last.is_none() && !old.pinned && is_next(old)) {
+            match candidates.stub_in_run(place).filter(|old| old.held.last.is_none() && is_next(old)) {
                 Some(old) if old.known.sole() != Some(head) => {
                     trees.push((old.id, head));
                     olds.push(old.known);
