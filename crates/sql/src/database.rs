@@ -68,7 +68,7 @@ impl Database {
             let status = space.status()?;
             let is_pending = |ty: &&TypeName| status.by_type.iter().any(|(of, counts)| of == *ty && counts.pending > 0);
             let incomplete = self.write(connections, |writer| {
-                writer.catch_up(space)?;
+                writer.catch_up(space, &status)?;
                 let types = writer.types().filter(|ty| !status.index_complete || is_pending(ty));
                 Ok(Vec::from_iter(types.flat_map(|ty| [ty.as_str().to_owned(), schema::search_table(ty)])))
             })?;

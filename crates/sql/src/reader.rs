@@ -5,7 +5,7 @@ use std::{
     io::{self, BufWriter},
     path::Path,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -13,7 +13,7 @@ use std::{
 
 use instep_device::Error;
 use rusqlite::{
-    Connection, ErrorCode, OpenFlags, OptionalExtension,
+    Connection, ErrorCode, OpenFlags,
     config::DbConfig,
     hooks::{AuthAction, AuthContext, Authorization},
     limits::Limit,
@@ -24,8 +24,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::{
-    database::locked,
     error::{Failure, Result},
+    schema::quoted,
     writer::{STEPS_PER_LOOK, connect},
 };
 
@@ -50,11 +50,18 @@ pub struct Rows {
     pub next: String,
 }
 
+/// How a compiled statement names what it reads.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// A table or an index, by its root page.
+    Tree(i64),
+    /// A search table, by its handle in this connection.
+    Virtual(String),
+}
+
 pub(crate) struct Reader {
     connection: Connection,
     is_closed: Arc<AtomicBool>,
-    /// The tables that the running query reads.
-    tables: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Reader {
@@ -63,13 +70,7 @@ impl Reader {
         connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, RESULT_BYTES as i32)?;
         // Otherwise a misspelt "column" is taken for text.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
-        let tables = Arc::<Mutex<BTreeSet<String>>>::default();
-        let read = Arc::clone(&tables);
-        connection.authorizer(Some(move |context: AuthContext<'_>| match context.action {
-            AuthAction::Read { table_name, .. } => {
-                locked(&read).insert(table_name.to_ascii_lowercase());
-                Authorization::Allow
-            }
+        connection.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { pragma_name, .. } if PRAGMAS.contains(&pragma_name) => Authorization::Allow,
             // SQLite counts these as reading, but they open other files or outlast the statement.
             AuthAction::Pragma { .. }
@@ -80,7 +81,7 @@ impl Reader {
             | AuthAction::Unknown { .. } => Authorization::Deny,
             _ => Authorization::Allow,
         }));
-        Ok(Self { connection, is_closed, tables })
+        Ok(Self { connection, is_closed })
     }
 
     /// `incomplete` names the tables that lack objects.
@@ -89,7 +90,6 @@ impl Reader {
         let is_closed = self.is_closed.clone();
         let must_stop = move || is_closed.load(Relaxed) || Instant::now() > deadline;
         self.connection.progress_handler(STEPS_PER_LOOK, Some(must_stop));
-        locked(&self.tables).clear();
         if sql.contains('\0') {
             return Err(Error::Invalid("SQL cannot have a NUL character: pass such text as a parameter".into()).into());
         }
@@ -120,21 +120,40 @@ impl Reader {
         Ok(Rows { columns, rows, complete, next })
     }
 
-    /// The authorizer is not told of a table that is only joined by `USING` or `NATURAL`. The query's program shows those,
-    /// but for search tables, whose names are unlikely to be in a query for another reason.
+    /// Goes by the query's program, since an authorizer is not told of a table that is only joined by `USING` or `NATURAL`.
     fn reads_any(&self, sql: &str, tables: &[String]) -> Result<bool> {
-        let mut read = locked(&self.tables).clone();
-        let mut program = self.connection.prepare(&format!("EXPLAIN {}", sql.trim_start_matches([';', ' ', '\n'])))?;
-        let mut owner = self.connection.prepare("SELECT lower(tbl_name) FROM sqlite_schema WHERE rootpage = ?")?;
-        let mut steps = program.raw_query();
-        while let Some(step) = steps.next()? {
-            if step.get::<_, String>("opcode")? == "OpenRead" {
-                read.extend(owner.query_row([step.get::<_, i64>("p2")?], |row| row.get(0)).optional()?);
+        let mut schema = self.connection.prepare("SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')")?;
+        let mut parts = schema.raw_query();
+        // From its first row on, this keeps one version of the schema, in which pages and handles mean the same throughout.
+        let mut next = parts.next()?;
+        let read = self.sources_of(sql.trim_start_matches([';', ' ', '\n']))?;
+        while let Some(part) = next {
+            let table: String = part.get(0)?;
+            if tables.contains(&table) {
+                let sources = match part.get(1)? {
+                    0 => self.sources_of(&format!("SELECT 1 FROM {}", quoted(&table)))?,
+                    page => [Source::Tree(page)].into(),
+                };
+                if !sources.is_disjoint(&read) {
+                    return Ok(true);
+                }
             }
+            next = parts.next()?;
         }
-        let bare = |text: &str| text.replace(['"', '\'', '`'], "").to_ascii_lowercase();
-        let is_searched = |table: &str| table.ends_with("_search") && bare(sql).contains(&bare(table));
-        Ok(tables.iter().any(|table| read.contains(&table.to_ascii_lowercase()) || is_searched(table)))
+        Ok(false)
+    }
+
+    fn sources_of(&self, sql: &str) -> Result<BTreeSet<Source>> {
+        let mut program = self.connection.prepare(&format!("EXPLAIN {sql}"))?;
+        let (mut steps, mut sources) = (program.raw_query(), BTreeSet::new());
+        while let Some(step) = steps.next()? {
+            match step.get::<_, String>("opcode")?.as_str() {
+                "OpenRead" | "ReopenIdx" => sources.insert(Source::Tree(step.get("p2")?)),
+                "VOpen" => sources.insert(Source::Virtual(step.get("p4")?)),
+                _ => continue,
+            };
+        }
+        Ok(sources)
     }
 }
 

@@ -4,6 +4,7 @@
 //! lose its last commits, or be an old copy, and still catches up.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
     sync::{
@@ -12,7 +13,7 @@ use std::{
     },
 };
 
-use instep_device::{ChangedCursor, Error, Object, Query, Space, State};
+use instep_device::{ChangedCursor, Error, Object, Query, Space, State, Status};
 use instep_model::{TreeId, TypeName};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, params};
 
@@ -25,6 +26,10 @@ use crate::{
 
 /// The objects that are read at a time.
 const PAGE: usize = 8192;
+/// A table is made afresh once more than one in so many of its rows have changed, which is then quicker,
+const REMAKE_SHARE: u64 = 4;
+/// unless they are fewer than this.
+const REMAKE_ROWS: u64 = 256;
 /// Steps of SQLite's machine between two looks at whether to stop.
 pub(crate) const STEPS_PER_LOOK: i32 = 200;
 
@@ -39,6 +44,12 @@ const SETUP: &str = r#"
 pub(crate) fn connect(file: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
     let vfs = if cfg!(unix) { "unix-excl" } else { "win32" };
     Connection::open_with_flags_and_vfs(file, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX, vfs)
+}
+
+/// What of a table is out of date.
+enum Outdated {
+    Rows(BTreeSet<TreeId>),
+    Most,
 }
 
 pub(crate) struct Writer {
@@ -107,8 +118,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Brings all tables up to what the device had at the call.
-    pub fn catch_up(&mut self, space: &Space) -> Result<()> {
+    /// Brings all tables up to what the device had at the call. Their sizes are taken from a recent `status`.
+    pub fn catch_up(&mut self, space: &Space, status: &Status) -> Result<()> {
         let saves = space.saves()?;
         loop {
             if self.cursor.is_none() || self.built != self.wanted {
@@ -117,10 +128,9 @@ impl Writer {
             if self.built.is_empty() {
                 return Ok(());
             }
-            match self.apply_page(space) {
-                Ok(objects) if objects < PAGE => break,
+            match self.apply_changes(space, status) {
                 Err(Failure::Other(Error::CursorExpired(_))) => self.cursor = None,
-                outcome => _ = outcome?,
+                outcome => break outcome?,
             }
         }
         if self.saves != Some(saves) {
@@ -145,9 +155,7 @@ impl Writer {
             transaction.execute_batch(&schema::drop_table(ty, table).join(";"))?;
         }
         for (ty, table) in wanted.iter().filter(|(ty, _)| !stays(ty)) {
-            transaction.execute_batch(&schema::create_table(ty))?;
-            fill(&transaction, space, ty)?;
-            transaction.execute_batch(&schema::create_indexes(ty, table).join(";"))?;
+            make_table(&transaction, space, ty, table)?;
         }
         commit(transaction, &cursor, wanted)?;
         self.built = wanted.clone();
@@ -155,18 +163,50 @@ impl Writer {
         Ok(())
     }
 
-    /// Says how many objects the page had.
-    fn apply_page(&mut self, space: &Space) -> Result<usize> {
-        let (objects, next) = space.changed(self.cursor.as_ref(), PAGE)?;
-        if self.cursor.as_ref() != Some(&next) {
-            let transaction = self.connection.transaction()?;
-            for object in objects.iter().filter(|object| self.built.contains_key(&object.ty)) {
-                put_row(&transaction, space, &object.ty, object.id)?;
-            }
-            commit(transaction, &next, &self.built)?;
-            self.cursor = Some(next);
+    /// Applies all that has changed since the cursor, in one commit.
+    fn apply_changes(&mut self, space: &Space, status: &Status) -> Result<()> {
+        let (outdated, next) = self.find_outdated(space, status)?;
+        if self.cursor.as_ref() == Some(&next) {
+            return Ok(());
         }
-        Ok(objects.len())
+        let transaction = self.connection.transaction()?;
+        for (ty, outdated) in outdated {
+            match outdated {
+                Outdated::Rows(ids) => {
+                    for id in ids {
+                        put_row(&transaction, space, &ty, id)?;
+                    }
+                }
+                Outdated::Most => {
+                    transaction.execute_batch(&schema::drop_table(&ty, &self.built[&ty]).join(";"))?;
+                    make_table(&transaction, space, &ty, &self.built[&ty])?;
+                }
+            }
+        }
+        commit(transaction, &next, &self.built)?;
+        self.cursor = Some(next);
+        Ok(())
+    }
+
+    fn find_outdated(&self, space: &Space, status: &Status) -> Result<(BTreeMap<TypeName, Outdated>, ChangedCursor)> {
+        let sizes = BTreeMap::from_iter(status.by_type.iter().map(|(ty, counts)| (ty, counts.present + counts.pending)));
+        let (mut outdated, mut after) = (BTreeMap::new(), self.cursor.clone());
+        loop {
+            let (objects, next) = space.changed(after.as_ref(), PAGE)?;
+            for object in objects.iter().filter(|object| self.built.contains_key(&object.ty)) {
+                let of_type = outdated.entry(object.ty.clone()).or_insert(Outdated::Rows(BTreeSet::new()));
+                if let Outdated::Rows(ids) = of_type {
+                    ids.insert(object.id);
+                    if ids.len() as u64 > REMAKE_ROWS.max(sizes.get(&object.ty).unwrap_or(&0) / REMAKE_SHARE) {
+                        *of_type = Outdated::Most;
+                    }
+                }
+            }
+            if objects.len() < PAGE {
+                return Ok((outdated, next));
+            }
+            after = Some(next);
+        }
     }
 
     fn clear_saved(&mut self, space: &Space) -> Result<()> {
@@ -197,6 +237,12 @@ fn commit(transaction: Transaction<'_>, cursor: &ChangedCursor, tables: &Definit
     let replace = r#"REPLACE INTO "$state" (rowid, cursor, tables) VALUES (1, ?, ?)"#;
     transaction.prepare_cached(replace)?.execute([cursor.to_string(), as_json(tables)?])?;
     Ok(transaction.commit()?)
+}
+
+fn make_table(connection: &Connection, space: &Space, ty: &TypeName, table: &Table) -> Result<()> {
+    connection.execute_batch(&schema::create_table(ty))?;
+    fill(connection, space, ty)?;
+    Ok(connection.execute_batch(&schema::create_indexes(ty, table).join(";"))?)
 }
 
 fn fill(connection: &Connection, space: &Space, ty: &TypeName) -> Result<()> {
