@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use instep_device::{Content, Device, Error, Options, Query, Role, Selection, Space, SpaceId, State, types};
+use instep_device::{Content, Device, Error, Options, Query, Role, Selection, Space, SpaceId, State, Write, types};
 use instep_server::testing::{TestCluster, wait_for};
 use instep_sql::{Sql, Table};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -178,6 +178,20 @@ fn a_result_is_incomplete_while_its_tables_have_pending_objects_and_a_wait_ends_
         rows = next;
     }
     assert_eq!(json!(rows.rows), json!([[1]]));
+}
+
+#[test]
+fn a_table_that_is_made_afresh_after_many_changes_keeps_its_search_and_its_neighbour() {
+    let (_cluster, tablet) = start();
+    tablet.space.keep_table("note", &Table::default()).unwrap();
+    let version = || tablet.rows("SELECT max(rowid) FROM sqlite_schema WHERE tbl_name = 'order'");
+    let before = version();
+    let written = tablet.space.batch((0..400).map(|n| Write::create("order".parse().unwrap(), order(n)))).unwrap();
+    tablet.space.create("note", order("aside")).unwrap();
+    assert_eq!((tablet.check().len(), tablet.rows("SELECT count(*) FROM note")), (400, json!([[1]])));
+    assert_ne!(version(), before);
+    tablet.space.change(written[0].id, order("clip")).unwrap();
+    assert_eq!(tablet.rows("SELECT id FROM order_search('clip')"), json!([[written[0].id]]));
 }
 
 #[test]

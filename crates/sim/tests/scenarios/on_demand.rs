@@ -1,0 +1,162 @@
+//! On-demand types: a tablet that skips photos takes some.
+
+use instep_model::{Role, TreeId};
+use instep_replica::{Error, State, Target};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+
+use crate::{cluster, fill};
+
+const PHOTO_BYTES: usize = 100_000;
+
+/// An office that keeps photos, and a tablet that has them on demand.
+fn crew(options: Options) -> (World, Tablet, Tablet) {
+    let (mut world, space, _) = cluster(options);
+    let [office, tablet] = [(); 2].map(|()| world.join(space, &["order", "photo"]));
+    world.select_with_on_demand(tablet, &["order"], &["photo"]);
+    world.sync(tablet);
+    (world, office, tablet)
+}
+
+fn state(world: &World, tablet: Tablet, object: TreeId) -> State {
+    world.replica(tablet).entry(tablet.space, object).unwrap().state
+}
+
+fn has_payloads(world: &World, tablet: Tablet) -> bool {
+    world.disk(tablet).files().iter().any(|(path, _)| path.ends_with(&format!("-{PHOTO_BYTES}")))
+}
+
+fn pin(world: &mut World, tablet: Tablet, object: TreeId, pinned: bool) {
+    world.call(tablet, |replica, now| replica.pin(tablet.space, object, pinned, now)).unwrap();
+}
+
+fn is_refused(world: &mut World, tablet: Tablet, object: TreeId) -> bool {
+    let edit = world.try_patch(tablet, Target::Append { object, parents: None }, Some("{}".into()));
+    matches!(edit, Err(Error::TypeNotSelected(_)))
+}
+
+#[test]
+fn a_new_photo_is_held_until_it_is_saved_and_then_frees_its_disk() {
+    let (mut world, office, tablet) = crew(Options::small(1));
+    world.isolate(tablet);
+    let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap().object;
+    world.run_for(secs(1));
+    world.crash(tablet, Crash::PowerLoss);
+    world.start(tablet);
+    let caption = world.edit(tablet, photo);
+    assert_eq!(state(&world, tablet, photo), State::Present);
+    assert!(has_payloads(&world, tablet));
+    assert!(matches!(world.try_create(tablet, "log", None), Err(Error::TypeNotSelected(_))));
+
+    world.reconnect(tablet);
+    world.wait_until("the photo's disk is free", secs(60), |world| !has_payloads(world, tablet));
+    assert!(world.is_saved(caption) && is_refused(&mut world, tablet, photo));
+    world.settle();
+    assert_eq!([tablet, office].map(|it| state(&world, it, photo)), [State::Skipped, State::Present]);
+}
+
+#[test]
+fn a_pinned_photo_can_be_changed_and_outlasts_its_pin_until_that_is_saved() {
+    let (mut world, office, tablet) = crew(Options::small(2));
+    let photo = fill(&mut world, office, "photo", 1, Some(PHOTO_BYTES))[0];
+    world.sync(tablet);
+    assert!(is_refused(&mut world, tablet, photo));
+    pin(&mut world, tablet, photo, true);
+    world.sync(tablet);
+    world.isolate(tablet);
+    world.edit(tablet, photo);
+    world.edit(office, photo);
+    pin(&mut world, tablet, photo, false);
+    world.edit(tablet, photo);
+    world.reconnect(tablet);
+    world.sync(tablet);
+    world.check_device(tablet);
+    world.wait_until("the photo's disk is free", secs(10), |world| !has_payloads(world, tablet));
+    assert_eq!(world.heads(tablet, photo).len(), 2);
+}
+
+#[test]
+fn a_new_photo_that_is_pinned_stays_without_a_download() {
+    let (mut world, _, tablet) = crew(Options::small(3));
+    let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap().object;
+    pin(&mut world, tablet, photo, true);
+    world.settle();
+    assert_eq!(state(&world, tablet, photo), State::Present);
+    assert!(world.traffic(tablet).bytes_down < PHOTO_BYTES);
+}
+
+#[test]
+fn narrowing_to_on_demand_keeps_what_has_unsaved_edits_readable_offline() {
+    let (mut world, office, _) = crew(Options::small(4));
+    let photos = fill(&mut world, office, "photo", 2, Some(PHOTO_BYTES));
+    world.isolate(office);
+    world.edit(office, photos[0]);
+    world.select_with_on_demand(office, &[], &["photo"]);
+    world.run_for(secs(5));
+    world.check_device(office);
+    assert_eq!([0, 1].map(|at| state(&world, office, photos[at])), [State::Present, State::Skipped]);
+    world.select(office, &[]);
+    world.wait_until("both are freed", secs(10), |world| !has_payloads(world, office));
+    world.settle();
+}
+
+#[test]
+fn a_put_does_not_start_a_skipped_object_again() {
+    let (mut world, office, tablet) = crew(Options::small(5));
+    world.put_named(office, "photo", "axle", r#"{"km": 1}"#).unwrap();
+    world.settle();
+    assert!(matches!(world.put_named(tablet, "photo", "axle", r#"{"km": 2}"#), Err(Error::TypeNotSelected(_))));
+    world.put_named(tablet, "photo", "bogie", r#"{"km": 2}"#).unwrap().unwrap();
+    world.settle();
+}
+
+#[test]
+fn a_refused_photo_keeps_its_bytes_for_a_retry() {
+    let (mut world, office, tablet) = crew(Options::small(6));
+    world.isolate(tablet);
+    let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap();
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.reconnect(tablet);
+    world.wait_until("it is refused", secs(60), |world| world.status(tablet).refused == 1);
+    let grant = world.grant(&[tablet], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.sync(tablet);
+    world.call(tablet, |replica, now| replica.retry_refused(tablet.space, now)).unwrap();
+    assert_eq!(state(&world, tablet, photo.object), State::Present);
+    world.wait_saved(photo.change);
+    world.settle();
+    assert_eq!([tablet, office].map(|it| state(&world, it, photo.object)), [State::Skipped, State::Present]);
+}
+
+#[test]
+fn a_power_cut_at_any_write_loses_no_photo_and_leaves_none_behind() {
+    for writes in 0..30 {
+        let (mut world, _, tablet) = crew(Options::small(7));
+        world.isolate(tablet);
+        let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap().object;
+        let caption = world.edit(tablet, photo);
+        world.run_for(ms(100));
+        world.crash_after_writes(tablet, writes, Crash::PowerLoss, ms(10));
+        world.reconnect(tablet);
+        world.run_for(secs(10));
+        world.settle();
+        assert!(world.is_saved(caption));
+        world.wait_until("the photo's disk is free", secs(10), |world| !has_payloads(world, tablet));
+    }
+}
+
+#[test]
+fn photos_that_have_filled_the_disk_make_room_for_the_missed_heads() {
+    let (mut world, office, tablet) = crew(Options::large(8));
+    world.isolate(tablet);
+    world.set_free_bytes(tablet, Some(30 << 20));
+    while world.try_create(tablet, "photo", Some(PHOTO_BYTES)).is_ok() {
+        world.run_for(ms(50));
+    }
+    let taken = world.status(tablet).unsaved;
+    world.set_free_bytes(tablet, Some(0));
+    fill(&mut world, office, "photo", 30_000, None);
+    world.reconnect(tablet);
+    world.wait_until("it is in step", secs(300), |world| world.status(tablet).in_step);
+    assert!(taken > 100 && world.status(tablet).counts.skipped == taken + 30_000);
+}
