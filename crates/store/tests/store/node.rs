@@ -126,7 +126,7 @@ fn the_stub_that_a_change_was_placed_by_gives_way_to_any_other_write_of_it() {
         |store, _, earlier| store.index_change(earlier).unwrap(),
         |store, root, _| {
             let stub = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap();
-            store.update(SPACE, &root.ty, &Stub { pinned: true, ..stub }).unwrap();
+            store.update(SPACE, &root.ty, &Stub { created: stub.created + 1, ..stub }).unwrap();
         },
         |store, root, _| store.remove(SPACE, &root.ty, root.id()).unwrap(),
         |store, root, _| {
