@@ -9,7 +9,7 @@ use std::{
 };
 
 use axum::{extract::FromRequestParts, http::request::Parts};
-use instep_device::{Device, ChangeId, Heads, Inquiry, Space, SpaceId, TreeId};
+use instep_device::{ChangeId, Device, Heads, Inquiry, Space, SpaceId, TreeId};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
@@ -143,7 +143,7 @@ impl Api {
             let turn = turn.map_err(|_| instep_device::Error::TimedOut)?;
             let left = deadline.saturating_duration_since(tokio::time::Instant::now());
             let device = self.device.clone();
- let work = move || {
+            let work = move || {
                 let _turn = turn;
                 Ok(wait(device, left)?)
             };

@@ -100,7 +100,8 @@ impl Device {
                 }
                 Passed::Objects(objects) => {
                     for mut object in objects {
-                        let value = if query.with_values && !object.gone { self.read_value(&mut object)? } else { None };
+                        let value =
+                            if query.with_values && !object.gone { self.read_value(&mut object)? } else { None };
                         value_bytes += value.as_ref().map_or(0, |value| value.json.len());
                         match *places.entry(object.id).or_insert(page.objects.len()) {
                             place if place < page.objects.len() => page.objects[place] = (object, value),

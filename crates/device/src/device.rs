@@ -131,7 +131,12 @@ impl Device {
     }
 
     /// [`Device::join`], with [on-demand types](Space::select_with_on_demand).
-    pub fn join_with_on_demand(&self, space: SpaceId, types: Selection, on_demand: &[impl AsRef<str>]) -> Result<Space> {
+    pub fn join_with_on_demand(
+        &self,
+        space: SpaceId,
+        types: Selection,
+        on_demand: &[impl AsRef<str>],
+    ) -> Result<Space> {
         let space = Space::new(self.driver.clone(), space);
         space.select_with_on_demand(types, on_demand)?;
         Ok(space)

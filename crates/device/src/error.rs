@@ -17,7 +17,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[non_exhaustive]
 pub enum Error {
     /// A write to a type that the device does not select.
-    #[error("the type {0:?} is not selected on this device: select it before writing to it, or have it on demand and write to new or pinned objects")]
+    #[error(
+        "the type {0:?} is not selected on this device: select it before writing to it, or have it on demand and write to new or pinned objects"
+    )]
     TypeNotSelected(TypeName),
     /// The device is not a writer of the space.
     #[error("{0}")]

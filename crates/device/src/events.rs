@@ -194,7 +194,10 @@ impl EventLog {
 
     /// Waits until any space has had an event after `cursor`, or the device closes.
     pub(crate) fn wait_for_any(&self, cursor: EventCursor, timeout: Duration) {
-        drop(self.grown.wait_timeout_while(locked(&self.kept), timeout, |kept| kept.end() == cursor.seen && !kept.closed));
+        drop(
+            self.grown
+                .wait_timeout_while(locked(&self.kept), timeout, |kept| kept.end() == cursor.seen && !kept.closed),
+        );
     }
 
     pub(crate) fn after(

@@ -203,7 +203,9 @@ impl Space {
             // Better to refuse now than after gigabytes have been copied.
             let streamed = match write.streams_to() {
                 Some(Target::Create(ty)) => Some((ty.clone(), false)),
-                Some(Target::Append { object, .. }) => Some(self.entry_now(*object).map(|entry| (entry.ty, entry.state == State::Skipped))?),
+                Some(Target::Append { object, .. }) => {
+                    Some(self.entry_now(*object).map(|entry| (entry.ty, entry.state == State::Skipped))?)
+                }
                 Some(Target::After(_)) | None => None,
             };
             if let Some((ty, is_skipped)) = streamed {
@@ -401,7 +403,11 @@ impl Space {
     }
 
     fn list_now(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
-        self.list_by(&Filter { ty: query.ty.clone(), state: query.state, may_conflict: false }, query.after, query.limit)
+        self.list_by(
+            &Filter { ty: query.ty.clone(), state: query.state, may_conflict: false },
+            query.after,
+            query.limit,
+        )
     }
 
     fn list_by(&self, filter: &Filter, after: Option<TreeId>, limit: usize) -> Result<Page<Entry, TreeId>> {

@@ -70,7 +70,14 @@ impl Device {
     /// `Space.changed` over all spaces, those that are joined later included. With a `type_name`, the cursor passes over
     /// the other types for good. While there is nothing to return, it waits for up to `timeout`.
     #[uniffi::method(default(after = None, type_name = None, values = false, timeout = None, limit = 1000))]
-    pub fn changed(&self, after: Option<String>, type_name: Option<String>, values: bool, timeout: Option<Duration>, limit: u32) -> Result<FeedPage> {
+    pub fn changed(
+        &self,
+        after: Option<String>,
+        type_name: Option<String>,
+        values: bool,
+        timeout: Option<Duration>,
+        limit: u32,
+    ) -> Result<FeedPage> {
         let page = self.0.changed(&ChangedQuery {
             after: parse(after)?,
             ty: parse(type_name)?,

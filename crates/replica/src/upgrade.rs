@@ -6,7 +6,10 @@ use instep_model::{TreeId, TypeName};
 use instep_wire::{Cursor, Cut};
 use serde::de::DeserializeOwned;
 
-use crate::{Error, Result, meta::{Joined, decode}};
+use crate::{
+    Error, Result,
+    meta::{Joined, decode},
+};
 
 /// The file in which 0.8.0 held the room for a backlog, beside its reserve.
 pub(crate) const BACKLOG_RESERVE_PATH: &str = "reserve-for-outbox";

@@ -140,7 +140,8 @@ impl World {
 
     pub(crate) fn try_choose(&mut self, tablet: Tablet, selection: Chosen) -> Result<()> {
         let Chosen { types, on_demand } = selection.clone();
-        let result = self.call(tablet, |replica, now| replica.select_with_on_demand(tablet.space, types, on_demand, now));
+        let result =
+            self.call(tablet, |replica, now| replica.select_with_on_demand(tablet.space, types, on_demand, now));
         self.trace(tablet.host, format_args!("SELECT in {:?} {selection:?}: {result:?}", tablet.space));
         let machine = &self.machines[tablet.host.0];
         if result.is_err() && (machine.fails_syncs || machine.disk.has_crashed()) {

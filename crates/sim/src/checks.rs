@@ -242,11 +242,13 @@ impl World {
         let tree = self.record.trees.get(&entry.id).unwrap_or_else(|| panic!("{name} has the unknown {entry:?}"));
         assert!((tree.space, &tree.ty) == (tablet.space, &entry.ty), "{name} has the wrong type or space: {entry:?}");
         let selected = self.apps[&tablet].selection().is_some_and(|types| types.contains(&entry.ty));
-        let state = match (selected || entry.pinned || self.is_kept_for_writes(tablet, entry), entry.heads == entry.held_heads) {
-            (false, _) => State::Skipped,
-            (true, false) => State::Pending,
-            (true, true) => State::Present,
-        };
+        let state =
+            match (selected || entry.pinned || self.is_kept_for_writes(tablet, entry), entry.heads == entry.held_heads)
+            {
+                (false, _) => State::Skipped,
+                (true, false) => State::Pending,
+                (true, true) => State::Present,
+            };
         assert!(entry.state == state && !entry.heads.is_empty(), "{name} should have {entry:?} as {state}");
 
         let known = self.record.history(entry.id, &entry.heads);

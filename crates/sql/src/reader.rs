@@ -122,7 +122,8 @@ impl Reader {
 
     /// Goes by the query's program, since an authorizer is not told of a table that is only joined by `USING` or `NATURAL`.
     fn reads_any(&self, sql: &str, tables: &[String]) -> Result<bool> {
-        let mut schema = self.connection.prepare("SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')")?;
+        let mut schema =
+            self.connection.prepare("SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')")?;
         let mut parts = schema.raw_query();
         // From its first row on, this keeps one version of the schema, in which pages and handles mean the same throughout.
         let mut next = parts.next()?;

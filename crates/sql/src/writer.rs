@@ -189,7 +189,8 @@ impl Writer {
     }
 
     fn find_outdated(&self, space: &Space, status: &Status) -> Result<(BTreeMap<TypeName, Outdated>, ChangedCursor)> {
-        let sizes = BTreeMap::from_iter(status.by_type.iter().map(|(ty, counts)| (ty, counts.present + counts.pending)));
+        let sizes =
+            BTreeMap::from_iter(status.by_type.iter().map(|(ty, counts)| (ty, counts.present + counts.pending)));
         let (mut outdated, mut after) = (BTreeMap::new(), self.cursor.clone());
         loop {
             let (objects, next) = space.changed(after.as_ref(), PAGE)?;

@@ -2,7 +2,7 @@
 //! on a device that keeps everything: their objects, their tables, and a copy that an app keeps by the feed of changes.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     time::Duration,
 };
 
@@ -48,7 +48,8 @@ impl Tablet {
     fn new(cluster: &TestCluster, spaces: [SpaceId; 2]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let id = Device::init(&folder, cluster.folder().cluster_file()).unwrap();
-        let mut tablet = Self { device: Device::open(&folder).unwrap(), folder, choices: BTreeMap::new(), cursor: None };
+        let mut tablet =
+            Self { device: Device::open(&folder).unwrap(), folder, choices: BTreeMap::new(), cursor: None };
         for space in spaces {
             cluster.grant(space, &[id], Role::Writer);
             tablet.choose(space, Jobs::Selected);
@@ -101,13 +102,18 @@ impl Tablet {
         let Choice { jobs, pins, .. } = self.choices.get_mut(&id).unwrap();
         match rng.random_range(0..40) {
             0..4 => _ = space.create("job", Content::json(&row))?,
-            4..6 => _ = space.write(Write::create("job".parse()?, Content::json(&row)).then(Content::bytes(vec![7; 20_000])))?,
+            4..6 => {
+                _ = space
+                    .write(Write::create("job".parse()?, Content::json(&row)).then(Content::bytes(vec![7; 20_000])))?
+            }
             6..10 => _ = space.put_named("job", name, &row)?,
             10..18 => _ = space.change(any, Content::json(&row))?,
             18 => _ = space.delete(any)?,
             19..23 => _ = space.pin(any).map(|()| pins.insert(any))?,
             23..25 => _ = space.unpin(any).map(|()| pins.remove(&any))?,
-            25..29 => self.choose(id, *[Jobs::Selected, Jobs::OnDemand, Jobs::OnDemand, Jobs::Skipped].choose(rng).unwrap()),
+            25..29 => {
+                self.choose(id, *[Jobs::Selected, Jobs::OnDemand, Jobs::OnDemand, Jobs::Skipped].choose(rng).unwrap())
+            }
             29..31 => {
                 self.device.abort();
                 self.device = Device::open_with(&self.folder, Options { offline: rng.random(), ..Options::default() })?;
@@ -161,7 +167,7 @@ fn replay(space: &Space) -> Values {
     let mut values = Values::new();
     for entry in space.list(&Query::default()).unwrap().items {
         let history = space.history(entry.id, None, usize::MAX).unwrap().items;
-        let (mut value, mut operations) = (Json::default(), BTreeSet::new());
+        let (mut value, mut operations) = (Json::default(), HashSet::new());
         for change in history.iter().filter(|change| change.kind == Some(Kind::Patch)) {
             if change.operation.is_none_or(|operation| operations.insert(operation)) {
                 merge_patch(&mut value, parse_patch(change.inline.as_ref().unwrap()).unwrap());
@@ -187,7 +193,8 @@ fn objects_tables_and_the_feed_equal_a_full_replay() {
         for _ in 0..60 {
             match tablets[rng.random_range(0..2)].act(&cluster, *spaces.choose(&mut rng).unwrap(), &mut rng) {
                 Err(Error::TypeNotSelected(_)) => unselected += 1,
-                Ok(()) | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Deleted(_) | Error::UnsavedWrites { .. }) => {}
+                Ok(())
+                | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Deleted(_) | Error::UnsavedWrites { .. }) => {}
                 Err(error) => panic!("{error}"),
             }
         }

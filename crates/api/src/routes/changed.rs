@@ -93,7 +93,13 @@ impl From<ChangedPage> for ChangedInSpaces {
         for (changed, held) in found {
             let state = held.as_ref().map(|held| held.state);
             let (name, value) = held.map(|held| (held.name, JsonText(held.json))).unzip();
-            objects.push(ChangedInSpace { space: changed.space, changed: changed.into(), state, name: name.flatten(), value });
+            objects.push(ChangedInSpace {
+                space: changed.space,
+                changed: changed.into(),
+                state,
+                name: name.flatten(),
+                value,
+            });
         }
         Self { left, objects, more, next: next.to_string() }
     }

@@ -74,7 +74,8 @@ impl Action for Select {
         if let Some(name) = self.types.iter().chain(&self.add).chain(&self.on_demand).find(|name| name.contains(',')) {
             note(format_args!("warning: {name:?} is taken as one type; put spaces between types"));
         }
-        let named: Vec<_> = self.types.iter().chain(&self.add).chain(&self.remove).chain(&self.on_demand).cloned().collect();
+        let named: Vec<_> =
+            self.types.iter().chain(&self.add).chain(&self.remove).chain(&self.on_demand).cloned().collect();
         let _turn = space.client.link.take_turn(Turn::Select)?;
         let before = match space.status() {
             Err(error) if code_of(&error) == Some(Code::NotFound) => None,

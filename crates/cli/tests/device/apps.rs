@@ -16,7 +16,10 @@ fn a_tablet_that_skips_photos_takes_one_and_can_change_it_once_it_is_pinned() {
     let take = || tablet.pipe("put - --type photo --as bytes --key axle", &pixels).text();
     let photo = take();
     let status = tablet.sync();
-    assert_eq!([&status["present"], &status["skipped"], &status["on_demand"]], [&json!(0), &json!(1), &json!(["photo"])]);
+    assert_eq!(
+        [&status["present"], &status["skipped"], &status["on_demand"]],
+        [&json!(0), &json!(1), &json!(["photo"])]
+    );
     assert_eq!(take(), photo);
 
     let api = tablet.serve();
@@ -63,10 +66,14 @@ fn one_cursor_follows_all_spaces_through_joining_and_leaving() {
     office.sync();
     let first = office.run("changed --all-spaces --type job --values --json").json();
     let fields = |item: &Value| json!([item["space"], item["name"], item["value"]]);
-    assert_eq!(Vec::from_iter(first["objects"].as_array().unwrap().iter().map(fields)), [json!([cluster.space, "first", {"n": 1}])]);
+    assert_eq!(
+        Vec::from_iter(first["objects"].as_array().unwrap().iter().map(fields)),
+        [json!([cluster.space, "first", {"n": 1}])]
+    );
 
     let api = office.serve();
-    let after = |page: &Value, rest: &str| api.call(&format!("GET /v1/changed?after={}{rest}", page["next"].as_str().unwrap()));
+    let after =
+        |page: &Value, rest: &str| api.call(&format!("GET /v1/changed?after={}{rest}", page["next"].as_str().unwrap()));
     assert_eq!(after(&first, "&timeout_ms=30").json(200)["objects"], json!([]));
     after(&first, "&with=all").fails(400, "invalid");
     after(&api.call("GET /changed").json(200), "").fails(410, "cursor_expired");

@@ -10,7 +10,7 @@ mod txn;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Mutex},
- time::Duration,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -72,7 +72,10 @@ impl Core {
     ) -> Result<Self> {
         let files = Files::open_on_device(reserve.plain_disk().clone(), seed)?;
         let room = DiskRoom::new(reserve, config.reserve_bytes, store.overlay_bytes());
-        let pace = undamaged(store.meta(meta::PACE_KEY))?.flatten().and_then(|pace| meta::decode(&pace).ok()).unwrap_or_default();
+        let pace = undamaged(store.meta(meta::PACE_KEY))?
+            .flatten()
+            .and_then(|pace| meta::decode(&pace).ok())
+            .unwrap_or_default();
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         Ok(Self {
             stager: Stager { files: files.clone(), key: config.key.clone(), nonces },

@@ -7,8 +7,8 @@ mod doubts;
 mod hush;
 mod lanes;
 mod openings;
-mod spacing;
 mod positions;
+mod spacing;
 mod stall;
 mod uplink;
 
@@ -33,8 +33,8 @@ use self::{
     uplink::{Path, Uplink},
 };
 pub(crate) use self::{
-    spacing::Spacing,
     positions::Positions,
+    spacing::Spacing,
     stall::{Debtor, Stall},
 };
 use crate::{Config, Output, Pace, clock::Clock};

@@ -244,9 +244,15 @@ impl Local {
 /// # Choosing what to keep
 impl Local {
     /// Changes the selection, and gives the types for which that makes a difference. Call [`Local::reconsider`] for each.
-    pub fn select(&mut self, core: &mut Core, selection: Selection, on_demand: BTreeSet<TypeName>) -> Result<(Commit, BTreeSet<TypeName>)> {
+    pub fn select(
+        &mut self,
+        core: &mut Core,
+        selection: Selection,
+        on_demand: BTreeSet<TypeName>,
+    ) -> Result<(Commit, BTreeSet<TypeName>)> {
         let queued = BTreeMap::from_iter(self.outbox.types.iter().map(|(ty, overlay)| (ty, &overlay.trees)));
-        let (commit, moved) = self.trees.select(core, selection, on_demand, &queued, |tree| self.outbox.is_written(tree))?;
+        let (commit, moved) =
+            self.trees.select(core, selection, on_demand, &queued, |tree| self.outbox.is_written(tree))?;
         for ty in moved.iter().filter(|ty| !self.trees.selects(ty)) {
             self.marks.note_deselected(ty);
         }

@@ -157,7 +157,7 @@ impl Local {
         }
         if write.created.keys().any(|ty| self.trees.is_on_demand(ty)) {
             for queued in write.apart.changes.values().filter(|queued| queued.has_name) {
-                self.check_named(core, &write.apart.trees[&queued.tree].ty, queued.tree)?;
+                self.check_put(core, &write.apart.trees[&queued.tree].ty, queued.tree)?;
             }
         }
         let (space, LongWrite { first, tag, mut apart, binder, created, leases, .. }) = (self.id, write);

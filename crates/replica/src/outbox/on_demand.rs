@@ -24,11 +24,7 @@ impl Local {
     }
 
     /// The same for a put, which starts its object again if that is not held.
-    pub(super) fn check_put(&self, core: &Core, Record { ty, change, .. }: &Record) -> Result<()> {
-        if change.has_name() { self.check_named(core, ty, change.tree()) } else { Ok(()) }
-    }
-
-    pub(super) fn check_named(&self, core: &Core, ty: &TypeName, tree: TreeId) -> Result<()> {
+    pub(super) fn check_put(&self, core: &Core, ty: &TypeName, tree: TreeId) -> Result<()> {
         let may_be_skipped = self.trees.is_on_demand(ty) && core.store.stub(self.id, ty, tree)?.is_some();
         if may_be_skipped { self.check_kept(ty, tree) } else { Ok(()) }
     }
@@ -45,7 +41,13 @@ impl Local {
     }
 
     /// Makes a tree a stub, in the open commit, if it was kept only for writes that have now left the outbox.
-    pub(super) fn release_if_done(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<()> {
+    pub(super) fn release_if_done(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        tree: TreeId,
+        stub: Option<&Stub>,
+    ) -> Result<()> {
         if self.trees.pins().is_for_writes(tree) && !self.outbox.is_written(tree) {
             let left = self.trees.release(core, ty, tree, stub)?;
             self.note_unpinned(ty, tree, &left);

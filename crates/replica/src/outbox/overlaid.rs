@@ -118,7 +118,9 @@ impl Local {
     /// The counts of a skipped type that has so many `trees`, with the outbox laid over its pinned ones.
     fn count_skipped(&self, ty: &TypeName, trees: u64) -> Counts {
         let (mut present, mut pending) = (self.trees.pins().present(ty), self.trees.pins().pending(ty).len() as u64);
-        if let Some(overlay) = self.outbox.types.get(ty).filter(|_| self.trees.is_on_demand(ty) && !self.outbox.has_fetched()) {
+        if let Some(overlay) =
+            self.outbox.types.get(ty).filter(|_| self.trees.is_on_demand(ty) && !self.outbox.has_fetched())
+        {
             // Every queued tree is kept, so the totals do, however long the backlog.
             let kept = (present + pending).saturating_add_signed(overlay.created);
             let present = present.saturating_add_signed(overlay.present);

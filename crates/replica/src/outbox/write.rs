@@ -128,7 +128,6 @@ impl Local {
         let Signed { record, .. } = match (content.signed.take(), target) {
             (Some(signed), target) => {
                 self.check_writable(core, &signed.record.ty)?;
-                self.check_put(core, &signed.record)?;
                 signed.check_place(&core.stager, self.id, &target, &batch.written)?;
                 signed
             }
@@ -152,6 +151,9 @@ impl Local {
                 self.sign_on(core, tree, Heads::one(change), &mut content, time_ms)?
             }
         };
+        if record.change.has_name() {
+            self.check_put(core, &record.ty, record.change.tree())?;
+        }
         batch.written.push(Written::of(&record.change));
         self.add_record(core, batch, &record)?;
         content.file_under(self.id, &record.ty, record.change.tree())?;

@@ -9,7 +9,12 @@ use instep_model::{Heads, SpaceId, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use super::Reader;
-use crate::{Error, Result, core::Core, trees::{Extent, Log}, upgrade};
+use crate::{
+    Error, Result,
+    core::Core,
+    trees::{Extent, Log},
+    upgrade,
+};
 
 /// The most objects that one call looks up.
 const STEP: usize = 128;
@@ -140,7 +145,13 @@ impl Changes<'_> {
         Ok(end)
     }
 
-    fn pass_kept(&self, cursor: &mut ChangedCursor, space: Option<SpaceId>, after: Option<(TypeName, TreeId)>, limit: usize) -> Result<Passed> {
+    fn pass_kept(
+        &self,
+        cursor: &mut ChangedCursor,
+        space: Option<SpaceId>,
+        after: Option<(TypeName, TreeId)>,
+        limit: usize,
+    ) -> Result<Passed> {
         cursor.within = Within::Note(0);
         let Some(reader) = (self.reader_from)(space.map_or(Bound::Unbounded, Bound::Included)) else {
             return Ok(Passed::Objects(Vec::new()));
@@ -187,7 +198,12 @@ impl Reader<'_> {
     pub fn changed(&self, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {
         self.check_trusted()?;
         let reader_from = |from| Some(*self).filter(|_| !matches!(from, Bound::Excluded(_)));
-        let changes = Changes { core: self.core, log: self.local.trees().changed_log().own, reader_from: &reader_from, only: None };
+        let changes = Changes {
+            core: self.core,
+            log: self.local.trees().changed_log().own,
+            reader_from: &reader_from,
+            only: None,
+        };
         match changes.step(cursor, limit)? {
             Passed::Objects(objects) => Ok(objects),
             Passed::Leaving(_) => Err(Error::CursorExpired),
@@ -205,8 +221,18 @@ impl Reader<'_> {
     }
 
     /// The next selected or pinned objects of one type, in order of type and id.
-    fn kept_after(&self, after: Option<&(TypeName, TreeId)>, only: Option<&TypeName>, limit: usize) -> Result<Vec<(TypeName, TreeId)>> {
-        for ty in self.local.counts(self.core).into_keys().filter(|ty| is_among(ty, only) && after.is_none_or(|(first, _)| ty >= first)) {
+    fn kept_after(
+        &self,
+        after: Option<&(TypeName, TreeId)>,
+        only: Option<&TypeName>,
+        limit: usize,
+    ) -> Result<Vec<(TypeName, TreeId)>> {
+        for ty in self
+            .local
+            .counts(self.core)
+            .into_keys()
+            .filter(|ty| is_among(ty, only) && after.is_none_or(|(first, _)| ty >= first))
+        {
             let after = after.filter(|(first, _)| *first == ty).map(|(_, id)| *id);
             let ids = if self.local.trees().selects(&ty) {
                 self.ids_after(&ty, after, limit)?

@@ -141,7 +141,13 @@ impl Replica {
     }
 
     /// [`Replica::select`], with further types of which only the pinned objects and those with queued writes are kept.
-    pub fn select_with_on_demand(&mut self, space: SpaceId, selection: Selection, on_demand: BTreeSet<TypeName>, now: Now) -> Result<Commit> {
+    pub fn select_with_on_demand(
+        &mut self,
+        space: SpaceId,
+        selection: Selection,
+        on_demand: BTreeSet<TypeName>,
+        now: Now,
+    ) -> Result<Commit> {
         self.stir(now);
         if matches!(&selection, Selection::Only(types) if types.len() + on_demand.len() > TYPES_PER_SPACE) {
             return Err(Error::TooLarge(format!("at most {TYPES_PER_SPACE} types can be selected")));
@@ -182,7 +188,8 @@ impl Replica {
         if pace == self.core.pace {
             return Ok(self.core.hurry());
         }
-        let (commit, ()) = self.core.transact(|core| Ok(core.store.put_meta(meta::PACE_KEY, &instep_wire::encode(&pace))?))?;
+        let (commit, ()) =
+            self.core.transact(|core| Ok(core.store.put_meta(meta::PACE_KEY, &instep_wire::encode(&pace))?))?;
         self.core.pace = pace;
         self.core.net().close_all("the pace has changed");
         self.wake_afresh(now);

@@ -7,12 +7,12 @@ use instep_wire::Now;
 
 use super::Replica;
 use crate::{
-    ChangeInfo, Changed, ChangedCursor, Entry, Filter, Object, Page, Passed, PayloadReader, Refused, Result, Snapshot, Status,
-    Unsaved,
+    ChangeInfo, Changed, ChangedCursor, Entry, Filter, Object, Page, Passed, PayloadReader, Refused, Result, Snapshot,
+    Status, Unsaved,
     core::Core,
     outbox::Local,
     read::{Changes, NO_CONTENT, Reader},
- trees::Log,
+    trees::Log,
     value::{self, Lender, Memos},
 };
 
@@ -193,11 +193,17 @@ impl Replica {
     }
 
     /// [`Replica::changed`] for such a cursor, which passes over the objects of types other than `only`.
-    pub fn changed_in_all_spaces(&self, cursor: &mut ChangedCursor, only: Option<&TypeName>, limit: usize) -> Result<Passed> {
+    pub fn changed_in_all_spaces(
+        &self,
+        cursor: &mut ChangedCursor,
+        only: Option<&TypeName>,
+        limit: usize,
+    ) -> Result<Passed> {
         let reader_from = |from| {
             let (_, space) = self.spaces.range((from, Bound::Unbounded)).next()?;
             Some(space.reader(&self.core, &self.long_histories))
         };
-        Changes { core: &self.core, log: Log::of_device(&self.core), reader_from: &reader_from, only }.step(cursor, limit)
+        Changes { core: &self.core, log: Log::of_device(&self.core), reader_from: &reader_from, only }
+            .step(cursor, limit)
     }
 }

@@ -20,7 +20,11 @@ fn a_sync_whose_end_is_in_a_failed_commit_ends_in_a_later_one() {
     let core =
         &mut Core::open(crate::core::Reserve::open(disk), store, config, (0, StdRng::seed_from_u64(0)), Now::ZERO)
             .unwrap();
-    let mut space = Space::new(core, id, Joined { selection: Selection::from_iter([]), index_complete: false, on_demand: [].into() });
+    let mut space = Space::new(
+        core,
+        id,
+        Joined { selection: Selection::from_iter([]), index_complete: false, on_demand: [].into() },
+    );
     let token = space.sync(core).unwrap();
     space.syncs.note_subscribed(1);
     space.syncs.deny();

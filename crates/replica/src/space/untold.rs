@@ -23,9 +23,8 @@ impl Untold {
     pub fn tell_slice(&mut self, core: &mut Core, local: &Local) {
         let Some((ty, after)) = self.0.first_key_value().filter(|_| !local.must_reload()) else { return };
         // An entry that is damaged is told of when it comes again.
-        let entries =
-            local.entries(core, ty, *after).take(SLICE_OBJECTS).filter(|it| !matches!(it, Err(Error::Damaged)));
-        let Ok(objects) = entries.map(|entry| Ok(entry?.id)).collect::<Result<Vec<_>>>() else { return };
+        let entries = local.scan(core, ty, *after).take(SLICE_OBJECTS).filter(|it| !matches!(it, Err(Error::Damaged)));
+        let Ok(objects) = entries.map(|entry| Ok(entry?.0)).collect::<Result<Vec<_>>>() else { return };
         let ty = ty.clone();
         core.clock.again();
         if let Some(last) = objects.last() {

@@ -326,7 +326,7 @@ impl Syncs {
     fn ask_for_barrier(&mut self, core: &mut Core, local: &Local, stream: &mut Stream) {
         let is_called = self.waiters.values().any(|waiter| waiter.barrier.is_none());
         if !stream.is_subscribed() {
-            if is_called && stream.conn().is_none() && stream.is_denied() {
+            if is_called && stream.conn().is_none() && stream.is_denied() && core.pace != Pace::Paused {
                 stream.ask_again();
                 core.clock.wake(stream.route().outage.until);
             }

@@ -65,7 +65,12 @@ impl Log {
     }
 
     fn open(core: &Core, space: Option<SpaceId>) -> Self {
-        let log = Self { space, may_exist: true, most_weight: core.config.changed_log_objects, stamp: core.salt.max(UNSTAMPED + 1) };
+        let log = Self {
+            space,
+            may_exist: true,
+            most_weight: core.config.changed_log_objects,
+            stamp: core.salt.max(UNSTAMPED + 1),
+        };
         let (table, space) = log.place();
         Self { may_exist: !matches!(core.store.meta(&table.key(space, &[])), Ok(None)), ..log }
     }

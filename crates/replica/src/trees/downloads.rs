@@ -57,7 +57,15 @@ pub(crate) struct Downloads {
 
 impl Downloads {
     pub(super) fn new(core: &Core, space: SpaceId) -> Self {
-        Self { space, stash: Stash::new(core.config.stash_bytes), wanted: BTreeMap::new(), is_held: core.pace != Pace::Live, named: BTreeSet::new(), source: None, demands: VecDeque::new() }
+        Self {
+            space,
+            stash: Stash::new(core.config.stash_bytes),
+            wanted: BTreeMap::new(),
+            is_held: core.pace != Pace::Live,
+            named: BTreeSet::new(),
+            source: None,
+            demands: VecDeque::new(),
+        }
     }
 
     pub fn stash(&self) -> &Stash {
@@ -89,6 +97,11 @@ impl Downloads {
     /// Whether any waits because of the pace.
     pub fn holds_payloads(&self) -> bool {
         self.is_held && self.stash.payloads().any(|key| !self.named.contains(&key.tree))
+    }
+
+    /// Whether more of a type's content may be asked for. Held payloads make no room, so what finds none would come for ever.
+    pub fn has_room_for(&self, ty: &TypeName) -> bool {
+        self.stash.has_room_for_downloads(ty) && (!self.is_held || self.stash.has_room_for_payload(ty))
     }
 
     /// Stops fetching large payloads while it `is_held`. What has arrived of them stays for a while.

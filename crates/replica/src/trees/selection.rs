@@ -102,7 +102,8 @@ impl Trees {
         };
         let moved = BTreeSet::from_iter(types.filter(has_moved).cloned());
         let queued_of = |ty: &TypeName| queued.get(ty).into_iter().flat_map(|trees| trees.iter().copied());
-        let is_kept_for_writes = |pins: &Pins, ty, tree| joined.is_on_demand(ty) && is_written(tree) && !pins.is_of_app(tree);
+        let is_kept_for_writes =
+            |pins: &Pins, ty, tree| joined.is_on_demand(ty) && is_written(tree) && !pins.is_of_app(tree);
         let dropped = Vec::from_iter(moved.iter().filter(|ty| !joined.selection.contains(ty)));
         let mut pinned = Vec::new();
         for &ty in &dropped {
@@ -196,7 +197,13 @@ impl Trees {
     }
 
     /// Unpins a pinned tree. Its content goes, unless its type is selected, or is on demand and the tree `is_written`.
-    pub fn unpin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, is_written: bool) -> Result<(Commit, Option<Unpinned>)> {
+    pub fn unpin(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        tree: TreeId,
+        is_written: bool,
+    ) -> Result<(Commit, Option<Unpinned>)> {
         let stub = undamaged(core.store.stub(self.space, ty, tree))?.flatten();
         let is_kept_for_writes = is_written && self.is_on_demand(ty);
         let is_kept = is_kept_for_writes || self.selects(ty);
@@ -240,7 +247,8 @@ impl Trees {
     }
 
     fn what_is_left(&self, core: &Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Unpinned> {
-        let mut left = Unpinned { payloads: Vec::new(), may_have_more: self.downloads.stash().has(tree), content: None };
+        let mut left =
+            Unpinned { payloads: Vec::new(), may_have_more: self.downloads.stash().has(tree), content: None };
         let Some(stub) = stub.filter(|stub| stub.held.last.is_some()) else { return Ok(left) };
         let mut remains = self.remains.of(ty);
         for stored in core.store.history(self.space, ty, tree, &stub.held) {

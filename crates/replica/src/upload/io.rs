@@ -4,7 +4,13 @@ use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now, Standing};
 
-use crate::{Result, clock::Clock, links::Links, outage::Outage, outbox::{Outbox, Seq}};
+use crate::{
+    Result,
+    clock::Clock,
+    links::Links,
+    outage::Outage,
+    outbox::{Outbox, Seq},
+};
 
 /// The clock, the links, and the records to send.
 pub(crate) trait Io {

@@ -95,7 +95,8 @@ impl Bench {
             is_denied: false,
             membership_agreed: true,
             durable: 1,
-            is_disk_stuck: false, holds_uploads: false,
+            is_disk_stuck: false,
+            holds_uploads: false,
         };
         Self { uploader: Uploader::default(), outbox: Outbox::default(), io, facts }
     }

@@ -142,9 +142,9 @@ fn lists_by_state_agree_with_the_counts_while_content_arrives() {
         }
     };
     for state in [State::Present, State::Pending, State::Skipped] {
-        assert_eq!(list(Filter { ty: None, state: Some(state) }).len() as u64, counts.of(state));
+        assert_eq!(list(Filter { may_conflict: false, ty: None, state: Some(state) }).len() as u64, counts.of(state));
     }
-    assert_eq!(list(Filter { ty: Some(ty("photo")), state: None }), photos);
+    assert_eq!(list(Filter { may_conflict: false, ty: Some(ty("photo")), state: None }), photos);
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn turning_thrifty_stops_the_transfers_that_are_under_way() {
 
 #[test]
 fn a_fetch_gets_past_more_held_payloads_than_memory_has_room_for() {
-    let (mut world, office, tablet) = crew(Options { stash_bytes: 2000, ..Options::small(4) }, Pace::Thrifty);
+    let (mut world, office, tablet) = crew(Options { stash_bytes: Some(2000), ..Options::small(4) }, Pace::Thrifty);
     let photos = fill(&mut world, office, "photo", 40, Some(20_000));
     world.run_for(secs(60));
     let before = bytes(&world, tablet);
@@ -110,7 +110,9 @@ fn a_thrifty_tablet_takes_fewer_heads_even_while_it_writes_and_agrees_within_the
             }
             world.run_for(ms(20));
         }
-        world.wait_until("the digests agree", secs(60), |world| world.status(tablet).digest == world.status(office).digest);
+        world.wait_until("the digests agree", secs(60), |world| {
+            world.status(tablet).digest == world.status(office).digest
+        });
         bytes(&world, tablet) - before
     });
     assert!(4 * thrifty < live, "{thrifty} against {live}");

@@ -111,8 +111,7 @@ impl Import {
                 }
                 trees += 1;
                 value.clear();
-                Stub { id: item.id, known: item.heads, held, created, changed }
-                    .encode_relative(&mut value);
+                Stub { id: item.id, known: item.heads, held, created, changed }.encode_relative(&mut value);
                 Ok(run.push(&tree_key(number, item.id), Some(&value))?)
             })?;
             if trees != self.tally.sum(space, ty).ok_or(MISMATCH)?.trees {

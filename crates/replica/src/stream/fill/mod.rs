@@ -211,7 +211,7 @@ impl Asking<'_> {
             && (self.requests.have_room(core) || is_urgent)
             && self.inbox_bytes < INBOX_BYTES
             && (pending <= FEW_TREES || coming_bytes < core.room.bulk_bytes())
-            && self.trees.downloads().stash().has_room_for_downloads(ty)
+            && self.trees.downloads().has_room_for(ty)
     }
 
     fn fetch(&mut self, core: &mut Core, ty: &TypeName, asked: Asked, what: Fetch, expected_bytes: usize) {
