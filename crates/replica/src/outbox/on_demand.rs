@@ -5,7 +5,6 @@
 
 use instep_model::{TreeId, TypeName};
 use instep_store::Stub;
-use instep_wire::Record;
 
 use super::{Local, Outbox, remove_payload};
 use crate::{Error, Result, core::Core};
