@@ -119,6 +119,17 @@ impl ClusterMap {
         next.signed(admin)
     }
 
+    /// The map that withdraws the change from this one to `next`: this one again, as the successor of that. Devices may
+    /// have had `next` from the cluster file, and go by the higher version.
+    pub fn withdrawal(&self, admin: &SecretKey, next: &Self) -> Result<Self, MapError> {
+        self.in_place_of(next, String::new()).signed(admin)
+    }
+
+    /// The [withdrawal](ClusterMap::withdrawal) of `next`, with a `signature` that has yet to be checked.
+    pub fn in_place_of(&self, next: &Self, signature: String) -> Self {
+        Self { version: next.version.saturating_add(1), previous: next.hash(), signature, ..self.clone() }
+    }
+
     /// A successor with the same nodes, for a cluster that has been restored and may have forgotten later maps. Devices
     /// and lost nodes still hold those, and everybody goes by the higher version, so this one has to pass them all.
     ///

@@ -266,12 +266,17 @@ pub struct Transition {
     pub target: ClusterMap,
     /// Whether the old map is sealed. Until then the new owners are copying, and the old map is in force.
     pub sealed: bool,
-    /// The nodes of the new map that have not finished this step.
+    /// The new owners of moving spaces that have not finished this step.
     pub waiting_for: Vec<NodeIndex>,
     /// How much of its peers' logs this node has been through in this step.
     pub done_bytes: u64,
     /// How much there is.
     pub total_bytes: u64,
+    /// Before the seal: the old and new owners of moving spaces that are out of reach, or have yet to read their co-owners.
+    /// Two owners of one space hold it up.
+    pub unfit: Vec<NodeIndex>,
+    /// Whether an operator has asked for the change to be withdrawn. The seal may still win.
+    pub is_withdrawing: bool,
 }
 
 instep_wire::extensible!(Transition);
@@ -308,6 +313,9 @@ pub enum AdminRequest {
         /// Large payloads that the sender lacks. Their changes are saved without them.
         lacking: Vec<instep_wire::PayloadKey>,
     },
+    /// Proposes the [withdrawal](ClusterMap::withdrawal) of the change that is under way. A majority of the old map's nodes
+    /// chooses between that and the seal. One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`].
+    Withdraw(ClusterMap),
 }
 
 /// The answer, in `ToDevice::Admin`.

@@ -1,14 +1,17 @@
 //! How spaces pass from one set of owners to another while the rest of the cluster goes on undisturbed.
 //!
-//! Nodes do not run this yet: they close all links at each stage of a change of map, and wait for all nodes but one. These
-//! rules ask only about the owners of the spaces that move. The journal's `local-changes-of-map.md` has the argument.
+//! These rules ask only about the owners of the spaces that move. The journal's `local-changes-of-map.md` has the argument.
 //!
 //! A [`Change`] says when the cluster takes its next step, and which links that ends. A [`Party`] is one node's part in one
 //! [`Move`], and says when that node may vote there.
 
+mod scattered;
+
 use std::collections::BTreeSet;
 
 use instep_model::{ClusterMap, NodeIndex, OWNERS};
+use scattered::Scattered;
+use serde::{Deserialize, Serialize};
 
 type Owners = [NodeIndex; OWNERS];
 
@@ -35,7 +38,7 @@ impl Stage {
 }
 
 /// What may follow [`Stage::Copying`]. The two exclude each other, so the old map's nodes choose by an [`Agreement`](crate::Agreement).
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     /// Any node proposes it once the change [may be sealed](Change::may_seal).
     Seal,
@@ -69,34 +72,54 @@ fn all_but_one(holds: [bool; OWNERS]) -> bool {
 }
 
 /// All that one map moves.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Change {
-    /// The moves.
-    pub moves: BTreeSet<Move>,
+    moves: Vec<Move>,
+    /// Set if spaces move that no table places. The moves then only have each set of old owners, and each of new ones.
+    scattered: Option<Scattered>,
 }
 
 impl Change {
-    /// `None` unless the tables of both maps place all spaces.
-    pub fn between(old: &ClusterMap, new: &ClusterMap) -> Option<Self> {
-        let mut moves = BTreeSet::new();
-        for [old, new] in old.owners_beside(new) {
+    /// The change that makes just these moves.
+    pub fn of(moves: impl IntoIterator<Item = Move>) -> Self {
+        Self { moves: BTreeSet::from_iter(moves).into_iter().collect(), scattered: None }
+    }
+
+    /// The change from one map to the next. Each move has its owners in order.
+    pub fn between(old: &ClusterMap, new: &ClusterMap) -> Self {
+        if let Some(scattered) = Scattered::between(old, new) {
+            return Self { moves: scattered.covering_moves(new), scattered: Some(scattered) };
+        }
+        Self::of(old.owners_beside(new).filter_map(|[old, new]| {
             let (mut old, mut new) = old.zip(new)?;
             old.sort_unstable();
             new.sort_unstable();
-            if old != new {
-                moves.insert(Move { old, new });
-            }
+            (old != new).then_some(Move { old, new })
+        }))
+    }
+
+    /// Whether spaces move that no table places. Any two nodes may then be parties to one move.
+    pub fn is_scattered(&self) -> bool {
+        self.scattered.is_some()
+    }
+
+    /// The moves that a node is a party to. In a scattered change, those that stand for the worst that it may meet.
+    pub fn moves_of(&self, node: NodeIndex) -> Vec<Move> {
+        match &self.scattered {
+            Some(scattered) => scattered.worst_moves_of(node),
+            None => self.moves.iter().copied().filter(|it| it.has(node)).collect(),
         }
-        Some(Self { moves })
+    }
+
+    /// The nodes that own any moving space at a stage.
+    pub fn owners(&self, stage: Stage) -> BTreeSet<NodeIndex> {
+        self.moves.iter().flat_map(|it| it.owners(stage)).collect()
     }
 
     /// Whether to propose the seal. It would be safe at any time, but a space stops until two old owners and two new ones
-    /// are there. A node `is_fit` if it is up and has all that it owns or gains. No newcomer is spared, since that would cost a copy.
+    /// are there. A node `is_fit` if it is up and has read its co-owners.
     pub fn may_seal(&self, is_fit: impl Fn(NodeIndex) -> bool) -> bool {
-        self.moves.iter().all(|it| {
-            let has_newcomers = it.new.iter().all(|node| it.old.contains(node) || is_fit(*node));
-            has_newcomers && all_but_one(it.old.map(&is_fit)) && all_but_one(it.new.map(&is_fit))
-        })
+        self.moves.iter().all(|it| all_but_one(it.old.map(&is_fit)) && all_but_one(it.new.map(&is_fit)))
     }
 
     /// The stage that a node may go on to by itself. A node `is_done` once it has said that it
@@ -113,7 +136,7 @@ impl Change {
     /// Whether the link of two nodes has to end before either enters another stage. A link begins only between nodes at the
     /// same stage, so the parties to a move hear each other at no other.
     pub fn ends_link(&self, one: NodeIndex, other: NodeIndex) -> bool {
-        self.moves.iter().any(|it| it.has(one) && it.has(other))
+        self.is_scattered() || self.moves.iter().any(|it| it.has(one) && it.has(other))
     }
 }
 
@@ -124,6 +147,8 @@ pub enum Proof {
     Unsealed,
     /// Nothing.
     Nothing,
+    /// The log will gain nothing more, and may have lost something: its owner leaves, and has started since the seal.
+    Unproven,
     /// The log has all that the owner has vouched for under the old owners, or ever will.
     Final,
 }
@@ -154,12 +179,22 @@ pub struct Party {
     /// The old owners that it has read as [`Proof::Unsealed`], and as [`Proof::Final`].
     unsealed: Quorum,
     finals: Quorum,
+    /// Whether it has read each old owner as at least [`Proof::Unproven`].
+    has_read: [bool; OWNERS],
 }
 
 impl Party {
     /// At a start, with the `stage` that the disk has.
     pub fn start(me: NodeIndex, of: Move, stage: Stage) -> Self {
-        Self { me, of, stage, is_firm: false, unsealed: Quorum::Empty, finals: Quorum::Empty }
+        Self {
+            me,
+            of,
+            stage,
+            is_firm: false,
+            unsealed: Quorum::Empty,
+            finals: Quorum::Empty,
+            has_read: [false; OWNERS],
+        }
     }
 
     /// Its stage.
@@ -167,11 +202,12 @@ impl Party {
         self.stage
     }
 
-    /// Goes on to a later stage. Returns whether the node has to read its new co-owners afresh, as at a start.
+    /// Goes on to a later stage. Returns whether the node has to read its new co-owners afresh, as at a start. That is spared
+    /// to one whose disk `has_old_logs`.
     #[must_use]
-    pub fn enter(&mut self, stage: Stage, is_whole_among_old: bool) -> bool {
+    pub fn enter(&mut self, stage: Stage, has_old_logs: bool) -> bool {
         assert!(stage > self.stage, "a node never goes back to an earlier stage");
-        let has_missed_old_logs = stage == Stage::Ended && !self.has_old_logs(is_whole_among_old);
+        let has_missed_old_logs = stage == Stage::Ended && self.of.new.contains(&self.me) && !has_old_logs;
         *self = Self::start(self.me, self.of, stage);
         has_missed_old_logs
     }
@@ -181,23 +217,32 @@ impl Party {
         match self.stage {
             Stage::Before | Stage::Copying => Proof::Unsealed,
             Stage::Sealed if self.is_firm && is_whole_among_old => Proof::Final,
+            Stage::Sealed if self.is_firm && !self.of.new.contains(&self.me) => Proof::Unproven,
             Stage::Sealed | Stage::Ended | Stage::Withdrawn => Proof::Nothing,
         }
     }
 
+    /// Notes that an old co-owner is at the same stage, and that the node's next start would have to ask it.
+    pub fn note_co_owner_at_stage(&mut self) {
+        self.is_firm |= self.of.old.contains(&self.me) && self.stage == Stage::Sealed;
+    }
+
     /// Notes that the node has read a peer's log to its end.
     pub fn note_read(&mut self, peer: NodeIndex, proof: Proof) {
-        if !self.of.old.contains(&peer) {
-            return;
-        }
-        let is_old = self.of.old.contains(&self.me);
-        self.is_firm |= is_old && self.stage == Stage::Sealed;
+        let Some(at) = self.of.old.iter().position(|owner| *owner == peer) else { return };
         match proof {
-            Proof::Unsealed if !is_old => self.unsealed = self.unsealed.with(peer),
-            Proof::Final if self.stage == Stage::Sealed && self.of.new.contains(&self.me) => {
+            Proof::Unsealed if !self.of.old.contains(&self.me) => self.unsealed = self.unsealed.with(peer),
+            _ if self.stage != Stage::Sealed || !self.of.new.contains(&self.me) => {}
+            Proof::Unsealed | Proof::Nothing => {}
+            Proof::Unproven => self.has_read[at] = true,
+            Proof::Final => {
                 self.finals = self.finals.with(peer);
+                self.has_read[at] = true;
             }
-            _ => {}
+        }
+        // The third no longer matters, and the model has fewer states for it.
+        if self.finals == Quorum::Full {
+            self.has_read = [false; OWNERS];
         }
     }
 
@@ -209,9 +254,11 @@ impl Party {
     }
 
     /// Whether it has two final logs, its own included. Each change that the old owners have saved is in one of any two.
+    /// All three logs do as well if some are unproven, since at most one of them has lost anything.
     pub fn has_old_logs(&self, is_whole_among_old: bool) -> bool {
-        let is_own_final = self.proof(is_whole_among_old) == Proof::Final;
-        Quorum::Full == if is_own_final { self.finals.with(self.me) } else { self.finals }
+        let mut all = *self;
+        all.note_read(self.me, self.proof(is_whole_among_old));
+        all.finals == Quorum::Full || all.has_read == [true; OWNERS]
     }
 
     /// Whether the node may take writes, answer barriers and count acknowledgements.
@@ -247,14 +294,14 @@ mod tests {
     /// The change from thirty nodes in three zones to these.
     fn change_to(nodes: impl Iterator<Item = NodeIndex>) -> Change {
         let map = ClusterMap::grouped(&admin(), (0..30).map(node).collect()).unwrap();
-        Change::between(&map, &map.successor(&admin(), nodes.map(node).collect()).unwrap()).unwrap()
+        Change::between(&map, &map.successor(&admin(), nodes.map(node).collect()).unwrap())
     }
 
     #[test]
     fn a_node_is_added_beside_a_dead_zone_and_few_links_end() {
         let (change, is_up) = (change_to(0..31), |node| node % 3 != 1);
         assert!(change.may_seal(is_up) && change.next(Stage::Sealed, None, is_up) == Some(Stage::Ended));
-        assert!(!change.may_seal(|node| node != 30));
+        assert!(change.owners(Stage::Sealed).contains(&30) && !change.owners(Stage::Copying).contains(&30));
         let pairs = (0..30).flat_map(|one| (0..one).map(move |other| (one, other)));
         let ended = pairs.filter(|(one, other)| change.ends_link(*one, *other)).count();
         // The new node takes over at most six halves of groups.
@@ -270,8 +317,13 @@ mod tests {
     }
 
     #[test]
-    fn a_cluster_without_groups_has_no_local_changes() {
-        let map = ClusterMap::new(&admin(), (0..9).map(node).collect()).unwrap();
-        assert_eq!(Change::between(&map, &map.successor(&admin(), (0..10).map(node).collect()).unwrap()), None);
+    fn a_new_address_moves_nothing_with_groups_or_without() {
+        for first in [ClusterMap::grouped, ClusterMap::new] {
+            let map = first(&admin(), (0..9).map(node).collect()).unwrap();
+            let mut nodes = map.nodes.clone();
+            nodes[4].address = "elsewhere:1".into();
+            let next = ClusterMap { version: 2, previous: map.hash(), nodes, ..map.clone() };
+            assert_eq!(Change::between(&map, &next), Change::default());
+        }
     }
 }

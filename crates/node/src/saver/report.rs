@@ -267,6 +267,7 @@ impl Saver {
             }
             Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
             Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
+            Ok(AdminRequest::Withdraw(_)) => Err("this node cannot withdraw a change yet".into()),
             Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.ledger;

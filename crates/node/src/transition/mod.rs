@@ -272,5 +272,7 @@ pub(crate) fn status(
         waiting_for: waiting_for(ledger),
         done_bytes: followers().map(done).sum(),
         total_bytes: followers().map(|follower| follower.peer_end).sum(),
+        unfit: Vec::new(),
+        is_withdrawing: false,
     })
 }

@@ -1,6 +1,6 @@
 //! A world around [`Change`] and [`Party`]: one space, one write, and a change of map that moves that space and one other.
 //!
-//! Nodes hear of stages at any time, from anybody, and a link stands for as long as the rule lets it. Any node may start on
+//! Nodes hear of stages at any time, from anybody, and a link stands for as long as the rule lets it. A leaver may restart. Any node may start on
 //! an old disk, without the write and at any earlier stage, unless another has done so and has yet to recover. The other
 //! space's owners are done as soon as it would do harm. A node that leaves is switched off when the change has ended.
 //!
@@ -33,6 +33,8 @@ enum Flaw {
     FirstSealCounts,
     /// So is that of a node which has started since, and has not read its old co-owners.
     StartersLogCounts,
+    /// The log of such a node counts as unproven even if it stays, and so may yet recover.
+    StayersLogIsUnproven,
     /// A newcomer that has not seen the seal takes it that it has never vouched for anything.
     NewcomerTrustsItsStage,
     /// A node that has missed the old logs votes once the change has ended.
@@ -98,6 +100,7 @@ enum Step {
     Read { reader: NodeIndex, peer: NodeIndex },
     Save { taker: NodeIndex, second: NodeIndex },
     Rewind(NodeIndex, Stage),
+    RestartLeavers,
 }
 
 struct Rule {
@@ -117,7 +120,7 @@ impl fmt::Debug for Rule {
 impl Rule {
     fn new(newcomers: NodeIndex, most_rewinds: Option<u8>, flaw: Option<Flaw>) -> Self {
         let watched = Move { old: OLD, new: OLD.map(|id| id + newcomers) };
-        Self { watched, change: Change { moves: [watched, OTHER].into() }, most_rewinds, flaw }
+        Self { watched, change: Change::of([watched, OTHER]), most_rewinds, flaw }
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -126,6 +129,10 @@ impl Rule {
 
     fn ids(&self) -> impl Iterator<Item = NodeIndex> + use<> {
         0..=self.watched.new[2]
+    }
+
+    fn leavers(&self) -> impl Iterator<Item = NodeIndex> + use<> {
+        0..self.watched.new[0]
     }
 
     fn start(&self, id: NodeIndex, stage: Stage) -> Node {
@@ -156,7 +163,8 @@ impl Rule {
     fn enter(&self, world: &mut World, id: NodeIndex, stage: Stage) {
         world.reached[stage as usize] = true;
         let node = world.node_mut(id);
-        if node.party.enter(stage, node.is_whole_among_old()) && !self.has(Flaw::LatecomerGoesOn) {
+        let has_old_logs = node.party.has_old_logs(node.is_whole_among_old());
+        if node.party.enter(stage, has_old_logs) && !self.has(Flaw::LatecomerGoesOn) {
             node.unread_new = self.start(id, stage).unread_new;
         }
         if stage == Stage::Ended {
@@ -178,10 +186,16 @@ impl Rule {
         let (sender, is_owner) = (*world.node(peer), self.owns(world, id));
         let mut party = sender.party;
         if self.has(Flaw::FirstSealCounts) {
-            party.note_read(OLD[0], Proof::Nothing);
+            party.note_co_owner_at_stage();
         }
-        let proof = party.proof(sender.is_whole_among_old() || self.has(Flaw::StartersLogCounts));
+        let mut proof = party.proof(sender.is_whole_among_old() || self.has(Flaw::StartersLogCounts));
+        if self.has(Flaw::StayersLogIsUnproven) && proof == Proof::Nothing && party.proof(true) == Proof::Final {
+            proof = Proof::Unproven;
+        }
         let node = world.node_mut(id);
+        if OLD.contains(&peer) {
+            node.party.note_co_owner_at_stage();
+        }
         node.party.note_read(peer, proof);
         // What a newcomer copies only spares time, so it is left out.
         if is_owner {
@@ -215,6 +229,13 @@ impl Rule {
                 world.rewinds += u8::from(self.most_rewinds.is_some());
                 only_if(self.most_rewinds.is_none_or(|most| world.rewinds <= most))?;
                 *world.node_mut(id) = self.start(id, stage);
+            }
+            Step::RestartLeavers => {
+                for id in self.leavers() {
+                    let node = world.node_mut(id);
+                    only_if(node.party.stage() == Stage::Sealed)?;
+                    *node = Node { has_write: node.has_write, ..self.start(id, Stage::Sealed) };
+                }
             }
         }
         self.review(world);
@@ -277,6 +298,7 @@ impl Model for Rule {
 
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         steps.extend([Outcome::Seal, Outcome::Withdrawal].map(Step::Choose));
+        steps.push(Step::RestartLeavers);
         for id in self.ids() {
             steps.push(Step::Advance(id));
             steps.extend(STAGES.into_iter().flat_map(|stage| [Step::Hear(id, stage), Step::Rewind(id, stage)]));
@@ -335,9 +357,34 @@ fn all_three_owners_change_safely() {
 fn each_part_of_the_rule_for_moves_is_needed() {
     use Flaw::*;
     let around_the_seal = [WithdrawalIsNotChosen, LeaversStayLinked, FirstSealCounts, StartersLogCounts];
-    for flaw in around_the_seal.into_iter().chain([DoneAreCountedTogether, NewcomerTrustsItsStage, LatecomerGoesOn]) {
+    for flaw in around_the_seal.into_iter().chain([
+        StayersLogIsUnproven,
+        DoneAreCountedTogether,
+        NewcomerTrustsItsStage,
+        LatecomerGoesOn,
+    ]) {
         let counterexample = (1..=2).find_map(|newcomers| first_failure(Rule::new(newcomers, None, Some(flaw))).1);
         println!("{flaw:?}: {}", counterexample.unwrap_or_else(|| panic!("{flaw:?} does no harm")));
+    }
+}
+
+/// Without [`Proof::Unproven`], a power cut at the seal would stop the space for good.
+#[test]
+fn a_change_ends_although_all_leavers_have_restarted_at_the_seal() {
+    for newcomers in 1..=3 {
+        let rule = Rule::new(newcomers, None, None);
+        let mut steps = vec![Step::Save { taker: 0, second: 1 }, Step::Choose(Outcome::Seal)];
+        steps.extend(rule.ids().map(Step::Advance).chain([Step::RestartLeavers]));
+        for reader in rule.ids().chain(rule.ids()) {
+            steps.extend(OLD.map(|peer| Step::Read { reader, peer }));
+        }
+        let mut world = rule.init_states().remove(0);
+        for step in steps.into_iter().chain(rule.ids().map(Step::Advance)) {
+            world = rule.next_state(&world, step).unwrap_or(world);
+        }
+        for node in rule.watched.new.map(|id| world.node(id)) {
+            assert!(node.party.stage() == Stage::Ended && node.votes() && node.has_write, "{newcomers} newcomers");
+        }
     }
 }
 
