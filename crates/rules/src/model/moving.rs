@@ -103,7 +103,18 @@ enum Step {
     RestartLeavers,
 }
 
+/// Unproven logs multiply the states, so with several newcomers they are explored apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    All,
+    /// No leaver restarts, and no unproven log counts.
+    FinalLogs,
+    /// Only the old owners save, and only one newcomer takes any step.
+    OneReader,
+}
+
 struct Rule {
+    scope: Scope,
     watched: Move,
     change: Change,
     /// How often a node may start on an old disk, if there is a limit.
@@ -113,14 +124,14 @@ struct Rule {
 
 impl fmt::Debug for Rule {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} with {:?}", self.watched, self.flaw)
+        write!(f, "{:?} in {:?} with {:?}", self.watched, self.scope, self.flaw)
     }
 }
 
 impl Rule {
     fn new(newcomers: NodeIndex, most_rewinds: Option<u8>, flaw: Option<Flaw>) -> Self {
         let watched = Move { old: OLD, new: OLD.map(|id| id + newcomers) };
-        Self { watched, change: Change::of([watched, OTHER]), most_rewinds, flaw }
+        Self { scope: Scope::All, watched, change: Change::of([watched, OTHER]), most_rewinds, flaw }
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -128,7 +139,7 @@ impl Rule {
     }
 
     fn ids(&self) -> impl Iterator<Item = NodeIndex> + use<> {
-        0..=self.watched.new[2]
+        0..=if self.scope == Scope::OneReader { OLD.len() as NodeIndex } else { self.watched.new[2] }
     }
 
     fn leavers(&self) -> impl Iterator<Item = NodeIndex> + use<> {
@@ -191,6 +202,8 @@ impl Rule {
         let mut proof = party.proof(sender.is_whole_among_old() || self.has(Flaw::StartersLogCounts));
         if self.has(Flaw::StayersLogIsUnproven) && proof == Proof::Nothing && party.proof(true) == Proof::Final {
             proof = Proof::Unproven;
+        } else if self.scope == Scope::FinalLogs && proof == Proof::Unproven {
+            proof = Proof::Nothing;
         }
         let node = world.node_mut(id);
         if OLD.contains(&peer) {
@@ -218,6 +231,7 @@ impl Rule {
                 self.read(world, reader, peer);
             }
             Step::Save { taker, second } => {
+                only_if(self.scope != Scope::OneReader || !world.node(taker).party.stage().is_past_seal())?;
                 only_if(!world.is_saved && self.counts_on(world, taker, second) && world.node(second).acknowledges())?;
                 world.node_mut(taker).has_write = true;
                 world.node_mut(second).has_write = true;
@@ -231,6 +245,7 @@ impl Rule {
                 *world.node_mut(id) = self.start(id, stage);
             }
             Step::RestartLeavers => {
+                only_if(self.scope != Scope::FinalLogs)?;
                 for id in self.leavers() {
                     let node = world.node_mut(id);
                     only_if(node.party.stage() == Stage::Sealed)?;
@@ -315,6 +330,12 @@ impl Model for Rule {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.scope == Scope::OneReader {
+            return vec![Property::always("the old logs have a saved write", |_, world: &World| {
+                let lacks_it = |node: &Node| node.party.has_old_logs(node.is_whole_among_old()) && !node.has_write;
+                !world.is_saved || !world.nodes.iter().any(lacks_it)
+            })];
+        }
         vec![
             Property::always("a barrier finds a saved write", Self::barriers_find_the_write),
             Property::always("some node has a saved write", |_, world: &World| {
@@ -332,25 +353,27 @@ impl Model for Rule {
     }
 }
 
-fn holds(newcomers: NodeIndex, most_rewinds: Option<u8>) {
-    let (explored, counterexample) = first_failure(Rule::new(newcomers, most_rewinds, None));
+fn holds(scope: Scope, newcomers: NodeIndex, most_rewinds: Option<u8>) {
+    let (explored, counterexample) = first_failure(Rule { scope, ..Rule::new(newcomers, most_rewinds, None) });
     assert_eq!(counterexample, None);
     explored.assert_properties();
 }
 
 #[test]
 fn one_owner_changes_safely_however_often_disks_go_back() {
-    holds(1, None);
+    holds(Scope::All, 1, None);
 }
 
 #[test]
 fn two_owners_change_safely() {
-    holds(2, Some(1));
+    holds(Scope::FinalLogs, 2, Some(1));
+    holds(Scope::OneReader, 2, None);
 }
 
 #[test]
 fn all_three_owners_change_safely() {
-    holds(3, Some(1));
+    holds(Scope::FinalLogs, 3, Some(1));
+    holds(Scope::OneReader, 3, None);
 }
 
 #[test]
@@ -363,9 +386,12 @@ fn each_part_of_the_rule_for_moves_is_needed() {
         NewcomerTrustsItsStage,
         LatecomerGoesOn,
     ]) {
-        let counterexample = (1..=2).find_map(|newcomers| first_failure(Rule::new(newcomers, None, Some(flaw))).1);
+        let rule = |newcomers| Rule { scope: Scope::FinalLogs, ..Rule::new(newcomers, None, Some(flaw)) };
+        let counterexample = (1..=2).find_map(|newcomers| first_failure(rule(newcomers)).1);
         println!("{flaw:?}: {}", counterexample.unwrap_or_else(|| panic!("{flaw:?} does no harm")));
     }
+    let rule = Rule { scope: Scope::OneReader, ..Rule::new(2, None, Some(StayersLogIsUnproven)) };
+    assert!(first_failure(rule).1.is_some());
 }
 
 /// Without [`Proof::Unproven`], a power cut at the seal would stop the space for good.
