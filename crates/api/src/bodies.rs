@@ -279,11 +279,14 @@ pub struct Entry {
     /// Its current heads, sorted.
     #[schema(value_type = Vec<Id>)]
     pub heads: Heads,
+    /// If its type has retention, the earliest time at which it can expire, in milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_ms: Option<u64>,
 }
 
 impl From<device::Entry> for Entry {
     fn from(entry: device::Entry) -> Self {
-        Self { id: entry.id, ty: entry.ty, state: entry.state, heads: entry.heads }
+        Self { id: entry.id, ty: entry.ty, state: entry.state, heads: entry.heads, expires_ms: entry.expires_ms }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The revocations and deletions that were made from a cluster's folder. A backup may be too old to have them, so a restore signs them afresh.
+//! The revocations, deletions and rules of retention that were made from a cluster's folder. A backup may be too old to have them, so a restore signs them afresh.
 //!
 //! An entry keeps the intent, since the signed edits may have lost their parents. Each is a file, so commands need no lock.
 
@@ -10,7 +10,7 @@ use std::{
 };
 
 use instep_disk::durable;
-use instep_model::{ChangeId, DeviceId, Members, Role, SpaceId};
+use instep_model::{ChangeId, DeviceId, Members, Role, SpaceId, TypeName};
 use serde::{Deserialize, Serialize};
 
 /// In the cluster's folder.
@@ -46,6 +46,27 @@ pub enum Intent {
     DeleteSpace,
     /// The space has been restored to a time before its deletion.
     KeepSpace,
+    /// A type has this retention, until a later entry says otherwise.
+    Retain {
+        /// The type.
+        ty: TypeName,
+        /// `None` for no limit.
+        keep_ms: Option<u64>,
+        /// Whether objects expire although they are being edited.
+        even_if_edited: bool,
+    },
+    /// A type's periods that end by this time have expired.
+    CutOff {
+        /// The type.
+        ty: TypeName,
+        /// The time.
+        end_ms: u64,
+    },
+    /// The space has been restored to a time before some rules and cutoffs, which no longer count.
+    KeepPeriods {
+        /// That time.
+        until_ms: u64,
+    },
 }
 
 /// The entries of each space, oldest first.
@@ -68,6 +89,20 @@ fn numbers(folder: &Path) -> io::Result<BTreeSet<u64>> {
     Ok(numbers)
 }
 
+/// Each entry with its file, oldest first.
+fn entries(folder: &Path) -> io::Result<Vec<(PathBuf, Entry)>> {
+    let mut entries = Vec::new();
+    for path in numbers(folder)?.into_iter().map(|number| path(folder, number)) {
+        match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+            Ok(entry) => entries.push((path, entry)),
+            // Another command has pruned it.
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {}
+            Err(error) => return Err(io::Error::new(error.kind(), format!("{}: {error}", path.display()))),
+        }
+    }
+    Ok(entries)
+}
+
 impl Entry {
     /// Adds it to the journal in a cluster's `folder`, durably.
     pub fn record(&self, folder: &Path) -> io::Result<()> {
@@ -88,12 +123,51 @@ impl Journal {
     /// Reads the journal in a cluster's `folder`. An entry that cannot be read may be a revocation, so that is an error.
     pub fn read(folder: &Path) -> io::Result<Self> {
         let mut journal = Self::default();
-        for path in numbers(folder)?.into_iter().map(|number| path(folder, number)) {
-            let entry = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Entry>(&bytes)?));
-            let entry = entry.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))?;
+        for (_, entry) in entries(folder)? {
             journal.0.entry(entry.space).or_default().push(entry);
         }
         Ok(journal)
+    }
+
+    /// Removes the cutoffs that later ones cover, so that the journal does not grow with time.
+    pub fn prune(folder: &Path) -> io::Result<()> {
+        let mut latest = BTreeMap::new();
+        for (path, Entry { space, intent, .. }) in entries(folder)?.into_iter().rev() {
+            let Intent::CutOff { ty, end_ms } = intent else { continue };
+            let latest = latest.entry((space, ty)).or_insert(None);
+            if *latest < Some(end_ms) {
+                *latest = Some(end_ms);
+            } else if let Some(error) = fs::remove_file(path).err().filter(|error| error.kind() != ErrorKind::NotFound)
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// A space's last rule and last cutoff for each type, unless a restore has undone them. Rules come first.
+    fn retention(&self, space: SpaceId) -> impl Iterator<Item = &Entry> {
+        let mut standing = Vec::<&Entry>::new();
+        for entry in self.0.get(&space).into_iter().flatten() {
+            match entry.intent {
+                Intent::KeepPeriods { until_ms } => standing.retain(|earlier| earlier.time_ms <= until_ms),
+                _ => standing.push(entry),
+            }
+        }
+        let (mut rules, mut cutoffs) = (BTreeMap::new(), BTreeMap::new());
+        for entry in standing {
+            match &entry.intent {
+                Intent::Retain { ty, .. } => _ = rules.insert(ty, entry),
+                Intent::CutOff { ty, .. } => _ = cutoffs.insert(ty, entry),
+                _ => {}
+            }
+        }
+        rules.into_values().chain(cutoffs.into_values())
+    }
+
+    /// Whether this rule or cutoff is the last of its type.
+    pub fn has_retention(&self, space: SpaceId, intent: &Intent) -> bool {
+        self.retention(space).any(|entry| entry.intent == *intent)
     }
 
     /// What has to be signed afresh in a space that has these `members`, from these `edits`. It never gives a right.
@@ -109,6 +183,7 @@ impl Journal {
                 }
                 Intent::DeleteSpace => is_deleted = true,
                 Intent::KeepSpace => is_deleted = false,
+                Intent::Retain { .. } | Intent::CutOff { .. } | Intent::KeepPeriods { .. } => {}
             }
         }
         let mut by_role = BTreeMap::<_, Vec<_>>::new();
@@ -119,6 +194,11 @@ impl Journal {
             }
         }
         let limits = by_role.into_iter().map(|(role, devices)| Intent::Limit { devices, role });
-        limits.chain((is_deleted && !members.is_deleted()).then_some(Intent::DeleteSpace)).collect()
+        let is_lost = |Entry { intent, changes, .. }: &&Entry| match intent {
+            Intent::CutOff { ty, end_ms } => !members.has_expired(&ty.in_period(*end_ms)),
+            _ => !changes.iter().all(|change| edits.contains(change)),
+        };
+        let retention = self.retention(space).filter(is_lost).map(|entry| entry.intent.clone());
+        limits.chain(retention).chain((is_deleted && !members.is_deleted()).then_some(Intent::DeleteSpace)).collect()
     }
 }

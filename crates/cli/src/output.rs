@@ -82,3 +82,9 @@ fn bar(doing: &'static str, total: u64, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are constants");
     ProgressBar::new(total).with_style(style).with_prefix(doing).with_finish(ProgressFinish::AndClear)
 }
+
+/// Reads the answer to a question that ends in `[y/N]`.
+pub fn is_answered_yes() -> Result<bool> {
+    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(matches!(answer.trim(), "y" | "Y" | "yes"))
+}

@@ -112,7 +112,7 @@ impl<'a> Batch<'a> {
         self.waiting.extend(last);
         let Self { driver, space, time_ms, key, waiting, long, written, .. } = self;
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
-        let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.ty);
+        let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.period);
         driver.stager.file_drafts(space, &mut rest.edits, type_of)?;
         driver.wait_for_disk()?;
         let held = held_heads(driver, space, &rest.edits)?;
@@ -190,7 +190,7 @@ fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap
     for some in objects.chunks(LOOKUPS) {
         let look_up = |replica: &Replica| {
             let entries = some.iter().filter_map(|id| replica.entry(space, *id).ok());
-            held.extend(entries.map(|entry| (entry.id, (entry.ty, entry.held_heads))));
+            held.extend(entries.map(|entry| (entry.id, (entry.period, entry.held_heads))));
             Ok(())
         };
         // Waiting for the lock once more can take longer than signing a few edits under it.

@@ -556,7 +556,10 @@ impl Space {
                 }
             }
             if cursor == before {
-                break;
+                if !self.driver.read(|replica| replica.has_untold_expiries(self.id))? {
+                    break;
+                }
+                self.driver.update(|core, now| Ok(core.replica.tell_of_expiries(self.id, now)?))?;
             }
         }
         if after != Some(&cursor) {

@@ -83,6 +83,10 @@ impl Origin<'_> {
             return Err(End::Unavailable);
         }
         let (store, mut places) = (self.node.store(space)?, Vec::new());
+        if store.is_type_dead(space, ty) {
+            // The device would take its changes for lost. Its next stream begins with the cutoff.
+            return Err(End::Unavailable);
+        }
         for (tree, changes) in trees {
             let tip = store.stub(space, ty, *tree).map_err(|_| End::Unavailable)?.unwrap_or_default().held;
             for id in changes {

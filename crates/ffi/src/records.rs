@@ -172,6 +172,9 @@ pub struct Entry {
     pub held_heads: Vec<String>,
     /// Whether it is kept although its type may be skipped.
     pub pinned: bool,
+    /// If its type has retention, the earliest time at which it can expire, in milliseconds since 1970.
+    #[uniffi(default = None)]
+    pub expires_ms: Option<u64>,
 }
 
 impl From<device::Entry> for Entry {
@@ -183,6 +186,7 @@ impl From<device::Entry> for Entry {
             heads: texts(&entry.heads),
             held_heads: texts(&entry.held_heads),
             pinned: entry.pinned,
+            expires_ms: entry.expires_ms,
         }
     }
 }

@@ -27,7 +27,7 @@ pub enum Extension {
         /// The edits of the rule that this one has seen.
         replaces: Vec<EditTag>,
     },
-    /// Tells the time, and deletes a type's old periods. [`Retention::expire`](crate::Retention::expire) makes it.
+    /// Tells the time, and deletes a type's old periods.
     Expire {
         /// The type, by its plain name.
         ty: TypeName,

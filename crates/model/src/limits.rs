@@ -18,5 +18,7 @@ pub const PATCH_BYTES: u64 = 4 << 20;
 pub const JSON_DEPTH: usize = 127;
 /// An owner that knows of this many types in a space refuses more. Owners decide side by side, so a space can have a multiple.
 pub const TYPES_PER_SPACE: usize = 4096;
+/// An owner refuses retention for a further type once so many of a space's have had a rule.
+pub const RETAINED_TYPES: usize = 256;
 /// The most nodes in a cluster.
 pub const NODES: usize = 1024;

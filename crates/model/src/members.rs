@@ -138,6 +138,7 @@ pub struct Members {
     space: SpaceId,
     admin: DeviceId,
     name: Option<String>,
+    created_ms: Option<u64>,
     members: BTreeMap<DeviceId, Member>,
     /// By the types' plain names.
     retention: BTreeMap<TypeName, Retention>,
@@ -156,6 +157,7 @@ impl Members {
             space,
             admin,
             name: None,
+            created_ms: None,
             members: BTreeMap::new(),
             retention: BTreeMap::new(),
             is_deleted: false,
@@ -205,7 +207,11 @@ impl Members {
 
     fn apply_edit(&mut self, change: &Change) {
         match MemberEdit::of(change) {
-            Some(MemberEdit::Create { name }) if self.is_named(&name) => self.name = Some(name),
+            Some(MemberEdit::Create { name }) if self.is_named(&name) => {
+                self.name = Some(name);
+                let time_ms = Some(change.time_ms).filter(|time_ms| *time_ms != Self::CHECKED_CREATION);
+                self.created_ms = self.created_ms.into_iter().chain(time_ms).min();
+            }
             Some(MemberEdit::Set { generation, role, devices }) => {
                 for device in devices {
                     let member = self.name_member(device, role);
@@ -258,16 +264,19 @@ impl Members {
         edits.into_iter().map(|groups| MemberEdit::Replace { role, groups }).collect()
     }
 
-    /// The state of these devices alone, which is enough to grant or revoke them, but takes no more changes.
+    /// The state of retention and of these devices alone, which is enough to grant or revoke them, but takes no more changes.
     pub fn excerpt(&self, devices: &[DeviceId]) -> Self {
         let brief = |it: &Member| Member { standing: it.standing.clone(), replaced: BTreeSet::new(), ..*it };
         let members = devices.iter().filter_map(|device| Some((*device, brief(self.members.get(device)?)))).collect();
-        Self { name: self.name.clone(), members, ..Self::new(self.space, self.admin) }
+        let (name, retention) = (self.name.clone(), self.retention.clone());
+        Self { name, created_ms: self.created_ms, members, retention, ..Self::new(self.space, self.admin) }
     }
 
     /// Adds an excerpt that is no older than this state.
     pub fn extend(&mut self, excerpt: Self) {
         self.name = excerpt.name;
+        self.created_ms = excerpt.created_ms;
+        self.retention = excerpt.retention;
         self.members.extend(excerpt.members);
     }
 
@@ -279,6 +288,11 @@ impl Members {
     /// The space's name, once it has been created.
     pub fn name(&self) -> Option<&str> {
         self.name.as_deref()
+    }
+
+    /// When the space was created, in milliseconds since 1970.
+    pub fn created_ms(&self) -> Option<u64> {
+        self.created_ms
     }
 
     /// Whether the cluster's admin has deleted the space. Its members stay, and its name is never used again.
@@ -295,7 +309,17 @@ impl Members {
 
     /// The retention of a type, or of the type that `ty` is a period of.
     pub fn retention(&self, ty: &TypeName) -> &Retention {
-        self.retention.get(&ty.plain()).unwrap_or(Retention::NONE)
+        self.retention.get(ty.plain_str()).unwrap_or(Retention::NONE)
+    }
+
+    /// That of each type which has ever had a rule, by its plain name.
+    pub fn retentions(&self) -> &BTreeMap<TypeName, Retention> {
+        &self.retention
+    }
+
+    /// Whether a cutoff has deleted this period.
+    pub fn has_expired(&self, ty: &TypeName) -> bool {
+        self.retention(ty).has_expired(ty)
     }
 
     /// Whether a later version has made a critical edit that this one cannot parse. No other answer here holds then.

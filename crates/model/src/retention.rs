@@ -29,6 +29,11 @@ impl RetentionRule {
         self.keep_ms.div_ceil(PERIODS_PER_KEEP).max(1)
     }
 
+    /// The end of the period that `time_ms` is in.
+    pub fn period_end_ms(&self, time_ms: u64) -> u64 {
+        (time_ms / self.period_ms()).saturating_add(1).saturating_mul(self.period_ms())
+    }
+
     /// The rule that deletes nothing which either would keep.
     fn safer(self, other: Self) -> Self {
         Self {
@@ -81,15 +86,32 @@ impl Retention {
         self.cutoff_ms
     }
 
+    /// The latest time that an admin has signed.
+    pub fn told_ms(&self) -> u64 {
+        self.told_ms
+    }
+
+    /// Whether a cutoff has deleted this period of the type.
+    pub fn has_expired(&self, period: &TypeName) -> bool {
+        self.cutoff_ms.is_some_and(|cutoff_ms| period.period_end_ms() <= cutoff_ms)
+    }
+
+    /// Whether new objects get a period in their roots. A named object's root cannot have one.
+    pub fn has_periods(&self) -> bool {
+        self.cutoff_ms.is_some() || self.rule().is_some()
+    }
+
+    /// The earliest time at which the rule that stands lets this period of the type expire.
+    pub fn expires_ms(&self, period: &TypeName) -> Option<u64> {
+        self.rule().map(|rule| period.period_end_ms().max(rule.since_ms).saturating_add(rule.keep_ms))
+    }
+
     /// The type in the root of an object of `ty` that is created when the device's clock shows `clock_ms`.
     ///
     /// It is never a period that is known to be deleted. Without a rule it is the first that is not.
     pub fn period_for(&self, ty: &TypeName, clock_ms: u64) -> TypeName {
         let end_ms = match self.rule() {
-            Some(rule) => {
-                let now_ms = clock_ms.max(self.told_ms);
-                (now_ms / rule.period_ms()).saturating_add(1).saturating_mul(rule.period_ms())
-            }
+            Some(rule) => rule.period_end_ms(clock_ms.max(self.told_ms)),
             None => self.cutoff_ms.map_or(0, |cutoff_ms| cutoff_ms + 1),
         };
         ty.in_period(end_ms)
@@ -105,12 +127,11 @@ impl Retention {
         }
     }
 
-    /// The edit that tells the time and deletes what is due then, if there is a rule.
+    /// The latest cutoff that the rule allows at this time.
     ///
     /// Nothing is due until the rule has stood for `keep`, since the objects from before it are all in the first period.
-    pub fn expire(&self, ty: &TypeName, now_ms: u64) -> Option<Extension> {
+    pub fn due_ms(&self, now_ms: u64) -> Option<u64> {
         let rule = self.rule()?;
-        let cutoff_ms = now_ms.checked_sub(rule.keep_ms.max(1)).filter(|cutoff_ms| *cutoff_ms >= rule.since_ms);
-        Some(Extension::Expire { ty: ty.plain(), now_ms, cutoff_ms })
+        now_ms.checked_sub(rule.keep_ms.max(1)).filter(|cutoff_ms| *cutoff_ms >= rule.since_ms)
     }
 }

@@ -1,6 +1,6 @@
 //! Object types, and a device's choice among them.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{borrow::Borrow, fmt, ops::RangeInclusive, str::FromStr, sync::Arc};
 
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
@@ -85,7 +85,14 @@ impl TypeName {
 
     /// The name without its period.
     pub fn plain_str(&self) -> &str {
-        split_period(&self.0).map_or(&self.0, |(plain, _)| plain)
+        // The name has been checked, so the mark alone tells.
+        let mark = self.0.len().checked_sub(PERIOD_DIGITS + 1);
+        mark.filter(|at| self.0.as_bytes()[*at] == PERIOD_MARK as u8).map_or(&self.0, |at| &self.0[..at])
+    }
+
+    /// The names of all its type's periods, oldest first. No other name lies among them.
+    pub fn periods(&self) -> RangeInclusive<Self> {
+        self.plain()..=self.in_period(LAST_PERIOD_END_MS)
     }
 
     /// The name as it is stored and hashed.
@@ -101,6 +108,12 @@ fn split_period(name: &str) -> Option<(&str, u64)> {
     let is_lowercase_hex = digits.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'));
     let end_ms = u64::from_str_radix(digits, 16).ok()?;
     (is_lowercase_hex && end_ms > 0).then_some((plain, end_ms))
+}
+
+impl Borrow<str> for TypeName {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
 }
 
 impl FromStr for TypeName {
@@ -156,9 +169,7 @@ impl Selection {
     pub fn contains(&self, ty: &TypeName) -> bool {
         match self {
             Self::All => true,
-            Self::Only(types) => {
-                ty.is_members() || types.contains(ty) || ty.period_end_ms() > 0 && types.contains(&ty.plain())
-            }
+            Self::Only(types) => ty.is_members() || types.contains(ty.plain_str()),
         }
     }
 
@@ -166,7 +177,7 @@ impl Selection {
     pub fn rank(&self, ty: &TypeName) -> usize {
         match self {
             Self::All => 0,
-            Self::Only(types) => types.get_index_of(&ty.plain()).unwrap_or(0),
+            Self::Only(types) => types.get_index_of(ty.plain_str()).unwrap_or(0),
         }
     }
 

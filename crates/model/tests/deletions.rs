@@ -46,7 +46,8 @@ fn retain(history: &mut Vec<Change>, keep_ms: Option<u64>, now_ms: u64) {
 
 /// Returns the cutoff that stands afterwards.
 fn expire(history: &mut Vec<Change>, now_ms: u64) -> Option<u64> {
-    let edit = after(&*history).retention(&photo()).expire(&photo(), now_ms);
+    let retention = after(&*history).retention(&photo()).clone();
+    let edit = retention.rule().map(|_| Extension::Expire { ty: photo(), now_ms, cutoff_ms: retention.due_ms(now_ms) });
     history.extend(edit.as_ref().map(extend));
     after(&*history).retention(&photo()).cutoff_ms()
 }

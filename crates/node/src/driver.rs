@@ -4,9 +4,33 @@ use std::{io, time::Duration};
 
 use instep_disk::Job;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
-use instep_wire::{ConnId, Frame};
+use instep_wire::{ConnId, Frame, Now};
 
 use crate::map::{Lane, LaneOf};
+
+/// The time of day. A node needs it only to check what admins and devices say of the time under retention.
+#[derive(Debug, Clone, Copy)]
+pub enum WallClock {
+    /// It showed so many milliseconds since 1970 when the driver's clock was at zero, and keeps pace with that.
+    Since(u64),
+    /// This reads it.
+    Read(fn() -> u64),
+}
+
+impl Default for WallClock {
+    fn default() -> Self {
+        Self::Since(0)
+    }
+}
+
+impl WallClock {
+    pub(crate) fn time_ms(self, now: Now) -> u64 {
+        match self {
+            Self::Since(start_ms) => start_ms + now.as_millis() as u64,
+            Self::Read(read) => read(),
+        }
+    }
+}
 
 /// How to run a node.
 #[derive(Debug, Clone)]
@@ -49,6 +73,8 @@ pub struct Config {
     pub unsaved_bytes: u64,
     /// How long offers have to keep overlapping before the node saves with one co-owner at a time. With zero it always does.
     pub stream_after: Duration,
+    /// The time of day.
+    pub wall_clock: WallClock,
     /// The sizes and budgets for serving devices.
     pub feed: instep_feed::Config,
 }
@@ -76,6 +102,7 @@ impl Config {
             recent_bytes: None,
             unsaved_bytes: 256 << 20,
             stream_after: Duration::from_secs(1),
+            wall_clock: WallClock::default(),
             feed: instep_feed::Config::default(),
         }
     }

@@ -51,7 +51,7 @@ mod transition;
 mod verify;
 
 pub use backup::NodeFolder;
-pub use driver::{Config, DialId, Error, Output};
+pub use driver::{Config, DialId, Error, Output, WallClock};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
 pub use ledger::{Closure, LossId};
 pub use links::{LAZY_TICK, TICK};

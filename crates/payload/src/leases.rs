@@ -204,6 +204,15 @@ impl Sweep {
         keys.filter(|key| !keep(key)).try_for_each(|key| self.remove(&key))
     }
 
+    /// Removes all payloads of a type that is dead, and its folder.
+    pub fn remove_dead_type(&self, space: SpaceId, ty: &TypeName) -> io::Result<()> {
+        let folder = type_folder(space, ty);
+        match self.unless_spared(format!("{folder}/"), || self.files.disk.remove_dir(&folder))? {
+            true => Ok(()),
+            false => self.remove_type(space, ty, |_| false),
+        }
+    }
+
     /// Removes all of a space's payloads, durably.
     pub fn remove_space(&self, space: SpaceId) -> io::Result<()> {
         let (disk, folder) = (&self.files.disk, format!("payloads/{space}"));

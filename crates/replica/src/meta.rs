@@ -71,6 +71,9 @@ pub(crate) enum Table {
     Names = b'n',
     /// No name; the encoded body of the change that has deleted the space.
     Deletion = b'D',
+    /// The name of a period that has been dropped, and no value, until the log of changed objects has all its objects.
+    /// Or no name and no value, until the keys of all dropped periods are removed.
+    Expired = b'X',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -91,7 +94,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 23] = [
+    pub const OF_A_SPACE: [Self; 24] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -114,6 +117,7 @@ impl Table {
         Self::ProvenEra,
         Self::Names,
         Self::Deletion,
+        Self::Expired,
         Self::Born,
     ];
 

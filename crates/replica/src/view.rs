@@ -66,6 +66,13 @@ pub struct Entry {
     pub held_heads: Heads,
     /// Whether it is kept although its type may be skipped.
     pub pinned: bool,
+    /// If its type has retention, the earliest time at which it can expire, in milliseconds since 1970.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_ms: Option<u64>,
+    /// The type as its root has it.
+    #[serde(skip)]
+    #[doc(hidden)]
+    pub period: TypeName,
 }
 
 /// An object with its value.
@@ -228,6 +235,12 @@ pub struct Counts {
 }
 
 impl Counts {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.present += other.present;
+        self.pending += other.pending;
+        self.skipped += other.skipped;
+    }
+
     /// The count for one state.
     pub fn of(&self, state: State) -> u64 {
         match state {

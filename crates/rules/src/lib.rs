@@ -6,10 +6,11 @@
 //!
 //! [`Agreement`] chooses the next map, and [`Change`] moves spaces to other owners.
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.
-//! [`Deletions`] says what is dead, and when its records may go.
+//! [`Deletions`] says what is dead, and when its records may go. [`PeriodWatch`] says when a period may expire.
 
 mod agreement;
 mod deletions;
+mod expiry;
 mod holding;
 #[cfg(test)]
 mod model;
@@ -23,6 +24,7 @@ mod voting;
 
 pub use agreement::{Agreement, Step, Tally, Told, Witness};
 pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
+pub use expiry::{Expiry, PeriodWatch};
 pub use holding::{Finding, Holders, Holding, Search};
 pub use moving::{Change, Move, Outcome, Party, Proof, Stage};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};

@@ -36,6 +36,16 @@ impl<S: Side> StoreOf<S> {
         self.index.catalog.find(space, ty).map(|(_, state)| state.summary).unwrap_or_default()
     }
 
+    /// Whether a type has had a named object.
+    pub fn has_names(&self, space: SpaceId, ty: &TypeName) -> bool {
+        self.index.catalog.find(space, ty).is_some_and(|(_, state)| state.has_names)
+    }
+
+    /// The periods that a type has in the index, oldest first. Without retention that is the type itself.
+    pub fn periods(&self, space: SpaceId, ty: &TypeName) -> impl Iterator<Item = &TypeName> {
+        self.index.catalog.periods(space, ty.clone())
+    }
+
     /// The digest of a type's known heads. Cached between updates.
     pub fn digest(&self, space: SpaceId, ty: &TypeName) -> Digest {
         self.index.catalog.find(space, ty).map_or_else(|| SetHash::default().digest(), |(_, state)| state.digest())
@@ -179,6 +189,13 @@ impl<S: Side> StoreOf<S> {
         let old = self.index.stub(number, id)?;
         self.index.put_stub(number, id, old.as_ref(), None)?;
         self.index.remove_root(number, id)
+    }
+
+    /// Removes all of a type's entries, and on a device its content. It takes no longer for many.
+    pub fn remove_type(&mut self, space: SpaceId, ty: &TypeName) {
+        if let Some(number) = self.index.catalog.number(space, ty) {
+            self.index.remove_type(number);
+        }
     }
 
     /// Removes all of a space's entries, and on a device its content. Metadata stays.

@@ -360,4 +360,10 @@ pub enum Refusal {
     Invalid,
     /// It would give the space too many types.
     TooManyTypes,
+    /// It would give one type both named objects and retention.
+    Named,
+    /// It tells a time that is ahead of the node's clock.
+    AheadOfClock,
+    /// It is a cutoff that the type's rule does not allow, or not any more.
+    NotDue,
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_disk::Disk;
-use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId};
+use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId, TypeName};
 use instep_node::backup_protocol::Horizon;
 use instep_wire::{Cut, PayloadKey};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub(crate) struct Catalog {
     pub undoable: Vec<Undoable>,
     /// The spaces whose deletions are in the packs.
     pub deleted: BTreeSet<SpaceId>,
+    /// The latest cutoff that it has for each type.
+    pub cutoffs: BTreeMap<SpaceId, BTreeMap<TypeName, u64>>,
     /// The packs that have been found lost, each with the spaces that no run of its era has taken again since.
     pub lost_packs: BTreeMap<u64, BTreeSet<SpaceId>>,
     /// When deleted data was last taken out.

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 
 use catalog::{Catalog, Run, Undoable};
 use instep_disk::{Disk, LOCK_FILE, Lock};
-use instep_model::{Deletion, DeviceId, SpaceId};
+use instep_model::{Deletion, DeviceId, SpaceId, TypeName};
 use instep_node::backup_protocol::{Block, Parcel};
 use instep_payload::Files;
 use instep_wire::{Offered, PayloadKey};
@@ -124,6 +124,11 @@ impl Archive {
         self.catalog.deleted.contains(&space)
     }
 
+    /// The latest period of each of a space's types that it has a cutoff for. Those too are applied to all runs.
+    pub fn expired_periods(&self, space: SpaceId) -> Vec<TypeName> {
+        self.catalog.cutoffs.get(&space).into_iter().flatten().map(|(ty, end_ms)| ty.in_period(*end_ms)).collect()
+    }
+
     /// Returns the paths of the packs that are newly gone or cut short. If there are any, every space begins afresh.
     pub(crate) fn find_lost_packs(&mut self) -> Result<Vec<String>> {
         let mut lost = Vec::new();
@@ -160,6 +165,10 @@ impl Archive {
         for (space, deletion) in parcel.deletions.iter().cloned() {
             if deletion == Deletion::Space {
                 self.catalog.deleted.insert(space);
+            }
+            if let Deletion::Cutoff { ty, end_ms } = &deletion {
+                let latest = self.catalog.cutoffs.entry(space).or_default().entry(ty.clone()).or_default();
+                *latest = (*latest).max(*end_ms);
             }
             self.catalog.undoable.push(Undoable { space, deletion, time_ms: self.catalog.run.time_ms });
         }

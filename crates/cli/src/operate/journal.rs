@@ -8,8 +8,9 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Intent, Journal};
 use instep_disk::durable;
-use instep_model::{ChangeId, Members, SpaceId};
+use instep_model::{ChangeId, Extension, Members, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms, read_key};
+use instep_wire::Refusal;
 
 use crate::output::{count, note};
 
@@ -109,7 +110,19 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
                 (client.set_role(space, devices, *role).await?.changes, what)
             }
             Intent::DeleteSpace => (vec![client.delete_space(space).await?], "deleted".into()),
-            Intent::KeepSpace => continue,
+            Intent::Retain { ty, keep_ms, even_if_edited } => {
+                let edit = members.retention(ty).edit(ty, *keep_ms, *even_if_edited, clock_ms());
+                (vec![client.extend(space, &edit).await?], format!("set the retention of {ty:?} in"))
+            }
+            Intent::CutOff { ty, end_ms } => {
+                let edit = Extension::Expire { ty: ty.clone(), now_ms: clock_ms(), cutoff_ms: Some(*end_ms) };
+                match client.extend(space, &edit).await {
+                    // The space has only just been made again. It is closed when it comes back, and this is run again then.
+                    Err(ClientError::Refused(_, Refusal::NotDue)) => continue,
+                    change => (vec![change?], format!("expired old objects of {ty:?} in")),
+                }
+            }
+            Intent::KeepSpace | Intent::KeepPeriods { .. } => continue,
         };
         note(format_args!("from the journal: {what} {name:?} again"));
         JournalFolder::At(folder.0.clone()).record(space, name, intent, changes)?;

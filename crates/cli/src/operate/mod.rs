@@ -7,6 +7,7 @@ mod device_list;
 mod journal;
 mod node;
 mod process;
+mod retain;
 mod signals;
 mod space;
 mod survey;

@@ -76,6 +76,10 @@ pub enum Command {
         #[command(flatten)]
         access: Access,
     },
+    /// Have a type's objects expire some time after their creation, or show a space's retention
+    #[command(after_help = "Objects go only when `instep cluster expire` runs, so run that from a timer.\n\n\
+                      Example:\n  instep space retain north --type reading --keep 30d --cluster cluster.toml --admin admin.key")]
+    Retain(super::retain::Retain),
     /// List the cluster's spaces, with the room that each takes on a node; takes the cluster's admin key
     List {
         /// List the deleted spaces instead
@@ -151,19 +155,20 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { whom, access } => set_role(&access, whom, None, false).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
+        Command::Retain(retain) => super::retain::run(retain).await,
         Command::List { deleted, access, format } => list_spaces(&access, deleted, format).await,
         Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }
 }
 
 impl Access {
-    fn client(&self) -> Result<Client> {
+    pub(super) fn client(&self) -> Result<Client> {
         let mut client = Client::new(read_key(&self.admin)?, read_cluster(&self.cluster)?);
         client.patience = Duration::from_secs(self.timeout.into());
         Ok(client)
     }
 
-    fn journal(&self, client: &Client) -> JournalFolder {
+    pub(super) fn journal(&self, client: &Client) -> JournalFolder {
         JournalFolder::beside([&self.admin, &self.cluster], client)
     }
 }
@@ -178,7 +183,7 @@ fn parse_name(name: &str) -> Result<String> {
 
 /// The space with this id or name or, failing that, the one whose id starts so. Only the cluster's admin can list
 /// spaces, so for other keys a prefix is just a name.
-async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
+pub(super) async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
     if let Ok(id) = given.parse() {
         return Ok(id);
     }
@@ -196,7 +201,7 @@ async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
     Ok(found.first().copied().unwrap_or(named))
 }
 
-fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
+pub(super) fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
     move |error| match error {
         ClientError::NoSuchSpace => {
             failure(Code::NotFound, format!("space {space:?}: {error}; `instep space list` shows the spaces"))

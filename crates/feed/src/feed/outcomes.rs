@@ -86,7 +86,7 @@ impl Feed {
         }
     }
 
-    fn session(&mut self, conn: ConnId, channel: Channel) -> Option<&mut Session> {
+    pub(super) fn session(&mut self, conn: ConnId, channel: Channel) -> Option<&mut Session> {
         self.connections.get_mut(&conn)?.sessions.get_mut(&channel)
     }
 

@@ -179,6 +179,9 @@ impl Feed {
                 self.reset(spaces.into_iter().map(|(space, owners, _)| (space, End::Redirect(owners))));
             }
             Notice::Reset(spaces) => self.reset(spaces.into_iter().map(|space| (space, End::Unavailable))),
+            Notice::CutOff { space, ty, end_ms } => {
+                self.drop_periods(space, |period| (&ty..=&ty.in_period(end_ms)).contains(&period));
+            }
             Notice::FromNode(node, message) => self.errands.push_back(Errand::FromNode(node, message)),
             Notice::NodeLost(node) => self.errands.push_back(Errand::NodeLost(node)),
             Notice::Seeking(space, list) => self.tell_relays_of_seeking(space, list),
@@ -218,7 +221,8 @@ impl Feed {
             connection.questions.retain(|question| !spaces.contains_key(&question.space));
         }
         self.desk.forget(|space| spaces.contains_key(space));
-        self.runs.forget(|space| spaces.contains_key(space));
+        self.runs.forget(|space, _| spaces.contains_key(&space));
+        self.runs.codebooks.forget(|space, _| spaces.contains_key(&space));
         self.placing.forget(|key| spaces.contains_key(&key.0));
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
             let sessions = connection.sessions.iter();

@@ -88,7 +88,8 @@ impl Seat {
             Piece::Feed { ref frame, ref writers, ref codebook } => {
                 let needed = codebook.as_ref().zip(audience.place());
                 let lacked = needed.filter(|(codebook, place)| codebooks[*place] != Some(codebook.name()));
-                let own = lacked.map(|(codebook, _)| bringing(frame, codebook, *channel));
+                let unsent = lacked.filter(|(codebook, _)| !codebooks.contains(&Some(codebook.name())));
+                let own = unsent.map(|(codebook, _)| bringing(frame, codebook, *channel));
                 if own.as_ref().unwrap_or(frame).len() > frame_bytes || writers.has(*device, frame_bytes) {
                     self.is_refused = true;
                     return None;

@@ -35,6 +35,8 @@ pub(crate) struct Copy {
     pub members: Members,
     /// The start of the encoded members.
     members_bytes: Vec<u8>,
+    /// Whether the membership's history has moved since that was last asked.
+    has_new_members: bool,
     stints: Stints,
     /// The stint that has yet to reach a cut, after a change of stream.
     next: Option<Stint>,
@@ -44,7 +46,12 @@ pub(crate) struct Copy {
 impl Copy {
     pub(crate) fn new(members: Members) -> Self {
         let (members_bytes, stints, next, pending) = Default::default();
-        Self { members, members_bytes, stints, next, pending }
+        Self { members, members_bytes, has_new_members: false, stints, next, pending }
+    }
+
+    /// The members, if their history has moved since the last call.
+    pub fn take_new_members(&mut self) -> Option<&Members> {
+        std::mem::take(&mut self.has_new_members).then_some(&self.members)
     }
 
     pub fn locate(&self, cursor: &Cut) -> Option<Offset> {
@@ -126,6 +133,7 @@ impl Copy {
     fn add_pending(&mut self, space: &mut Space) -> Result<(), Malformed> {
         // The membership has the first place among a space's types.
         let members = self.pending.remove_entry(&TypeName::members());
+        self.has_new_members |= members.is_some();
         for (ty, pending) in members.into_iter().chain(std::mem::take(&mut self.pending)) {
             let Pending { from, gap_through, entries, bare_through, state } = pending;
             let history = space.copy_of(&ty, from);

@@ -13,7 +13,7 @@ use super::note::{Asked, Down, Note, Part, Reached, StreamId};
 use crate::{
     history::{Detail, History, SPARE_ENTRIES, copy_out},
     seam::{Source, Standing},
-    space::{MEMBERS, Mark, Space},
+    space::{Layout, MEMBERS, Mark, Space},
 };
 
 /// A stretch ends at the first chance after this size. The saver stands still while it is made.
@@ -41,6 +41,7 @@ pub(crate) struct Supply {
     made: VecDeque<Down>,
     /// For each type, how far it has been sent, and whether its state there has.
     cursors: Vec<(Offset, bool)>,
+    layout: Layout,
     /// Up to where the relay has been sent the membership as a whole.
     members_at: Offset,
     /// The cut that is being gone to, with its token and the type whose turn it is.
@@ -68,6 +69,7 @@ impl Supply {
             token,
             made,
             cursors,
+            layout: Layout::default(),
             members_at: 0,
             goal,
             reached,
@@ -137,7 +139,7 @@ impl Supply {
         let from = after.map(|cut| source.locate(&cut).ok_or(End::Unavailable)).transpose()?;
         let begins = from.unwrap_or(begins);
         let cursor = |history: &History| from.unwrap_or_else(|| history.earlier(begins, SPARE_ENTRIES, Detail::Heads));
-        self.cursors = space.types.iter().map(|history| (cursor(history), false)).collect();
+        self.add_cursors(space, cursor);
         self.made.push_back(Down::Started { from: from.unwrap_or(0), boots: source.boots() });
         // A relay checks devices' roles itself, so it must have every change to them, or else what they come to.
         if from.is_none_or(|from| !space.types[MEMBERS].reaches(from, Detail::Content)) {
@@ -149,6 +151,19 @@ impl Supply {
             }
         }
         Ok(())
+    }
+
+    /// Starts each type that is new to the stream at its `cursor`, and stops those that are gone.
+    fn add_cursors(&mut self, space: &Space, cursor: impl Fn(&History) -> Offset) {
+        let known = self.cursors.len();
+        self.cursors.resize(space.types.len(), (0, false));
+        for place in space.places_changed_since(std::mem::replace(&mut self.layout, space.layout())) {
+            self.cursors[place] = (cursor(&space.types[place]), space.is_vacant(place));
+            // A cut from before a cutoff would have neither the period's last changes nor their deletion.
+            if place < known && self.goal.take().is_some() {
+                self.is_due = true;
+            }
+        }
     }
 
     fn has_room(&self, windows: u64) -> bool {
@@ -178,6 +193,7 @@ impl Supply {
         if let Some(made) = self.made.pop_front() {
             return Ok(Some(made));
         }
+        self.add_cursors(space, |_| 0);
         let (goal, token, mut place) = match self.goal.take() {
             Some(goal) => goal,
             None => {
@@ -186,7 +202,6 @@ impl Supply {
                 (space.cuts.newest().cloned().ok_or(End::Unavailable)?, self.token, 0)
             }
         };
-        self.cursors.resize(space.types.len(), (0, false));
         let (mut parts, mut room_bytes) = (Vec::new(), STRETCH_BYTES);
         while let Some(history) = space.types.get(place) {
             let (from, is_stated) = self.cursors[place];

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     failure::Failure,
     port::{Audience, Pass, Piece, Seat, Slot},
-    space::{MEMBERS, Mark, Space},
+    space::{Layout, MEMBERS, Mark, Space},
     stream::{Aim, Halt, Round, Turn},
 };
 
@@ -52,6 +52,7 @@ pub(crate) struct Ring {
     riders: BTreeMap<(ConnId, Channel), DeviceId>,
     /// Their connections, unless they have changed since the last slot.
     conns: Option<Arc<[ConnId]>>,
+    layout: Layout,
     streams: Streams,
     trail: Trail,
     /// How it stands, or stood before the flush that is under way.
@@ -76,6 +77,7 @@ impl Ring {
             beat: rider.beat,
             riders: BTreeMap::new(),
             conns: None,
+            layout: space.layout(),
             streams: Streams::new(space.types.len()),
             trail: Trail::new(stop.clone(), now),
             stop,
@@ -95,10 +97,7 @@ impl Ring {
         rider: &Rider<'_>,
         space: &Space,
     ) -> Option<(Pass, Arc<Slot>)> {
-        if self.is_closed
-            || self.members.0 != space.types[MEMBERS].changed
-            || rider.tracks.len() != self.streams.types()
-        {
+        if self.is_closed || self.members.0 != space.types[MEMBERS].changed || self.layout != space.layout() {
             return None;
         }
         let selected: Vec<_> = rider.tracks.iter().map(|track| track.selected).collect();
@@ -160,9 +159,9 @@ impl Ring {
         self.members.0 != space.types[MEMBERS].changed
     }
 
-    /// Whether it can go on. Passes know nothing of a new type.
+    /// Whether it can go on. Passes know nothing of a type that is new or gone.
     pub fn is_fit(&self, space: &Space, now: Now) -> bool {
-        space.types.len() == self.streams.types() && self.busy_since.is_none_or(|since| now < since + PATIENCE)
+        self.layout == space.layout() && self.busy_since.is_none_or(|since| now < since + PATIENCE)
     }
 
     pub fn close(&mut self) {

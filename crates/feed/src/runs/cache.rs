@@ -77,7 +77,7 @@ pub(crate) struct Runs {
     pub memory_bytes: usize,
     pub made_in_jobs: u64,
     pub jobs: Jobs<Encoding>,
-    codebooks: Codebooks,
+    pub codebooks: Codebooks,
     merging: Merging,
     pub stored: Stored,
     pub owed: VecDeque<Owed>,
@@ -143,7 +143,7 @@ impl Runs {
             return Ok(None);
         }
         let history = &space.types[key.place];
-        if let Some(training) = self.codebooks.note(key, history, config.codebook_changes, now) {
+        if let Some(training) = self.codebooks.note(key, space, config.codebook_changes, now) {
             self.jobs.want(training);
         }
         if history.count(key.from, key.to) > FEW_ENTRIES {
@@ -159,7 +159,7 @@ impl Runs {
                 content::encode(
                     entries.iter(),
                     key,
-                    (instep_wire::Effort::Quick, self.codebooks.for_run(key, now)),
+                    (instep_wire::Effort::Quick, self.codebooks.for_run(key, history, now)),
                     |entry, start| store?.read_change(history.space, &history.ty, entry.tree, start).ok(),
                 )
             }
@@ -188,15 +188,17 @@ impl Runs {
         }
     }
 
-    /// Drops all that was made of the chosen spaces.
-    pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
-        self.codebooks.forget(&is_chosen);
-        self.merging.forget(&is_chosen);
-        self.stored.forget(|space, _| is_chosen(&space));
-        self.owed.retain(|owed| !is_chosen(&owed.key.space));
-        self.jobs.forget(|key| is_chosen(&key.space));
-        self.ages.iter_mut().for_each(|ages| ages.retain(|(_, key)| !is_chosen(&key.space)));
-        let dropped = self.kept.extract_if(.., |key, _| is_chosen(&key.space));
+    /// Drops the runs of the types that are chosen by their spaces and places.
+    pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) {
+        let has_key = |key: &Key| is_chosen(key.space, key.place);
+        self.merging.forget(has_key);
+        self.stored.forget(&is_chosen);
+        self.owed.retain(|owed| !has_key(&owed.key));
+        self.jobs.forget(has_key);
+        for ages in &mut self.ages {
+            ages.retain(|(_, key)| !has_key(key));
+        }
+        let dropped = self.kept.extract_if(.., |key, _| has_key(key));
         self.memory_bytes -= dropped.map(|(_, run)| run.memory_bytes()).sum::<usize>();
     }
 }
@@ -241,7 +243,11 @@ impl Runs {
                     release(&mut released, self.merging.give_up(&key), None);
                     release(&mut released, waiters, None);
                 }
-                Some(run) if key.form == Form::Codebook => self.codebooks.adopt(&key, run.codebook),
+                Some(run) if key.form == Form::Codebook => {
+                    if let Some(space) = spaces.peek(key.space) {
+                        self.codebooks.adopt(&space.types[key.place], run.codebook);
+                    }
+                }
                 Some(run) => {
                     let run = self.keep_from_job(key.clone(), Arc::new(run), config, now);
                     release(&mut released, waiters, Some((key, Arc::downgrade(&run))));
@@ -297,7 +303,7 @@ impl Runs {
             let history = spaces.peek(key.space).and_then(|space| space.types.get(key.place));
             match history.filter(|history| history.reaches(key.from, key.form.detail())) {
                 Some(history) => {
-                    let codebook = self.codebooks.for_run(&key, now);
+                    let codebook = self.codebooks.for_run(&key, history, now);
                     let work = plan(key.clone(), history, source.store(key.space).ok(), codebook);
                     self.jobs.start((key, waiters), now, work);
                 }

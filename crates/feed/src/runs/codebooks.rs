@@ -1,15 +1,16 @@
 //! Which types have a [`Codebook`], and when one is learned anew.
 //!
 //! A codebook costs each device some tens of kilobytes, and so pays only for a type that is busy or that a device is far behind in.
+//! The periods of a type share one.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use instep_model::SpaceId;
+use instep_model::{SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Codebook, Now};
 
 use super::key::{Form, Key};
-use crate::history::History;
+use crate::{history::History, space::Space};
 
 /// A type's rate is taken over this time, and a catch-up is taken to last as long.
 const WINDOW: Duration = Duration::from_secs(10);
@@ -42,37 +43,44 @@ struct Demand {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Codebooks {
-    types: BTreeMap<(SpaceId, usize), Demand>,
+pub(crate) struct Codebooks {
+    /// By the types' plain names.
+    types: BTreeMap<(SpaceId, TypeName), Demand>,
     /// For how many of them one has been learned, or is being.
     trained: usize,
 }
 
+fn name_of(history: &History) -> (SpaceId, TypeName) {
+    (history.space, history.ty.plain())
+}
+
 impl Codebooks {
     /// Notes that the run for `key` is to be made, and gives the key of a training if one is due. That takes `least_changes`.
-    pub fn note(&mut self, key: &Key, history: &History, least_changes: u64, now: Now) -> Option<Key> {
-        let is_enough = |from| history.count(from, history.changed) >= least_changes;
-        if !matches!(key.form, Form::Content(_))
-            || history.ty.is_members()
-            || !is_enough(history.start_of_last(least_changes))
-        {
+    pub fn note(&mut self, key: &Key, space: &Space, least_changes: u64, now: Now) -> Option<Key> {
+        let history = &space.types[key.place];
+        if !matches!(key.form, Form::Content(_)) || history.ty.is_members() {
             return None;
         }
+        let can_teach = history.count(history.start_of_last(least_changes), history.changed) >= least_changes;
+        if !can_teach && !self.types.contains_key(&name_of(history)) {
+            return None;
+        }
+        let count_from = |from| space.periods(&history.ty).map(|(_, it)| it.count(from, it.changed)).sum::<u64>();
         let fresh = || Demand { window: (now, history.changed), ..Demand::default() };
-        let demand = self.types.entry((key.space, key.place)).or_insert_with(fresh);
+        let demand = self.types.entry(name_of(history)).or_insert_with(fresh);
         if now >= demand.window.0 + WINDOW {
             let (began, from) = std::mem::replace(&mut demand.window, (now, history.changed));
-            if history.count(from, history.changed) * BUSY_SECONDS >= least_changes * (now - began).as_secs() {
+            if count_from(from) * BUSY_SECONDS >= least_changes * (now - began).as_secs() {
                 demand.busy_until = now + 2 * WINDOW;
             }
         }
-        if is_enough(key.from) {
+        if count_from(key.from) >= least_changes {
             demand.catching_up_until = now + WINDOW;
         }
         let from = history.start_of_last(FULL_SAMPLE * least_changes);
         let changes = history.count(from, history.changed);
         let is_due = match demand.training {
-            _ if !demand.is_wanted(now) => false,
+            _ if !can_teach || !demand.is_wanted(now) => false,
             None => self.trained < MOST_CODEBOOKS,
             Some((began, _)) if demand.codebook.is_none() => now >= began + WINDOW,
             // A crowd's runs would be by two codebooks, and each device would be sent both in turn.
@@ -85,16 +93,16 @@ impl Codebooks {
         })
     }
 
-    /// Takes what the training with this `key` has given.
-    pub fn adopt(&mut self, key: &Key, codebook: Option<Arc<Codebook>>) {
-        if let Some(demand) = self.types.get_mut(&(key.space, key.place)).filter(|it| it.training.is_some()) {
+    /// Takes what a training on this `history` has given.
+    pub fn adopt(&mut self, history: &History, codebook: Option<Arc<Codebook>>) {
+        if let Some(demand) = self.types.get_mut(&name_of(history)).filter(|it| it.training.is_some()) {
             demand.codebook = codebook;
         }
     }
 
     /// The codebook by which to make the run for `key`.
-    pub fn for_run(&self, key: &Key, now: Now) -> Option<Arc<Codebook>> {
-        let demand = self.types.get(&(key.space, key.place)).filter(|_| matches!(key.form, Form::Content(_)))?;
+    pub fn for_run(&self, key: &Key, history: &History, now: Now) -> Option<Arc<Codebook>> {
+        let demand = self.types.get(&name_of(history)).filter(|_| matches!(key.form, Form::Content(_)))?;
         demand.codebook.clone().filter(|codebook| demand.is_wanted(now) && fits(codebook, key.piece_bytes))
     }
 
@@ -106,12 +114,13 @@ impl Codebooks {
         });
     }
 
-    pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
-        self.retain(|space, _| !is_chosen(space));
+    /// Drops those of the types that are chosen by their spaces and plain names.
+    pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, &TypeName) -> bool) {
+        self.retain(|(space, ty), _| !is_chosen(*space, ty));
     }
 
-    fn retain(&mut self, is_kept: impl Fn(&SpaceId, &Demand) -> bool) {
-        self.types.retain(|(space, _), demand| is_kept(space, demand));
+    fn retain(&mut self, is_kept: impl Fn(&(SpaceId, TypeName), &Demand) -> bool) {
+        self.types.retain(|name, demand| is_kept(name, demand));
         self.trained = self.types.values().filter(|demand| demand.training.is_some()).count();
     }
 }

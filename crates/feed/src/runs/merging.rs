@@ -2,8 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use instep_model::SpaceId;
-
 use super::{
     cache::Encoding,
     heads,
@@ -55,9 +53,9 @@ impl Merging {
         self.waiting.remove(key).unwrap_or_default().into_values().flatten().collect()
     }
 
-    pub fn forget(&mut self, is_chosen: impl Fn(&SpaceId) -> bool) {
-        self.waiting.retain(|key, _| !is_chosen(&key.space));
-        self.in_line.retain(|key, _| !is_chosen(&key.space));
+    pub fn forget(&mut self, is_chosen: impl Fn(&Key) -> bool) {
+        self.waiting.retain(|key, _| !is_chosen(key));
+        self.in_line.retain(|key, _| !is_chosen(key));
     }
 }
 

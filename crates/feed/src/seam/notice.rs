@@ -29,6 +29,15 @@ pub enum Notice {
     Left(Vec<(SpaceId, Vec<NodeIndex>, bool)>),
     /// The index of these spaces has changed other than as shown, or is gone.
     Reset(Vec<SpaceId>),
+    /// A cutoff has been shown, and has taken periods out of the index.
+    CutOff {
+        /// Its space.
+        space: SpaceId,
+        /// The type, by its plain name.
+        ty: TypeName,
+        /// They are the periods that end by this time.
+        end_ms: u64,
+    },
     /// A message from another node's [`crate::Feed::poll_relay`].
     FromNode(NodeIndex, Bytes),
     /// The link to another node has dropped, and with it any messages on their way.
@@ -73,7 +82,7 @@ impl Recorder {
     /// Returns whether it has read the index, which must then have this change before the tree's next is shown.
     pub fn showing(&mut self, store: &Store, logged: &Logged) -> bool {
         let is_recorded = self.spaces.contains(&logged.space);
-        if is_recorded {
+        if is_recorded && !store.is_record_dead(logged) {
             self.shown.entries.push((logged.space, logged.ty.clone(), Entry::of(store, logged)));
         } else if !self.is_far_behind && store.summary(logged.space, &logged.ty).trees >= LARGE_TYPE_TREES {
             self.shown.large.insert(logged.space);

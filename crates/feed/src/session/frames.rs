@@ -257,10 +257,10 @@ impl Session {
         }
         match track.frame(turn, step, piece_bytes) {
             Ok(mut fed) => {
-                fed.bring_codebook(&mut track.codebook);
                 if track.trailing.is_some() {
                     self.content_owed_since.get_or_insert(turn.now);
                 }
+                fed.bring_codebook(&mut self.tracks, place);
                 *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += fed.batch.len();
                 Ok(Some(fed.message(self.channel, &turn.space.types[place].ty)))
             }

@@ -22,7 +22,7 @@ impl Session {
 
     /// What a ring needs to know of it, if it has nothing to do but to follow the space.
     pub fn rider(&self, space: &Space, now: Now) -> Option<Rider<'_>> {
-        let members = space.types.get(MEMBERS)?;
+        let members = space.types.get(MEMBERS).filter(|_| self.layout == space.layout())?;
         let is_idle = self.is_flowing() && self.round.is_none() && self.flushing.is_none() && self.barriers.is_empty();
         let is_in_step = self.is_routine() && self.next_round.1 && !self.behind && self.content_owed_since.is_none();
         let is_free = self.paused_at.is_none() && self.echo_until.max(self.rests_until).is_none_or(|time| now >= time);

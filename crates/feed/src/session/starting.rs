@@ -148,7 +148,9 @@ impl Session {
         self.round = goal.and_then(|goal| self.resumed_round(space, &goal, now));
         let trees = |history: &History| Some((history.ty.clone(), history.state_at(newest.offset)?.trees));
         let agreed = self.agreed.take();
-        let listed = space.types.iter().filter(|history| !agreed.as_ref().is_some_and(|it| it.has(&history.ty)));
+        let types = space.types.iter().enumerate().filter(|(place, _)| !space.is_vacant(*place));
+        let listed =
+            types.map(|(_, history)| history).filter(|history| !agreed.as_ref().is_some_and(|it| it.has(&history.ty)));
         let started = ToDevice::Started { channel: self.channel, types: listed.filter_map(trees).collect() };
         Ok(std::iter::once(started).chain(self.found_cursors(space)).collect())
     }

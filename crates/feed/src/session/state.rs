@@ -16,7 +16,7 @@ use crate::{
     relay::Guest,
     ring::RingId,
     runs::{Key, Run},
-    space::{Space, Spaces},
+    space::{Layout, Space, Spaces},
     stream::{Aim, Round, Track, Walk},
 };
 
@@ -79,7 +79,9 @@ pub(crate) struct Session {
     pub(super) paused_at: Option<Now>,
     /// What the pause keeps back, if the device is to be told, and when that is next counted.
     pub(super) withheld: (Option<Withheld>, Now),
+    /// One for each place of the space, as of this layout.
     pub(super) tracks: Vec<Track>,
+    pub(super) layout: Layout,
     /// For how many of those the first stored run has been asked for.
     pub(super) foreseen_types: usize,
     /// Since when the selected content has failed to reach a round's goal.
@@ -159,6 +161,7 @@ impl Session {
             paused_at: None,
             withheld: (None, Now::ZERO),
             tracks: Vec::new(),
+            layout: Layout::default(),
             foreseen_types: 0,
             content_owed_since: None,
             admitted_at: Offset::MAX,
@@ -196,6 +199,16 @@ impl Session {
         }
     }
 
+    /// Whether it waits for a run of a type at one of these places.
+    pub fn awaits_run_of(&self, places: &[usize]) -> bool {
+        self.waiting.is_some_and(|place| places.contains(&place))
+    }
+
+    /// That run will not be made.
+    pub fn stop_waiting(&mut self) {
+        self.waiting = None;
+    }
+
     pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
         assert!(self.ring.is_none(), "a seat is for one selection");
         for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
@@ -217,10 +230,16 @@ impl Session {
         }
     }
 
-    /// Starts following the types that are new to the session, each from its `cursor`.
+    /// Starts following the types that are new to the session, each from its `cursor`, and stops following those that are gone.
     pub(super) fn add_tracks(&mut self, space: &Space, cursor: impl Fn(&History) -> Offset) {
-        let new = space.types.iter().skip(self.tracks.len());
-        self.tracks.extend(new.map(|history| Track::new(cursor(history), self.selection.contains(&history.ty))));
+        self.tracks.resize_with(space.types.len(), Track::default);
+        for place in space.places_changed_since(std::mem::replace(&mut self.layout, space.layout())) {
+            let history = &space.types[place];
+            self.tracks[place] = match space.is_vacant(place) {
+                true => Track::at(0, &Default::default(), false),
+                false => Track::new(cursor(history), self.selection.contains(&history.ty)),
+            };
+        }
     }
 
     /// The latest offset after which follows all that the device lacks, if another node could go on from its cursors.

@@ -1,6 +1,9 @@
 //! One space that devices follow: its types' histories, and its cuts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use instep_model::{SetHash, SpaceId, TypeName};
 use instep_store::Offset;
@@ -18,12 +21,21 @@ const CUT_LIFE: Duration = Duration::from_secs(1);
 /// The place of the membership type in [`Space::types`].
 pub(crate) const MEMBERS: usize = 0;
 
+/// Names one assignment of a space's types to places.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Layout(u64);
+
 #[derive(Debug)]
 pub(crate) struct Space {
     pub id: SpaceId,
-    /// A type keeps its place, so sessions refer to types by number.
+    /// A type keeps its place, so sessions refer to types by number. A period that expires leaves its place vacant, with an
+    /// empty history, until a new type takes it.
     pub types: Vec<History>,
     places: BTreeMap<TypeName, usize>,
+    vacant: BTreeSet<usize>,
+    /// It grows whenever a place is taken or left. Each place has the value that it then got.
+    layout: Layout,
+    changed_in: Vec<Layout>,
     pub cuts: Cuts,
     /// As of the newest cut.
     pub log: SourceLog,
@@ -48,6 +60,9 @@ impl Space {
             id,
             types,
             places,
+            vacant: BTreeSet::new(),
+            layout: Layout::default(),
+            changed_in: Vec::new(),
             cuts,
             log: SourceLog::default(),
             unstated,
@@ -112,6 +127,36 @@ impl Space {
         self.places.get(ty).copied()
     }
 
+    /// The histories of all periods of a type.
+    pub fn periods(&self, ty: &TypeName) -> impl Iterator<Item = (usize, &History)> {
+        self.places.range(ty.periods()).map(|(_, place)| (*place, &self.types[*place]))
+    }
+
+    pub fn is_vacant(&self, place: usize) -> bool {
+        self.vacant.contains(&place)
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// The places that have been taken or left since an `earlier` layout, in order.
+    pub fn places_changed_since(&self, earlier: Layout) -> impl Iterator<Item = usize> {
+        let places = if earlier == self.layout { 0 } else { self.types.len() };
+        (0..places).filter(move |place| self.changed_in[*place] > earlier)
+    }
+
+    /// Drops the chosen types, and gives the places that they leave.
+    pub fn vacate(&mut self, is_chosen: impl Fn(&TypeName) -> bool) -> Vec<usize> {
+        let left = Vec::from_iter(self.places.extract_if(.., |ty, _| is_chosen(ty)).map(|(_, place)| place));
+        for &place in &left {
+            let History { ty, is_copy, .. } = &self.types[place];
+            self.put(place, History::new(self.id, ty.clone(), 0, *is_copy));
+        }
+        self.vacant.extend(&left);
+        left
+    }
+
     /// A type's history, whose state is to be noted at the next cut. A new one starts at `from`.
     pub(super) fn history(&mut self, ty: &TypeName, from: Offset) -> &mut History {
         let (id, types) = (self.id, self.types.len());
@@ -125,20 +170,31 @@ impl Space {
     /// On a relay, a type's history, which is about to get entries. A new one starts at `from`.
     pub fn copy_of(&mut self, ty: &TypeName, from: Offset) -> &mut History {
         let id = self.id;
-        self.followed_types = self.types.len() + usize::from(self.place(ty).is_none());
         let place = self.place_or(ty, || History::new(id, ty.clone(), from, true));
+        self.followed_types = self.types.len();
         &mut self.types[place]
     }
 
     fn place_or(&mut self, ty: &TypeName, new: impl FnOnce() -> History) -> usize {
         self.place(ty).unwrap_or_else(|| {
-            let mut history = new();
-            if history.changed == 0 {
-                history.note_state(TypeState { digest: SetHash::default().digest(), trees: 0 });
-            }
-            self.places.insert(ty.clone(), self.types.len());
-            self.types.push(history);
-            self.types.len() - 1
+            let place = self.vacant.pop_first().unwrap_or(self.types.len());
+            self.places.insert(ty.clone(), place);
+            self.put(place, new());
+            place
         })
+    }
+
+    fn put(&mut self, place: usize, mut history: History) {
+        if history.changed == 0 {
+            history.note_state(TypeState { digest: SetHash::default().digest(), trees: 0 });
+        }
+        self.layout.0 += 1;
+        if place < self.types.len() {
+            self.types[place] = history;
+            self.changed_in[place] = self.layout;
+        } else {
+            self.types.push(history);
+            self.changed_in.push(self.layout);
+        }
     }
 }

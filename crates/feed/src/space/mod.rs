@@ -7,7 +7,7 @@ mod placing;
 mod spaces;
 
 pub(crate) use cuts::{FLUSH, Mark};
-pub(crate) use followed::{MEMBERS, Space};
+pub(crate) use followed::{Layout, MEMBERS, Space};
 pub(crate) use log::{LogId, SourceLog, locate};
 pub(crate) use placing::Placing;
 pub(crate) use spaces::Spaces;

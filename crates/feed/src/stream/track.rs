@@ -55,12 +55,14 @@ pub(crate) struct Fed {
 }
 
 impl Fed {
-    /// Adds the codebook that it needs, unless that is the one which the reader `has`.
-    pub fn bring_codebook(&mut self, has: &mut Option<[u8; 4]>) {
-        let needed = self.content.as_ref().and_then(|run| run.codebook.as_ref());
-        if let Some(codebook) = needed.filter(|codebook| has.replace(codebook.name()) != Some(codebook.name())) {
+    /// Adds the codebook that it needs, unless the reader has that for the type at `place`, or for another period.
+    pub fn bring_codebook(&mut self, tracks: &mut [Track], place: usize) {
+        let Some(codebook) = self.content.as_ref().and_then(|run| run.codebook.as_ref()) else { return };
+        let name = Some(codebook.name());
+        if tracks[place].codebook != name && tracks.iter().all(|track| track.codebook != name) {
             self.batch = codebook.send_with(&self.batch);
         }
+        tracks[place].codebook = name;
     }
 
     pub fn message(self, channel: Channel, ty: &TypeName) -> ToDevice {
@@ -81,7 +83,7 @@ pub(crate) struct Track {
     pub(super) stated: bool,
     /// Whether the device holds the cursor: it brought it, or has been sent a frame.
     pub shared: bool,
-    /// The name of the last codebook that the device has been sent.
+    /// The name of the codebook that the type's batches have last had.
     pub codebook: Option<[u8; 4]>,
     pub(super) span: Option<Span>,
     /// The run that the last piece came from, or that a job has just made.

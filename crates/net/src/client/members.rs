@@ -14,7 +14,7 @@ use instep_wire::{BatchReader, Channel, End, Fetch, Malformed, Record, ToDevice,
 use super::{Attempts, Client, ClientError, Session};
 
 /// How long one node may take for each step of reading a membership tree.
-const STEP: Duration = Duration::from_secs(8);
+pub(super) const STEP: Duration = Duration::from_secs(8);
 const CHANNEL: Channel = 1;
 
 /// What a grant or a revocation has done.
@@ -54,16 +54,10 @@ impl Client {
     /// Deletes a space for good, with the cluster's admin key. Returns the change that does so, once that is saved.
     /// A repeat changes nothing.
     pub async fn delete_space(&self, space: SpaceId) -> Result<ChangeId, ClientError> {
-        let heads = match self.membership(space, &[]).await {
-            Err(ClientError::Deleted(id)) => return Ok(id),
-            membership => membership?.1,
-        };
-        let (root, parents) = (Root::members(space, self.map().admin), heads.iter().copied().take(PARENTS).collect());
-        let change =
-            Change::sign(&self.key, root.id(), parents, clock_ms(), Kind::Extension, Extension::DeleteSpace.payload())?;
-        let id = change.id();
-        self.offer(space, &[Record { ty: root.ty, nonce: None, change }]).await?;
-        Ok(id)
+        match self.extend(space, &Extension::DeleteSpace).await {
+            Err(ClientError::Deleted(id)) => Ok(id),
+            outcome => outcome,
+        }
     }
 
     /// The members of a space, with every edit that was saved before the call.
@@ -130,12 +124,16 @@ impl Client {
         Ok(Change::sign(&self.key, root.id(), parents, time_ms, Kind::Opaque, edit.payload())?)
     }
 
-    async fn membership(&self, space: SpaceId, devices: &[DeviceId]) -> Result<(Members, Heads), ClientError> {
+    pub(super) async fn membership(
+        &self,
+        space: SpaceId,
+        devices: &[DeviceId],
+    ) -> Result<(Members, Heads), ClientError> {
         let admin = self.map().admin;
         self.ask_an_owner(space, |session| ask_about(session, Members::new(space, admin), space, devices)).await
     }
 
-    async fn ask_an_owner<T, F>(&self, space: SpaceId, ask: impl Fn(Session) -> F) -> Result<T, ClientError>
+    pub(super) async fn ask_an_owner<T, F>(&self, space: SpaceId, ask: impl Fn(Session) -> F) -> Result<T, ClientError>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
@@ -150,10 +148,16 @@ impl Client {
     }
 }
 
-fn deleted(members: &Members, body: &[u8]) -> ClientError {
-    match members.checked_deletion(body) {
-        Some(deletion) => ClientError::Deleted(deletion.id()),
-        None => Malformed("a deletion that the cluster's admin has not signed").into(),
+/// What it means that a node has ended a subscription.
+pub(super) fn ended(members: &Members, why: End) -> ClientError {
+    match why {
+        End::NotAMember => ClientError::NoSuchSpace,
+        End::Closed => ClientError::Closed,
+        End::Deleted(body) => match members.checked_deletion(&body) {
+            Some(deletion) => ClientError::Deleted(deletion.id()),
+            None => Malformed("a deletion that the cluster's admin has not signed").into(),
+        },
+        _ => ClientError::Unavailable,
     }
 }
 
@@ -162,7 +166,7 @@ pub fn clock_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }
 
-fn subscribe(session: &mut Session, space: SpaceId) {
+pub(super) fn subscribe(session: &mut Session, space: SpaceId) {
     let (selection, cursors, opening) = (Selection::from_iter([]), Vec::new(), Default::default());
     session.send(&ToNode::Subscribe { channel: CHANNEL, space, selection, beat_ms: 60_000, cursors, opening });
 }
@@ -179,10 +183,7 @@ async fn ask_about(
     loop {
         match session.receive_within(STEP).await? {
             ToDevice::Started { .. } => {}
-            ToDevice::Ended { why: End::NotAMember, .. } => return Err(ClientError::NoSuchSpace),
-            ToDevice::Ended { why: End::Closed, .. } => return Err(ClientError::Closed),
-            ToDevice::Ended { why: End::Deleted(body), .. } => return Err(deleted(&members, &body)),
-            ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
+            ToDevice::Ended { why, .. } => return Err(ended(&members, why)),
             ToDevice::Members { members: more, .. } if more.name().is_none() => return Err(ClientError::NoSuchSpace),
             ToDevice::Members { members: more, heads } => {
                 members.extend(*more);
@@ -210,10 +211,7 @@ async fn pull_membership(
         match session.receive_within(STEP).await? {
             ToDevice::Started { types, .. } if !types.iter().any(|(listed, _)| *listed == ty) => break,
             ToDevice::Started { .. } => {}
-            ToDevice::Ended { why: End::NotAMember, .. } => break,
-            ToDevice::Ended { why: End::Closed, .. } => return Err(ClientError::Closed),
-            ToDevice::Ended { why: End::Deleted(body), .. } => return Err(deleted(&members, &body)),
-            ToDevice::Ended { .. } => return Err(ClientError::Unavailable),
+            ToDevice::Ended { why, .. } => return Err(ended(&members, why)),
             ToDevice::Later { after_ms, .. } => {
                 tokio::time::sleep(STEP.min(Duration::from_millis(after_ms.into()))).await
             }

@@ -2,6 +2,7 @@
 
 mod members;
 mod offer;
+mod retention;
 mod session;
 
 use std::sync::{Arc, Mutex, PoisonError};
@@ -10,6 +11,7 @@ use std::time::Duration;
 use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
 pub use members::{Edited, clock_ms};
+pub use retention::Periods;
 pub use session::Session;
 
 use crate::{Dialer, Endpoint, LinkError, Stopwatch, TcpDialer, Traffic};
@@ -72,6 +74,9 @@ fn describe(refusal: &Refusal) -> &'static str {
         Refusal::NotPermitted => "its author's role does not allow it",
         Refusal::Invalid => "its signature or form is wrong",
         Refusal::TooManyTypes => "the space has too many types",
+        Refusal::Named => "a type cannot have both named objects and retention",
+        Refusal::AheadOfClock => "this machine's clock is ahead of the node's; set both right",
+        Refusal::NotDue => "the type's retention has been changed meanwhile, and keeps those objects",
     }
 }
 

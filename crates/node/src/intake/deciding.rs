@@ -7,7 +7,7 @@ use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
-    Intake, Load,
+    Intake, Load, retention,
     run::Run,
     verdicts::{Decided, Ruling},
 };
@@ -30,10 +30,10 @@ enum Outcome<'a> {
     Now(Verdict),
 }
 
-/// Whether the record is in a period, or any extension but the deletion of its space. Devices do not act on those.
-fn is_unsupported(space: SpaceId, Record { ty, change, .. }: &Record) -> bool {
+/// Whether the record is an extension that devices do not act on.
+fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -> bool {
     let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
-    change.kind == Kind::Extension && !deletes_space() || ty.period_end_ms() > 0
+    change.kind == Kind::Extension && !deletes_space() && !retention::is_edit(record)
 }
 
 /// Batches that have had their round, or one whose large payloads have their second copies.
@@ -54,7 +54,9 @@ struct Terms<'a> {
     cleared: Clearance<'a>,
     /// See [`Intake::outdating`].
     outdated: Option<Verdict>,
-    most_types: usize,
+    /// Whether it may have been saved before, by a cluster that has been restored since.
+    brings_back: bool,
+    clock_ms: u64,
     /// Whether `cluster restore` offers it, in a closed space.
     is_restore: bool,
     lacks_room: bool,
@@ -80,11 +82,9 @@ impl Intake {
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
         let mut run = Run { space, start: log.end(), records: std::mem::take(&mut self.run_buffer) };
         let outdated = standing.and_then(|seen| self.outdating(log, conn, space, seen));
-        // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let brings_back = is_restore || standing.is_some_and(Standing::brings_back);
-        let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
-        let terms =
-            Terms { conn, cleared, outdated, most_types, is_restore, lacks_room: cleared.lacks_room(log, ledger, now) };
+        let (clock_ms, lacks_room) = (self.wall_clock.time_ms(now), cleared.lacks_room(log, ledger, now));
+        let terms = Terms { conn, cleared, outdated, brings_back, clock_ms, is_restore, lacks_room };
         for batch in offered.batches() {
             log.warm(space, done, offered.records[done..].iter());
             let plan = log.plan(space, batch, foresight.from(done));
@@ -168,7 +168,7 @@ impl Intake {
         plan: Plan<'a>,
         now: Now,
     ) -> Result<Outcome<'a>> {
-        let Terms { conn, cleared, outdated, most_types, is_restore, lacks_room } = terms;
+        let Terms { conn, cleared, outdated, brings_back, clock_ms, is_restore, lacks_room } = terms;
         let space = cleared.space();
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
@@ -228,9 +228,20 @@ impl Intake {
                 returning::close_returning_space(log, ledger, ready, space, now)?;
             }
         }
-        let types = records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
-        if !log.has_room_for(space, types, most_types) {
-            return refuse(Refusal::TooManyTypes);
+        for record in records().filter(|record| !brings_back && sender.is_none_or(|it| it == record.change.author)) {
+            if let Some(why) = retention::refusal(log, space, record, clock_ms, is_closed)? {
+                return refuse(why);
+            }
+        }
+        // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
+        let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
+        let types = || records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
+        if !log.has_room_for(space, types(), most_types) {
+            let members = &log.members(space)?.logged;
+            let counted = Vec::from_iter(types().filter(|ty| !retention::is_current(members, ty, clock_ms)));
+            if !log.has_room_for(space, counted.into_iter(), most_types) {
+                return refuse(Refusal::TooManyTypes);
+            }
         }
         if self.paused {
             return Ok(Outcome::Now(Verdict::Unavailable));

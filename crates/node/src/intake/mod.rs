@@ -18,6 +18,7 @@ mod deciding;
 mod gathering;
 mod isolation;
 mod restorers;
+mod retention;
 mod room;
 mod run;
 mod second_copies;
@@ -48,6 +49,7 @@ use vouching::Vouched;
 
 use crate::{
     driver::Remote,
+    driver::WallClock,
     ledger::Ledger,
     log::{
         Fullness, Log,
@@ -126,9 +128,14 @@ pub(crate) struct Intake {
     pub admitted: usize,
     /// The disk is full, failing or stalled, so nothing new is logged.
     pub paused: bool,
+    wall_clock: WallClock,
 }
 
 impl Intake {
+    pub fn new(wall_clock: WallClock) -> Self {
+        Self { wall_clock, ..Self::default() }
+    }
+
     pub fn offer(
         &mut self,
         log: &mut Log,

@@ -35,7 +35,7 @@ fn remove(files: &Files, sweep: &Sweep, is_dead: impl Fn(SpaceId, &TypeName) -> 
             continue;
         }
         for ty in dead {
-            sweep.remove_type(space, ty, |_| false)?;
+            sweep.remove_dead_type(space, ty)?;
         }
     }
     Ok(has_found_any)

@@ -113,7 +113,7 @@ impl Saver {
         let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone(), disk.clone());
         let saver = Self {
             replication: Replication::new(&config, &log, &ledger, now),
-            intake: Intake::default(),
+            intake: Intake::new(config.wall_clock),
             barriers: Barriers::default(),
             serving: Serving::default(),
             relay_links: RelayLinks::default(),

@@ -1,7 +1,11 @@
 //! The seam between saving and serving: the notices that the feed gets, and its visits.
 
+use std::collections::BTreeSet;
+
 use instep_feed::{Feed, Notice, Recorder};
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{Deletion, DeviceId, SpaceId};
+use instep_rules::Cause;
+use instep_store::Listed;
 use instep_wire::{ConnId, Now, ToDevice};
 
 use super::Saver;
@@ -115,6 +119,22 @@ impl Saver {
 
     pub(super) fn tell(&mut self, notice: Notice) {
         self.serving.tell(&self.ledger, notice);
+    }
+
+    /// Tells the feed of the deletions in the index's list, from the `first` on.
+    pub(super) fn tell_of_deletions(&mut self, first: usize) {
+        let mut reset = BTreeSet::new();
+        for Listed { space, cause, .. } in &self.log.store.deletions()[first..] {
+            match cause.clone() {
+                Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
+                    self.serving.tell(&self.ledger, Notice::CutOff { space: *space, ty, end_ms });
+                }
+                _ => _ = reset.insert(*space),
+            }
+        }
+        if !reset.is_empty() {
+            self.end_sessions(reset);
+        }
     }
 
     /// Sends these spaces' devices elsewhere, since the index is not what their feed has been told.

@@ -252,10 +252,7 @@ impl Saver {
                 self.ready.busy |= more;
                 self.timers.index_trouble = None;
                 self.audit.note_changed(shown);
-                let deleted_in = BTreeSet::from_iter(self.log.store.deletions()[deletions..].iter().map(|it| it.space));
-                if !deleted_in.is_empty() {
-                    self.end_sessions(deleted_in);
-                }
+                self.tell_of_deletions(deletions);
             }
             Err(error) => {
                 self.timers.disk_error = error.to_string();

@@ -78,7 +78,7 @@ impl Core {
             .unwrap_or_default();
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         Ok(Self {
-            stager: Stager { files: files.clone(), key: config.key.clone(), nonces },
+            stager: Stager { files: files.clone(), key: config.key.clone(), nonces, periods: Default::default() },
             config,
             pace,
             store,
@@ -106,7 +106,11 @@ impl Core {
         self.pace.beat(self.config.beat)
     }
 
-    pub fn tell(&mut self, event: Event) {
+    pub fn tell(&mut self, mut event: Event) {
+        // The application knows a period by its type's name.
+        if let Event::Changed { ty, .. } = &mut event {
+            *ty = ty.plain();
+        }
         self.outputs.push_back(Output::Event(event));
     }
 

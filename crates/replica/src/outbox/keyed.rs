@@ -64,6 +64,15 @@ fn name_of_tag(ty: &TypeName, tag: &Tag) -> Vec<u8> {
     [&[0][..], tag, ty.as_str().as_bytes()].concat()
 }
 
+/// The type and the object in a record of a key or of a tag.
+pub(super) fn created_under(name: &[u8], value: &[u8]) -> Option<(TypeName, TreeId)> {
+    let (ty, object) = match name.split_first()? {
+        (0, rest) => (rest.get(size_of::<Tag>()..)?, meta::decode(value).ok()?),
+        _ => (name.split(|byte| *byte == 0).next()?, upgrade::key_record::<Created, Earlier>(value).ok()?.0.object),
+    };
+    Some((str::from_utf8(ty).ok()?.parse().ok()?, object))
+}
+
 /// What became of a write under a key.
 #[derive(Debug)]
 pub enum Keyed {
@@ -88,6 +97,8 @@ impl Local {
         let Some(Record { ty, change, .. }) = last.filter(is_keyed) else {
             return Err(Error::Invalid("the key was made for other writes".into()));
         };
+        // A key outlasts the period that it was first used in.
+        let ty = &ty.plain();
         // No type's name has a zero byte.
         let name = [ty.as_str().as_bytes(), &[0], key.text.as_bytes()].concat();
         let new = Created::by(change, key);
@@ -158,15 +169,17 @@ impl Local {
 
     /// An object that has come from the cluster, and its first change, if that is held.
     fn saved_first(&self, core: &Core, ty: &TypeName, object: TreeId) -> Result<Option<(TreeId, ChangeId)>> {
-        let Some(stub) = undamaged(core.store.stub(self.id, ty, object))?.flatten() else { return Ok(None) };
-        Ok(self.first_change(core, ty, object, Some(&stub))?.map(|first| (object, first)))
+        let Some((period, Some(stub))) = undamaged(self.locate_in(core, ty, object))?.flatten() else {
+            return Ok(None);
+        };
+        Ok(self.first_change(core, &period, object, Some(&stub))?.map(|first| (object, first)))
     }
 
     /// Notes the tag of an own object that comes from the cluster, and not from the outbox.
     pub fn note_if_keyed(&self, core: &mut Core, object: TreeId, root: &Root) -> Result<()> {
         match tag_of(&root.nonce) {
             Some(tag) if root.author == core.config.key.id() && !self.outbox.trees.contains_key(&object) => {
-                Table::Keys.put(&mut core.store, self.id, &name_of_tag(&root.ty, tag), &object)
+                Table::Keys.put(&mut core.store, self.id, &name_of_tag(&root.ty.plain(), tag), &object)
             }
             _ => Ok(()),
         }
@@ -183,12 +196,12 @@ impl Local {
     ) -> Result<Option<(TreeId, ChangeId)>> {
         for fingerprint in [&key.by_value, &key.by_bytes] {
             let Some(object) = self.noted_under(core, ty, fingerprint)? else { continue };
-            let stub = match self.locate(core, object) {
+            let (period, stub) = match self.locate(core, object) {
                 // A restored cluster has lost it.
                 Err(Error::NotFound(_)) => continue,
-                located => located?.1,
+                located => located?,
             };
-            return match self.first_change(core, ty, object, stub.as_ref())? {
+            return match self.first_change(core, &period, object, stub.as_ref())? {
                 Some(first) => Ok(Some((object, first))),
                 None if object == makes => Ok(None),
                 None => Err(Error::NotHeld("the key has created an object whose content is not here")),

@@ -28,6 +28,8 @@ pub(crate) struct Local {
     /// The changes that leave the outbox as saved in the open commit, and whether each was known to be saved before.
     pub(super) retired: Vec<(Seq, ChangeId, bool)>,
     pub(super) reclaim: Reclaim,
+    /// Where the search for the keys of expired objects goes on.
+    pub(super) next_expired_key: Option<Vec<u8>>,
     /// Memory does not match the store, and reading it again has failed.
     pub(super) must_reload: bool,
     /// The cluster has said for good that the device is no member.
@@ -50,6 +52,7 @@ impl Local {
             unconfirmed: Vec::new(),
             retired: Vec::new(),
             reclaim: Reclaim::default(),
+            next_expired_key: None,
             must_reload: false,
             is_denied: false,
             newly_saved: Vec::new(),
@@ -62,6 +65,7 @@ impl Local {
         self.trees.load(core)?;
         self.load_outbox(core)?;
         self.load_dropped_payloads(core)?;
+        self.load_expired(core)?;
         core.room.note_outbox(self.id, self.outbox.claim, false);
         for (ty, _) in core.store.types(self.id) {
             self.reclaim.note(ty, !self.trees.selects(ty));
@@ -235,7 +239,7 @@ impl Local {
     /// Stores what waited for a large payload.
     pub fn take_payload(&mut self, core: &mut Core, key: &PayloadKey) -> Result<()> {
         if !self.change_trees(core, |trees, core| trees.take_payload(core, key))? {
-            self.reclaim.note(&key.ty, !self.trees.selects(&key.ty));
+            self.reclaim.note(&key.ty, !self.trees.selects(&key.ty) || self.trees.has_expired(&key.ty));
         }
         Ok(())
     }

@@ -184,8 +184,8 @@ impl Local {
             return Err(Error::Storage(std::io::Error::other("the store was damaged or closed during the write")));
         }
         let deselected = write.deselected.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(ty) = deselected.iter().find(|ty| write.created.contains_key(*ty)) {
-            return Err(Error::TypeNotSelected(ty.clone()));
+        if let Some(ty) = deselected.iter().find(|ty| write.created.range(ty.periods()).next().is_some()) {
+            return Err(Error::TypeNotSelected(ty.plain()));
         }
         write.created.keys().try_for_each(|ty| self.check_writable(core, ty))
     }

@@ -8,6 +8,7 @@ mod batches;
 mod buried;
 mod confirming;
 mod discards;
+mod expired;
 mod fetched;
 mod keyed;
 mod leaving;

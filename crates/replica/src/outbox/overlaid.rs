@@ -1,6 +1,11 @@
 //! What a space shows: its index and held content, with the outbox laid over both.
 
-use std::{collections::BTreeMap, io, ops::Bound, sync::PoisonError};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Bound,
+    sync::PoisonError,
+};
 
 use instep_model::{
     Change, ChangeId, Digest, Heads, Operations, Payload, Prefix, Replayable, TreeId, TypeName, replay_order,
@@ -48,13 +53,43 @@ impl Local {
         Ok((edited.ty.clone(), stub))
     }
 
+    /// [`Local::locate`] among the periods of one type, which checks nothing.
+    pub fn locate_in(&self, core: &Core, ty: &TypeName, tree: TreeId) -> Result<Option<(TypeName, Option<Stub>)>> {
+        for period in core.store.periods(self.id, ty) {
+            if let Some(stub) = core.store.stub(self.id, period, tree)? {
+                return Ok(Some((period.clone(), Some(stub))));
+            }
+        }
+        let queued = self.outbox.trees.get(&tree).filter(|edited| edited.ty.plain_str() == ty.plain_str());
+        Ok(queued.map(|edited| (edited.ty.clone(), None)))
+    }
+
     pub fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
         let (heads, held_heads) = match self.outbox.trees.get(&id) {
             Some(edited) => (edited.overlay.heads.clone(), edited.overlay.held.clone()),
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };
         let state = self.trees.state_of(&ty, id, &heads, &held_heads);
-        Entry { id, ty, state, heads, held_heads, pinned: self.trees.pins().is_of_app(id) }
+let (pinned, expires_ms) = (self.trees.pins().is_of_app(id), self.trees.members().retention(&ty).expires_ms(&ty));
+Entry { id, ty: ty.plain(), state, heads, held_heads, pinned, expires_ms, period: ty }
+}
+
+    /// [`Local::scan`] of all periods of a type. Each tree comes with its own.
+    pub fn scan_periods<'a>(
+        &'a self,
+        core: &'a Core,
+        ty: &'a TypeName,
+        after: Option<TreeId>,
+    ) -> impl Iterator<Item = (&'a TypeName, Result<(TreeId, Option<Stub>)>)> + 'a {
+        let queued = self.outbox.types.range(ty.periods()).map(|(period, _)| period);
+        let periods = BTreeSet::from_iter(core.store.periods(self.id, ty).chain(queued));
+        let mut scans = Vec::from_iter(periods.into_iter().map(|it| (it, self.scan(core, it, after).peekable())));
+        std::iter::from_fn(move || {
+            // An error comes first.
+            let firsts = scans.iter_mut().filter_map(|it| Some((it.1.peek()?.as_ref().ok().map(|(id, _)| *id), it)));
+            let (_, (period, scan)) = firsts.min_by_key(|(id, _)| *id)?;
+            Some((*period, scan.next()?))
+        })
     }
 
     /// The trees of one type after `after`, in order, each with its stub unless it is only in the outbox.
@@ -83,7 +118,16 @@ impl Local {
         })
     }
 
-    /// Each type's counts, with the outbox laid over them.
+    /// Each type's counts, by its plain name.
+    pub fn counts_by_type(&self, core: &Core) -> BTreeMap<TypeName, Counts> {
+        let mut sums = BTreeMap::<_, Counts>::new();
+        for (period, counts) in self.counts(core) {
+            sums.entry(period.plain()).or_default().add(counts);
+        }
+        sums
+    }
+
+    /// Each period's counts, with the outbox laid over them.
     pub fn counts(&self, core: &Core) -> BTreeMap<TypeName, Counts> {
         let mut counts = BTreeMap::new();
         for ty in core.store.types(self.id).map(|(ty, _)| ty).chain(self.outbox.types.keys()) {

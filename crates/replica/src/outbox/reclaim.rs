@@ -99,7 +99,7 @@ impl Local {
             result.unwrap_or_else(|error| tracing::warn!(%error, "cannot remove the payloads of a skipped type"));
             reclaim.running = None;
         }
-        reclaim.due.retain(|ty| !self.trees.selects(ty));
+        reclaim.due.retain(|ty| !self.trees.selects(ty) || self.trees.has_expired(ty));
         if reclaim.due.is_empty() && reclaim.payloads.is_empty()
             || self.must_reload
             || self.marks.may_be_in_doubt(&core.store)
@@ -168,10 +168,15 @@ impl Local {
         let local = BTreeSet::from_iter(queued.chain(self.refused.payloads.keys()).cloned());
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
         let (space, sweep, job_types, stop) = (self.id, core.files.sweep(), types.clone(), interrupted.clone());
+        let is_dead = |ty: &&TypeName| self.trees.has_expired(ty) && local.iter().all(|key| key.ty != **ty);
+        let dead = BTreeSet::from_iter(types.iter().filter(is_dead).cloned());
         let ticket = core.spawn("remove payloads", move || {
             let keep =
                 |key: &PayloadKey| stop.load(Ordering::SeqCst) || pinned.contains(&key.tree) || local.contains(key);
-            job_types.iter().try_for_each(|ty| sweep.remove_type(space, ty, keep))
+            job_types.iter().try_for_each(|ty| match dead.contains(ty) {
+                true => sweep.remove_dead_type(space, ty),
+                false => sweep.remove_type(space, ty, keep),
+            })
         });
         (reclaim.running, reclaim.after) = (Some(Running { types, interrupted, ticket }), None);
     }

@@ -43,9 +43,10 @@ pub(crate) enum Reason {
     Foreign = 9,
     InDoubt = 10,
     SpaceDeleted = 11,
+    Named = 12,
 }
 
-const REASONS: [(Reason, &str); 12] = [
+const REASONS: [(Reason, &str); 13] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
@@ -58,6 +59,7 @@ const REASONS: [(Reason, &str); 12] = [
     (Reason::Foreign, "it was written in this folder with another device's key, and only that device can offer it"),
     (Reason::InDoubt, "damage on this device has left it unknown whether it was refused or discarded before"),
     (Reason::SpaceDeleted, "its space has been deleted"),
+    (Reason::Named, "its type has retention, and so takes no named objects"),
 ];
 
 /// What the application is told of a refusal.
@@ -96,7 +98,8 @@ impl From<instep_wire::Refusal> for Reason {
         use instep_wire::Refusal;
         match refusal {
             Refusal::NotPermitted => Self::NotPermitted,
-            Refusal::Invalid => Self::Invalid,
+            Refusal::Invalid | Refusal::AheadOfClock | Refusal::NotDue => Self::Invalid,
+            Refusal::Named => Self::Named,
             Refusal::TooManyTypes => Self::TooManyTypes,
         }
     }
@@ -335,7 +338,7 @@ impl Local {
             Ok(Refused {
                 id,
                 object: change.tree(),
-                ty,
+                ty: ty.plain(),
                 parents: change.parents.clone(),
                 time_ms: change.time_ms,
                 reason,

@@ -303,7 +303,12 @@ impl Local {
         } else if self.trees.members().is_deleted() {
             Err(Error::SpaceDeleted)
         } else if !self.trees.selects(ty) && !self.trees.is_on_demand(ty) {
-            Err(Error::TypeNotSelected(ty.clone()))
+            Err(Error::TypeNotSelected(ty.plain()))
+        } else if self.trees.has_expired(ty) {
+            Err(Error::Invalid(format!(
+                "the write, or the time in its key, is older than the type {:?} is kept",
+                ty.plain()
+            )))
         } else if self.trees.members().name().is_some()
             && (self.is_denied || !self.trees.members().may_write(&core.config.key.id(), ty) && knows_role())
         {

@@ -85,7 +85,7 @@ pub struct Changed {
     pub heads: Heads,
     /// Whether the held history has a tombstone.
     pub deleted: bool,
-    /// Whether the device no longer keeps it: it was narrowed away or unpinned, or its creation was refused.
+    /// Whether the device no longer keeps it: it was narrowed away or unpinned, it has expired, or its creation was refused.
     pub gone: bool,
 }
 
@@ -177,6 +177,10 @@ impl Changes<'_> {
             return Ok(if note.ty.is_members() { Passed::Leaving(note.space) } else { Passed::Objects(Vec::new()) });
         };
         let (ids, within) = if note.objects.is_empty() {
+            // Nothing tells any more which objects the note stood for.
+            if reader.local.trees().has_expired(&note.ty) {
+                return Err(Error::CursorExpired);
+            }
             let after = if let Within::Type(after) = before { Some(after) } else { None };
             let ids = reader.ids_after(&note.ty, after, limit)?;
             let within = ids.last().copied().map(Within::Type);
@@ -258,6 +262,6 @@ impl Reader<'_> {
         let deleted = is_stored_deleted || self.local.outbox().shows_tombstone(id);
         let heads = self.local.entry(ty.clone(), id, stub).heads;
         let gone = heads.is_empty() || !self.local.trees().wants(&ty, id);
-        Ok(Changed { space: self.local.id(), id, ty, heads, deleted: deleted && !gone, gone })
+        Ok(Changed { space: self.local.id(), id, ty: ty.plain(), heads, deleted: deleted && !gone, gone })
     }
 }

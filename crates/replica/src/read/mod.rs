@@ -62,11 +62,8 @@ impl Reader<'_> {
     pub fn entries(&self, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
         let Self { core, local, .. } = *self;
         local.check_index(core)?;
-        let entry = |&id: &TreeId| {
-            let stub = core.store.stub(local.id(), ty, id)?;
-            let is_queued = || local.outbox().trees.get(&id).is_some_and(|edited| edited.ty == *ty);
-            Ok((stub.is_some() || is_queued()).then(|| local.entry(ty.clone(), id, stub)))
-        };
+        let entry =
+            |&id: &TreeId| Ok(local.locate_in(core, ty, id)?.map(|(period, stub)| local.entry(period, id, stub)));
         let entries: Vec<_> = objects.iter().map(entry).collect::<Result<_>>()?;
         // The keys of a damaged block read as absent, and only the store's doubt shows it.
         if core.store.entries_in_doubt() && entries.iter().any(Option::is_none) {
@@ -188,23 +185,23 @@ impl Reader<'_> {
         let Self { core, local, .. } = *self;
         local.check_index(core)?;
         let first_type = match (&filter.ty, after) {
-            (None, Some(after)) => Some(self.type_of_listed(after)?),
+            (None, Some(after)) => Some(self.type_of_listed(after)?.plain()),
             (ty, _) => ty.clone(),
         };
         // A scan passes over a damaged block, and only the store's doubt shows it.
         let checked = |page| if core.store.entries_in_doubt() { Err(Error::Damaged) } else { Ok(page) };
         let (mut items, mut passed, mut last) = (Vec::new(), 0, None);
-        for (ty, counts) in local.counts(core) {
+        for (ty, counts) in local.counts_by_type(core) {
             let has_any = filter.state.is_none_or(|state| counts.of(state) > 0);
             if !has_any || first_type.as_ref().is_some_and(|first| ty < *first || filter.ty.is_some() && ty != *first) {
                 continue;
             }
-            for tree in local.scan(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
+            for (period, tree) in local.scan_periods(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
                 let (id, stub) = tree?;
                 let is_ruled_out = filter.may_conflict
                     && stub.as_ref().is_some_and(|stub| stub.held.is_straight)
                     && !local.outbox().trees.contains_key(&id);
-                let entry = local.entry(ty.clone(), id, stub);
+                let entry = local.entry(period.clone(), id, stub);
                 let is_listed = !is_ruled_out && filter.state.is_none_or(|state| state == entry.state);
                 if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
                     let next = last.map(|(id, ty)| (self.bookmarks.mark_list(id, ty), id).1);
@@ -223,7 +220,7 @@ impl Reader<'_> {
         let seqs = outbox.unsaved.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let Page { items, next } = page(seqs, limit, |seq| **seq);
         let queued = items.into_iter().map(|seq| &outbox.changes[seq]);
-        let items = queued.map(|it| Unsaved { id: it.id, object: it.tree, ty: outbox.trees[&it.tree].ty.clone() });
+        let items = queued.map(|it| Unsaved { id: it.id, object: it.tree, ty: outbox.trees[&it.tree].ty.plain() });
         Ok(Page { items: items.collect(), next })
     }
 

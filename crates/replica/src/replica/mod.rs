@@ -112,7 +112,9 @@ impl Replica {
     pub fn flush(&mut self) -> Result<()> {
         self.stirred = true;
         for space in self.spaces.values_mut() {
-            space.local_mut().store_all_verdicts(&mut self.core);
+            let local = space.local_mut();
+            local.store_all_verdicts(&mut self.core);
+            while local.trees().has_untold_expiries() && local.tell_of_expiries(&mut self.core).is_ok() {}
         }
         Ok(self.core.store.sync()?)
     }

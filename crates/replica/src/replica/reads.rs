@@ -1,4 +1,4 @@
-//! The calls that read. All take `&self`, but for those that begin a log of changed objects.
+//! The calls that read. All take `&self`, but for those that write to the log of changed objects.
 
 use std::ops::Bound;
 
@@ -161,6 +161,17 @@ impl Replica {
         let (space, core) = self.enter(space, now)?;
         let (extent, stamp) = space.local_mut().change_trees(core, |trees, core| trees.ensure_changed_log(core))?;
         Ok(ChangedCursor::first(extent, stamp))
+    }
+
+    /// Whether objects have expired that [`Replica::changed`] does not have yet. They are added in the background.
+    pub fn has_untold_expiries(&self, space: SpaceId) -> Result<bool> {
+        Ok(self.local(space)?.trees().has_untold_expiries())
+    }
+
+    /// Adds some of those at once.
+    pub fn tell_of_expiries(&mut self, space: SpaceId, now: Now) -> Result<()> {
+        let (space, core) = self.enter(space, now)?;
+        space.local_mut().tell_of_expiries(core)
     }
 
     /// Whether an object has a change that waits to be saved.

@@ -8,7 +8,7 @@ use crate::{Commit, Edit, Keyed, LongWrite, Result, Retry, SaveState, Stager, St
 
 impl Replica {
     /// Makes all of these changes, or none, and has the cluster save them as one batch. They are readable at once, and offered once the commit is durable.
-    /// `time_ms` is the wall clock, which is recorded and decides nothing.
+    /// `time_ms` is the wall clock, which is recorded, and under retention chooses the periods of new objects.
     pub fn write(
         &mut self,
         space: SpaceId,

@@ -133,6 +133,7 @@ impl Space {
             self.settle(core);
         }
         self.local.reclaim_payloads(core);
+        self.local.clear_up_expired(core);
         self.untold.tell_slice(core, &self.local);
         self.syncs.report_barriers(core, &self.local, &self.stream);
         if self.local.take_moved() {
@@ -225,6 +226,7 @@ impl Space {
     }
 
     fn commit(&mut self, core: &mut Core) -> Result<()> {
+        self.stream.drop_expired(core, &mut self.local)?;
         self.pass_news(core);
         let before = core.store.committed();
         self.local.commit(core)?;
@@ -324,6 +326,7 @@ impl Space {
     pub fn close(mut self, core: &mut Core) {
         self.stream.end_session(core);
         self.local.close(core);
+        core.stager.periods.follow(self.id(), None);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod edit;
 mod named;
+mod periods;
 mod sign;
 pub(crate) mod write_key;
 
@@ -23,7 +24,7 @@ use rand::rngs::StdRng;
 pub use self::edit::{Edit, Target, Written};
 pub use self::named::{Put, Puts};
 pub(crate) use self::sign::Signed;
-use self::{sign::Guess, write_key::Derived};
+use self::{periods::Periods, sign::Guess, write_key::Derived};
 use crate::{Error, Result};
 
 /// What a new change carries: checked, and on disk already if it is large. Make one with a [`Stager`].
@@ -81,6 +82,7 @@ pub struct Stager {
     pub(crate) files: Files,
     pub(crate) key: SecretKey,
     pub(crate) nonces: Arc<Mutex<StdRng>>,
+    pub(crate) periods: Periods,
 }
 
 impl Stager {

@@ -94,7 +94,7 @@ impl Stager {
             (None, _) => (Target::Create(root.ty), row, Mark::Name(name.clone())),
         };
         let mut content = self.patch(patch.to_string().into())?;
-        content.derived = Some(Derived { mark, nonce: root.nonce });
+        content.derived = Some(Derived { mark, nonce: root.nonce, time_ms: None });
         Ok(Put::Write(Staged { target, contents: vec![content] }))
     }
 }

@@ -35,7 +35,7 @@ impl Signed {
     ) -> Result<()> {
         let Record { ty, change, .. } = &self.record;
         let fits = match target {
-            Target::Create(created) => created == ty && change.is_first(),
+            Target::Create(created) => created.as_str() == ty.plain_str() && change.is_first(),
             Target::After(index) => *change.parents == [Written::earlier(so_far, *index)?.change],
             Target::Append { .. } => false,
         };
@@ -148,6 +148,7 @@ impl Stager {
         content: &mut Content,
         time_ms: u64,
     ) -> Result<Signed> {
+        let ty = self.periods.choose(space, ty, content.derived.as_ref(), time_ms)?;
         let nonce = match &content.derived {
             Some(derived) => derived.nonce,
             None => self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random(),

@@ -6,6 +6,9 @@
 //!
 //! The last write's nonce starts with a *tag*, by which the device knows the object once its root has come back. Only
 //! this device can make a tag.
+//!
+//! Under retention an object's id also depends on its period. A key can end with a time, which then chooses that in place of
+//! the clock.
 
 use std::num::NonZeroU64;
 
@@ -14,6 +17,14 @@ use instep_model::{Kind, Mark, Nonce, OperationId, Payload, PayloadHash, parse_p
 use crate::{Content, Error, Result, Stager, Target};
 
 const KEY_BYTES: usize = 256;
+/// The length of the time in a key: milliseconds since 1970, from 2001 to 2286.
+const TIME_DIGITS: usize = 13;
+
+/// The time that a key ends with, after an `@`.
+fn time_in(key: &str) -> Option<u64> {
+    let (_, digits) = key.rsplit_once('@')?;
+    (digits.len() == TIME_DIGITS && digits.bytes().all(|digit| digit.is_ascii_digit())).then(|| digits.parse().ok())?
+}
 
 /// The start of every tag, which tells nearly all other nonces apart.
 const TAG_START: u8 = 0x6b;
@@ -49,6 +60,8 @@ pub(crate) struct Derived {
     pub mark: Mark,
     /// For the root, if the change starts an object.
     pub nonce: Nonce,
+    /// What chooses that object's period, if not the clock.
+    pub time_ms: Option<u64>,
 }
 
 /// A key, and what is written under it. See [`Stager::key_writes`].
@@ -95,7 +108,7 @@ impl Stager {
         let by_value =
             Fingerprint { last: as_value(last), earlier: hash_earlier(earlier, as_value, Parents::Count), tag };
 
-        derive(writes, &whole, &tag);
+        derive(writes, &whole, &tag, time_in(key));
         Ok(WriteKey { text: key.into(), by_value, by_bytes })
     }
 
@@ -152,7 +165,7 @@ fn add_content(hasher: &mut blake3::Hasher, content: &Content, hash_of: HashOf) 
 }
 
 /// Gives each change of a batch its ids, from the hash of the `whole`.
-fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag) {
+fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag, time_ms: Option<u64>) {
     let mut hasher = blake3::Hasher::new_keyed(whole.as_bytes());
     // A key is another in each type, so equal batches that end in objects of two types have nothing in common.
     if let Some(Staged { target: Target::Create(ty), .. }) = writes.last() {
@@ -171,7 +184,7 @@ fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag) {
             if at == last {
                 nonce[..tag.len()].copy_from_slice(tag);
             }
-            content.derived = Some(Derived { mark: Mark::Operation(OperationId(operation)), nonce });
+            content.derived = Some(Derived { mark: Mark::Operation(OperationId(operation)), nonce, time_ms });
         }
     }
 }
@@ -183,6 +196,7 @@ fn ids_are_as_pinned_and_so_are_the_hashes_that_0_8_0_has_stored() {
         files: instep_payload::Files::open(instep_disk::SimDisk::new(0).shared()).unwrap(),
         key: instep_model::SecretKey::from_seed([7; 32]),
         nonces: std::sync::Arc::new(<rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0).into()),
+        periods: Default::default(),
     };
     let targets =
         [Target::Append { object: Default::default(), parents: None }, Target::Create("note".parse().unwrap())];

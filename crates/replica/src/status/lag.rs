@@ -93,6 +93,7 @@ impl Lag {
         for (ty, count) in absent {
             missing.entry(ty.clone()).and_modify(|to_come| *to_come = count.max(*to_come)).or_insert(count);
         }
+        missing.retain(|ty, _| !trees.has_expired(ty));
         let withheld = self.withheld.as_ref().map_or(0, |it| it.changes);
         missing.into_values().chain([withheld, self.lacked]).fold(0, u64::saturating_add)
     }

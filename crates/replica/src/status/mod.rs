@@ -174,7 +174,7 @@ impl Monitor {
             problem,
             changes_behind: if in_step { 0 } else { self.lag.changes_behind(core, trees) },
             time_behind: self.lag.time(now),
-            by_type: by_type.into_iter().collect(),
+            by_type: local.counts_by_type(core).into_iter().collect(),
         })
     }
 
@@ -281,9 +281,9 @@ impl Monitor {
 }
 
 fn total(by_type: &BTreeMap<TypeName, Counts>) -> Counts {
-    by_type.values().fold(Counts::default(), |sum, counts| Counts {
-        present: sum.present + counts.present,
-        pending: sum.pending + counts.pending,
-        skipped: sum.skipped + counts.skipped,
-    })
+    let mut sum = Counts::default();
+    for counts in by_type.values() {
+        sum.add(*counts);
+    }
+    sum
 }

@@ -60,6 +60,7 @@ impl Stream {
                 }
                 _ => Applied::All,
             };
+            self.drop_expired(core, local)?;
             self.heed_demands(local);
             match applied {
                 Applied::All => {
@@ -122,7 +123,9 @@ fn apply(
     Arrival { message, steps, .. }: &mut Arrival,
     slice: &mut Slice,
 ) -> Result<Applied> {
-    let Some(ty) = following.type_of(message).cloned() else { return Ok(Applied::All) };
+    let Some(ty) = following.type_of(message).filter(|ty| !local.trees().has_expired(ty)).cloned() else {
+        return Ok(Applied::All);
+    };
     let Ready { steps, foreseen, run, cover } = match steps {
         Steps::Ready(ready) => ready,
         Steps::Bad(why) => return Ok(Applied::Bad(why)),

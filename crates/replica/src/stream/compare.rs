@@ -54,6 +54,11 @@ impl Comparing {
         self.has_state() && !self.has_matched
     }
 
+    /// Whether the node has no tree of the type.
+    pub fn is_lacked(&self) -> bool {
+        self.state.is_some_and(|state| state.trees == 0)
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.comparison.is_some()
     }

@@ -259,7 +259,13 @@ impl Following {
 
     /// Sends asks for the types whose digests differ, selected types first.
     fn compare(&mut self, core: &mut Core, trees: &Trees) -> Result<()> {
-        let mut differing = Vec::from_iter(self.types.iter_mut().filter(|(_, followed)| followed.comparing.differs()));
+        // A type that the node lacks altogether is offered back as lost, unless the members say that it has expired.
+        let members = TypeName::members();
+        let knows_cutoffs = self.has_matched(&members) && trees.pending(core, &members) == 0;
+        let is_due = |ty: &TypeName, comparing: &Comparing| {
+            comparing.differs() && (knows_cutoffs || ty.is_members() || !comparing.is_lacked())
+        };
+        let mut differing = Vec::from_iter(self.types.iter_mut().filter(|(ty, it)| is_due(ty, &it.comparing)));
         differing.sort_by_key(|(ty, _)| !trees.selects(ty));
         for (ty, followed) in differing {
             followed.comparing.ask(core, (self.space, ty), &mut self.subscription.line, &mut self.requests)?;
@@ -275,6 +281,11 @@ impl Following {
         if let Some(followed) = followed {
             followed.filler.heed(demand, &mut self.requests);
         }
+    }
+
+    pub(super) fn forget_expired(&mut self, trees: &Trees) {
+        self.types.retain(|ty, _| !trees.has_expired(ty));
+        self.requests.forget(|request| trees.has_expired(&request.ty));
     }
 
     pub(super) fn distrust(&mut self, ty: &TypeName) {
@@ -345,6 +356,7 @@ impl Following {
         let (now, asked_token) = (core.clock.now, self.subscription.token());
         match message {
             ToDevice::Goal { goal, .. } => position.goal = Some(goal),
+            ToDevice::Feed { ty, .. } if local.trees().has_expired(&ty) => {}
             ToDevice::Feed { ty, cursor, behind, state, is_for_goal, .. } => {
                 if self.beat.is_none() {
                     core.catching_up_until = now + CATCH_UP_LULL;

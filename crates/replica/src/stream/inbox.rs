@@ -71,13 +71,24 @@ impl Inbox {
         self.bytes
     }
 
+    pub(super) fn forget_codebooks(&mut self, types: &[TypeName]) {
+        self.codebooks.retain(|ty, _| !types.contains(ty));
+    }
+
+    /// The codebook of a type's next batch in the feed. It may have come with another period of the type.
+    fn codebook_for(&mut self, ty: &TypeName, batch: &[u8]) -> Option<Arc<Codebook>> {
+        self.codebooks.extend(Codebook::brought_by(batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
+        let name = Codebook::named_by(batch)?;
+        let mut known = self.codebooks.get(ty).into_iter().chain(self.codebooks.values());
+        let codebook = known.find(|codebook| codebook.name() == name)?.clone();
+        self.codebooks.insert(ty.clone(), codebook.clone());
+        Some(codebook)
+    }
+
     /// Queues a message that came in a frame of `bytes`, unless it is the answer to a fetch.
     pub(super) fn receive(&mut self, message: ToDevice, bytes: usize, now: Now) {
         let steps = match &message {
-            ToDevice::Feed { ty, batch, .. } => {
-                self.codebooks.extend(Codebook::brought_by(batch).map(|codebook| (ty.clone(), Arc::new(codebook))));
-                Steps::Unread(ty.clone(), batch.clone(), self.codebooks.get(ty).cloned())
-            }
+            ToDevice::Feed { ty, batch, .. } => Steps::Unread(ty.clone(), batch.clone(), self.codebook_for(ty, batch)),
             ToDevice::Page { .. } | ToDevice::Pulled { .. } | ToDevice::Compared { .. } => return,
             _ => Steps::default(),
         };

@@ -8,6 +8,7 @@
 //! | `inbox` | queues frames; `steps`, `signatures`, `resolve` and `brief` read and check them |
 //! | `apply` | gives their items to the trees; `cover` and `doubts` work out what heads cover |
 //! | `following` | a stream that has begun: each type's state, and the `requests` that are open |
+//! | `expired` | leaves off following the periods that have expired |
 //! | `compare`, `fill` | mend heads that differ; fetch pending content |
 //!
 //! It changes the space only through [`Local`]. What the parts above need to hear of is queued as a [`Notice`].
@@ -19,6 +20,7 @@ mod compare;
 mod cover;
 mod denial;
 mod doubts;
+mod expired;
 mod fill;
 mod following;
 mod inbox;
@@ -285,7 +287,8 @@ impl Stream {
 
     fn start(&mut self, core: &mut Core, local: &mut Local, listed: Vec<(TypeName, u64)>) {
         let Phase::Opening(opening) = std::mem::take(&mut self.phase) else { unreachable!("a stream begins once") };
-        let following = Following::start(core, self.space, *opening, listed);
+        let mut following = Following::start(core, self.space, *opening, listed);
+        following.forget_expired(local.trees());
         let Line { node, conn, channel, .. } = following.subscription.line;
         self.phase = Phase::Following(Box::new(following));
         self.route.served_by(node);
@@ -415,7 +418,7 @@ impl Stream {
     /// Subscribes anew without cursors, so that the index is compared with a node's.
     pub fn forget_cursors(&mut self, core: &mut Core) -> Result<()> {
         self.end_session(core);
-        self.position.forget_cursors(&mut core.store)
+        self.position.forget_cursors(&mut core.store, |_| true)
     }
 
     /// Ends the space's turn to open, leaves a node that has stalled, and has the next one ready during a catch-up. The

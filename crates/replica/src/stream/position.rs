@@ -71,9 +71,9 @@ impl Position {
         Ok(())
     }
 
-    pub fn forget_cursors(&mut self, store: &mut Store) -> Result<()> {
-        let cursors = std::mem::take(&mut self.cursors);
-        cursors.keys().try_for_each(|ty| Table::Cursors.remove(store, self.space, ty.as_str().as_bytes()))
+    pub fn forget_cursors(&mut self, store: &mut Store, is_chosen: impl Fn(&TypeName) -> bool) -> Result<()> {
+        let mut cursors = self.cursors.extract_if(.., |ty, _| is_chosen(ty));
+        cursors.try_for_each(|(ty, _)| Table::Cursors.remove(store, self.space, ty.as_str().as_bytes()))
     }
 
     /// Whether all digests have matched in this `era`.

@@ -158,8 +158,11 @@ impl Requests {
 
     /// Forgets the pulls of `tree` alone.
     pub fn forget_parts(&mut self, tree: TreeId) {
-        let parts = self.open.extract_if(.., |_, it| matches!(&it.asked, Asked::Pull(of) if *of == [tree]));
-        for flight in parts.filter_map(|(_, request)| request.flight) {
+        self.forget(|it| matches!(&it.asked, Asked::Pull(of) if *of == [tree]));
+    }
+
+    pub fn forget(&mut self, is_chosen: impl Fn(&Request) -> bool) {
+        for flight in self.open.extract_if(.., |_, it| is_chosen(it)).filter_map(|(_, request)| request.flight) {
             self.window.lost(flight);
         }
     }

@@ -1,7 +1,7 @@
 //! Which changes join a tree's held content: those whose author was allowed to write, whose parents are held, and whose
 //! large payload is on the disk. The others wait in the `downloads`.
 
-use instep_model::{Change, Payload, TypeName};
+use instep_model::{Change, Kind, Payload, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::{PayloadKey, TreeRef};
 
@@ -112,6 +112,9 @@ impl Trees {
         core.store.append(self.space, ty, &mut stub.held, change)?;
         if ty.is_members() {
             self.members.apply(change);
+            if change.kind == Kind::Extension {
+                self.note_retention(core);
+            }
         }
         self.gains.push_back(Gain::Stored { tree: stub.id, change: change.id() });
         Ok(())

@@ -5,6 +5,7 @@
 //! | `heads` | the one function that moves heads, and what an item from a node does to its tree |
 //! | `content` | which changes are stored; `downloads` and `stash` have those that have to wait |
 //! | `selection` | which trees are kept: the selected types and the `pins`; `remains` frees the rest |
+//! | `expiry` | dropping the periods that have expired |
 //! | `changed_log` | the stored log of changed objects |
 //! | `trust` | whether the index can be believed after damage |
 //!
@@ -14,6 +15,7 @@
 mod changed_log;
 mod content;
 mod downloads;
+mod expiry;
 mod heads;
 mod likely;
 mod pins;
@@ -35,7 +37,7 @@ pub(crate) use self::{
     heads::{Item, Move},
     selection::Unpinned,
 };
-use self::{likely::LikelyTypes, pins::Pins, remains::Remains, trust::Trust};
+use self::{expiry::Expiry, likely::LikelyTypes, pins::Pins, remains::Remains, trust::Trust};
 use crate::{
     Error, Event, Result,
     core::Core,
@@ -63,6 +65,7 @@ pub(crate) struct Trees {
     pins: Pins,
     remains: Remains,
     members: Members,
+    expiry: Expiry,
     stored_name: Option<String>,
     trust: Trust,
     downloads: Downloads,
@@ -81,6 +84,7 @@ impl Trees {
             pins: Pins::default(),
             remains: Remains::default(),
             members: Members::new(space, core.config.map.admin),
+            expiry: Expiry::default(),
             stored_name: None,
             trust: Trust::default(),
             downloads: Downloads::new(core, space),
@@ -112,7 +116,8 @@ impl Trees {
                 self.members.apply(&record.change);
             }
         }
-        Ok(())
+        self.note_retention(core);
+        self.expiry.load(store, space)
     }
 
     /// Forgets what went with a commit that has failed, and the changes that wait. [`Trees::load`] restores the rest.

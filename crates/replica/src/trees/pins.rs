@@ -89,6 +89,21 @@ impl Pins {
         }
     }
 
+    /// Forgets a type, and gives the trees that were pinned in it.
+    pub(super) fn remove_type(&mut self, ty: &TypeName) -> BTreeSet<TreeId> {
+        let trees = self.of_type(ty).clone();
+        for tree in &trees {
+            self.remove(*tree);
+        }
+        self.types.remove(ty);
+        trees
+    }
+
+    /// The types that have or have had a pin.
+    pub(super) fn types(&self) -> impl Iterator<Item = &TypeName> {
+        self.types.keys()
+    }
+
     /// Takes note of a tree's stub, if the tree is pinned.
     pub(super) fn note(&mut self, tree: TreeId, stub: Option<&Stub>) {
         let Some(pin) = self.pins.get_mut(&tree) else { return };

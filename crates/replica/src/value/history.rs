@@ -166,7 +166,7 @@ impl<'a> History<'a> {
 
     /// The error for changes that are not the ancestry of the held heads. The store then looks into it.
     pub fn misfit(&self) -> Error {
-        (self.lend)(&mut |replica| replica.core().store.doubt_history(self.space, &self.entry.ty, self.entry.id));
+        (self.lend)(&mut |replica| replica.core().store.doubt_history(self.space, &self.entry.period, self.entry.id));
         Error::Damaged
     }
 
@@ -179,7 +179,8 @@ impl<'a> History<'a> {
     fn borrow<T>(&self, read: impl FnOnce(&Local, &Core, &Tip) -> Result<T>) -> Result<T> {
         borrow(self.lend, self.space, |space, replica| {
             let core = replica.core();
-            let tip = core.store.stub(self.space, &self.entry.ty, self.entry.id)?.map(|it| it.held).unwrap_or_default();
+            let tip =
+                core.store.stub(self.space, &self.entry.period, self.entry.id)?.map(|it| it.held).unwrap_or_default();
             let is_same = self.tip.edition.is_none() || tip.edition == self.tip.edition && core.store.is_indexed(&tip);
             match is_same && tip.last >= self.tip.last && tip.length >= self.tip.length {
                 true => read(space, core, &tip),
@@ -193,7 +194,7 @@ impl<'a> History<'a> {
         while let next = ordinals.start + items.len() as u64
             && next < ordinals.end
         {
-            let (name, since) = ((self.space, &self.entry.ty, self.entry.id), Since::Changes(next..ordinals.end));
+            let (name, since) = ((self.space, &self.entry.period, self.entry.id), Since::Changes(next..ordinals.end));
             let changes =
                 self.borrow(|_, core, tip| Ok(core.store.changes_since(name, tip, &since, READ_BYTES)?))?.changes;
             if changes.is_empty() {
@@ -205,7 +206,7 @@ impl<'a> History<'a> {
     }
 
     fn change<'i>(&self, item: &'i Item) -> Result<Cow<'i, Change>> {
-        let (id, ty, tree) = (self.space, &self.entry.ty, self.entry.id);
+        let (id, ty, tree) = (self.space, &self.entry.period, self.entry.id);
         Ok(Cow::Owned(match &item.source {
             Source::AtHand(change) => return Ok(Cow::Borrowed(change)),
             Source::Stored(at) => self.borrow(|_, core, _| Ok(core.store.read_change(id, ty, tree, *at)?.change))?,
@@ -235,7 +236,7 @@ impl<'a> History<'a> {
             (Kind::Patch, _) if is_void => patch(Bytes::new()),
             (Kind::Patch, Payload::Inline(bytes)) => patch(bytes.clone()),
             (Kind::Patch, Payload::Large { .. }) => {
-                let reader = self.borrow(|space, core, _| space.open_payload(core, &self.entry.ty, change))?;
+                let reader = self.borrow(|space, core, _| space.open_payload(core, &self.entry.period, change))?;
                 // Its file may have gone meanwhile.
                 patch(reader.into_bytes().or_else(|error| self.borrow(|_, _, _| Err(error)))?)
             }

@@ -42,7 +42,13 @@ fn a_deleted_space_leaves_every_file_and_the_space_beside_it_stays_whole() {
     }
     world.run_for(secs(5));
     let bytes = |world: &World, space, ty: &str| {
-        world.node(owners[0]).space(space).unwrap().bytes_by_type.get(&ty.parse().unwrap()).copied()
+        world
+            .node(owners[0])
+            .space(space)
+            .unwrap()
+            .bytes_by_type
+            .get(&ty.parse::<instep_model::TypeName>().unwrap())
+            .copied()
     };
     assert!(bytes(&world, doomed, "photo").is_some_and(|bytes| bytes > 80_000));
     assert!(world.file_with_content(owners[0], doomed).is_some());

@@ -36,6 +36,7 @@ pub struct Built(Build);
 struct Written {
     changed: Offset,
     has_twins: bool,
+    has_names: bool,
     /// The histories that have become long since the exporter looked at them.
     unindexed: Vec<TreeId>,
 }
@@ -105,6 +106,7 @@ impl Import {
                 let changed = last + u64::from(last_bytes);
                 written.changed = written.changed.max(changed);
                 written.has_twins |= before.replace(item.id).is_some_and(|before| before.prefix() == item.id.prefix());
+                written.has_names |= item.root.is_some_and(|(author, _)| author == instep_model::Root::NO_AUTHOR);
                 if held.length >= self.folder.long_history() {
                     held.edition = self.long.edition(created, staged.key, &item);
                     written.unindexed.extend(held.edition.is_none().then_some(item.id));
@@ -217,6 +219,7 @@ impl Store {
             let mut state = TypeState::new(space, ty.clone());
             state.summary = Summary { trees: sum.trees, present: sum.trees, changed: extent.start + written.changed };
             (state.hash, state.has_twins) = (Some(sum.hash.clone().into()), written.has_twins);
+            state.has_names = written.has_names;
             (state.content.start, state.content.end) = (extent.start, extent.end);
             self.index.add_ingested_type(number, state);
             self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));

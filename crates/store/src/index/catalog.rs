@@ -22,6 +22,10 @@ use crate::{
 /// Every commit goes through the table of its edited types, so that keeps no room for more than these.
 const USUAL_EDITS: usize = 256;
 
+/// The flags in a type's stored state.
+const HAS_TWINS: u8 = 1;
+const HAS_NAMES: u8 = 2;
+
 /// What the store keeps up to date about a type. Always in memory.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Summary {
@@ -91,6 +95,8 @@ pub struct TypeState {
     pub summary: Summary,
     /// Whether two of its trees have ever shared a prefix. If not, a lookup can stop at the first stub that it finds.
     pub has_twins: bool,
+    /// Whether it has ever had a named object.
+    pub has_names: bool,
     /// In memory only while it differs from the stored one.
     pub hash: Option<LazyHash>,
     /// Set whenever `hash` is not in memory.
@@ -109,6 +115,7 @@ impl TypeState {
             ty,
             summary,
             has_twins: false,
+            has_names: false,
             hash: Some(LazyHash::default()),
             digest,
             content,
@@ -126,7 +133,8 @@ impl TypeState {
         put_type(&mut out, self.space, &self.ty);
         out.extend_from_slice(&self.digest().0);
         let Summary { trees, present, changed } = self.summary;
-        for number in [trees, present, changed, self.content.start, self.content.end, self.has_twins.into()] {
+        let flags = if self.has_twins { HAS_TWINS } else { 0 } | if self.has_names { HAS_NAMES } else { 0 };
+        for number in [trees, present, changed, self.content.start, self.content.end, flags.into()] {
             put_varint(&mut out, number);
         }
         out
@@ -139,11 +147,13 @@ impl TypeState {
         let mut number = || plausible(input.varint()?);
         let summary = Summary { trees: number()?, present: number()?, changed: number()? };
         let content = Content { start: number()?, end: number()?, uncommitted: Vec::new() };
+        let flags = input.byte()?;
         Ok(Self {
             space,
             ty,
             summary,
-            has_twins: input.byte()? != 0,
+            has_twins: flags & HAS_TWINS != 0,
+            has_names: flags & HAS_NAMES != 0,
             hash: None,
             digest,
             content,
@@ -241,6 +251,11 @@ impl Catalog {
     pub fn types(&self, space: SpaceId) -> impl Iterator<Item = (u64, &TypeState)> {
         let numbers = self.by_name.get(&space).into_iter().flat_map(BTreeMap::values);
         numbers.filter_map(|&number| Some((number, self.get(number)?)))
+    }
+
+    /// The periods of a type, oldest first.
+    pub fn periods(&self, space: SpaceId, ty: TypeName) -> impl Iterator<Item = &TypeName> {
+        self.by_name.get(&space).into_iter().flat_map(move |types| types.range(ty.periods())).map(|(ty, _)| ty)
     }
 
     /// The types from number `first` on.

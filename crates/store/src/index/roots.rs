@@ -115,6 +115,11 @@ impl Index {
         if likely && self.root(number, id)?.is_some() {
             return Ok(());
         }
+        if root.author == Root::NO_AUTHOR
+            && let Some(state) = self.edit(number)
+        {
+            state.has_names = true;
+        }
         let (mut tag, mut is_alone) = (None, false);
         if !self.folder.is_node() {
             if likely {

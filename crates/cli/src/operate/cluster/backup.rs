@@ -6,15 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures_util::{StreamExt, stream};
 use indicatif::HumanBytes;
 use instep_backup::{Archive, BackedUp, BackupOptions, Pruned, back_up};
 use instep_disk::RealDisk;
-use instep_model::{ClusterMap, NodeIndex};
-use instep_net::clock_ms;
+use instep_model::{ClusterMap, Members, NodeIndex, SpaceId};
+use instep_net::{Client, clock_ms};
 use serde_json::json;
+use tokio::runtime::Handle;
 
 use super::{Folder, admin_client};
 use crate::operate::connections::with_connections;
+use crate::operate::journal::SPACES_AT_ONCE;
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{Format, count, note, spinner};
 
@@ -46,16 +49,17 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     let spaces = survey.spaces();
     let (mut ids, admin, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), client.id(), dest.clone());
     let live = Vec::from_iter(spaces.iter().filter(|space| !space.deleted).map(|space| space.id));
+    let (runtime, asker) = (Handle::current(), client.clone());
     let working = with_connections(&client, move |network| {
         let mut archive = Archive::open_or_create(Arc::new(RealDisk::open(path)?), admin)?;
         let bar = spinner("backing up");
         // The backup's deletion would take all that such a space has, and all that it gets.
-        let undeleted = Vec::from_iter(live.into_iter().filter(|space| archive.has_deleted(*space)));
+        let undeleted = runtime.block_on(undeleted(&asker, &archive, live));
         ids.retain(|space| !undeleted.contains(space));
         let mut done = back_up(network, &mut archive, &ids, &options, &mut |so_far| bar.set_message(totals(so_far)))?;
         if !undeleted.is_empty() {
             let why =
-                "this backup has its deletion, and the cluster does not; if that was undone, back up to a new folder";
+                "this backup has a deletion in it that the cluster lacks; if that was undone, back up to a new folder";
             done.failed.extend(undeleted.into_iter().map(|space| (space, why.into())));
             return Ok((done, Pruned::default()));
         }
@@ -87,6 +91,19 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
         "lost_payloads": done.lost_payloads,
     });
     format.print(&result, format_args!("backed up {}: {}", count(spaces.len() as u64, "space"), totals(&done)))
+}
+
+/// The `live` spaces that lack a deletion which the backup has.
+async fn undeleted(client: &Client, archive: &Archive, live: Vec<SpaceId>) -> Vec<SpaceId> {
+    let look = async |space| {
+        let expired = archive.expired_periods(space);
+        let lacks_cutoff = |members: Members| expired.iter().any(|period| !members.has_expired(period));
+        // Where no owner answers, the run fails by itself.
+        let is_undeleted = archive.has_deleted(space)
+            || !expired.is_empty() && client.members_among(space, &[]).await.is_ok_and(lacks_cutoff);
+        stream::iter(is_undeleted.then_some(space))
+    };
+    stream::iter(live).map(look).buffer_unordered(SPACES_AT_ONCE).flatten().collect().await
 }
 
 fn totals(done: &BackedUp) -> String {

@@ -1,6 +1,7 @@
 //! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
 
 mod backup;
+mod expire;
 mod listing;
 mod lost_payloads;
 mod open;
@@ -45,6 +46,9 @@ pub enum Command {
     Up(up::Up),
     /// Show each node, how far behind it is, and which spaces lack a copy
     Status(status::Show),
+    /// Delete the objects that are older than `instep space retain` has said; run it from a timer
+    #[command(after_help = "Example:\n  instep cluster expire prod --yes")]
+    Expire(expire::Expire),
     /// Add what the running cluster has saved since the last run to a backup; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod")]
     Backup(backup::Backup),
@@ -139,6 +143,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Up(up) => return up::run(up).await,
         Command::Status(show) => return status::run(show).await,
+        Command::Expire(expire) => return expire::run(expire).await,
         Command::Backup(backup) => return backup::run(backup).await,
         Command::Restore(restore) => return restore::run(restore).await,
         Command::Rebuild(rebuild) => return rebuild::run(rebuild).await,

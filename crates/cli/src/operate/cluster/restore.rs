@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
-use std::{fs, io};
+use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -21,8 +21,9 @@ use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, JournalFolder, Membership, SPACES_AT_ONCE};
+use crate::operate::retain::span;
 use crate::operate::survey::{Depth, Survey};
-use crate::output::{count, note, print, spinner};
+use crate::output::{count, is_answered_yes, note, print, spinner};
 
 /// So many objects are named of those that are incomplete.
 const OBJECTS_NAMED: usize = 20;
@@ -104,8 +105,7 @@ pub async fn run(restore: Restore) -> Result<()> {
             "This closes {} to devices, until `instep cluster open`. Go on? [y/N]",
             count(spaces.len() as u64, "space")
         ));
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), bad_input("nothing was restored: answer y, or give --yes"));
+        ensure!(is_answered_yes()?, bad_input("nothing was restored: answer y, or give --yes"));
     }
 
     Unfinished::mark(&folder)?;
@@ -191,6 +191,11 @@ fn describe(
             Some(Deletion::Purge(_)) | None => {}
         }
     }
+    for (ty, retention) in members.retentions() {
+        if let Some(rule) = retention.rule().filter(|rule| Some(*rule) != before.retention(ty).rule()) {
+            lines.push(format!("keeps objects of type {ty} for {}", span(rule.keep_ms)));
+        }
+    }
     lines.sort();
     lines.dedup();
     if let purges @ 1.. = plan.purges_in(space) {
@@ -223,6 +228,13 @@ fn undo_later_deletions(
     for entry in spaces.iter().filter_map(|space| journal.0.get(space)).flatten() {
         if entry.intent == Intent::DeleteSpace && entry.time_ms > until_ms {
             JournalFolder::At(folder.0.clone()).record(entry.space, &entry.name, Intent::KeepSpace, Vec::new())?;
+        }
+    }
+    for entries in spaces.iter().filter_map(|space| journal.0.get(space)) {
+        let mut later = entries.iter().filter(|entry| entry.time_ms > until_ms);
+        if let Some(entry) = later.find(|it| matches!(it.intent, Intent::Retain { .. } | Intent::CutOff { .. })) {
+            let undo = Intent::KeepPeriods { until_ms };
+            JournalFolder::At(folder.0.clone()).record(entry.space, &entry.name, undo, Vec::new())?;
         }
     }
     Ok(())

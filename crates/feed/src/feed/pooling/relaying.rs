@@ -113,7 +113,10 @@ impl Feed {
 
     fn take_event(&mut self, space: SpaceId, event: Event) {
         match event {
-            Event::Advanced => self.flush_by(Now::ZERO),
+            Event::Advanced => {
+                self.drop_relayed_periods(space);
+                self.flush_by(Now::ZERO);
+            }
             Event::Spliced => self.runs.stored.ask_anew(space),
             Event::Answered(forwarded, answer) if matches!(*answer, ToDevice::LookedUp { .. }) => {
                 self.pass_on_finding(space, forwarded.conn, &answer);

@@ -159,7 +159,8 @@ impl Directories {
                         self.walks.wait(key, waiter);
                     }
                 }
-                Some(Step::Finished(found)) => {
+                Some(Step::Finished(mut found)) => {
+                    found.codebook = self.codebook_of(key, spaces).or(found.codebook);
                     let directory = self.types.entry(key).or_default();
                     directory.add(found, config.directory_bytes / 4);
                     directory.used_at = now;
@@ -175,6 +176,13 @@ impl Directories {
             }
         }
         walked
+    }
+
+    /// The codebook that a type has, in any of its periods.
+    fn codebook_of(&self, (id, place): TypeKey, spaces: &Spaces) -> Option<Arc<Codebook>> {
+        let space = spaces.peek(id)?;
+        let mut periods = space.periods(&space.types.get(place)?.ty);
+        periods.find_map(|(place, _)| self.types.get(&(id, place))?.codebook.clone())
     }
 
     fn new_walk(
@@ -193,7 +201,7 @@ impl Directories {
         let ty = &spaces.peek(space)?.types.get(place)?.ty;
         let walk = Walk::new(store, space, ty, directory.gap_at(cursor, frontier), config);
         self.walks_begun += 1;
-        Some(Box::new(if directory.codebook.is_some() { walk.without_codebook() } else { walk }))
+        Some(Box::new(if self.codebook_of(key, spaces).is_some() { walk.without_codebook() } else { walk }))
     }
 
     /// Drops those that have not been used for long, and the least recently used others until all fit.

@@ -97,6 +97,13 @@ impl Codebook {
         Some(Self::new(Bytes::copy_from_slice(Self::pass(&mut Reader::new(batch)).ok()??)))
     }
 
+    /// The name of the codebook by which `batch` is to be read, if any.
+    pub fn named_by(batch: &[u8]) -> Option<[u8; 4]> {
+        let input = &mut Reader::new(batch);
+        Self::pass(input).ok()?;
+        matches!(input.byte().ok()?, form::KNOWN_AUTHORS | form::CODED).then(|| input.array().ok())?
+    }
+
     /// Takes any codebook off the front of a batch.
     pub(super) fn pass<'a>(input: &mut Reader<'a>) -> Result<Option<&'a [u8]>, Malformed> {
         if input.rest().first() != Some(&form::BRINGS_CODEBOOK) {

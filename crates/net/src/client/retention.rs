@@ -1,0 +1,66 @@
+//! Reading a space's periods, and editing its retention.
+
+use std::collections::BTreeMap;
+
+use instep_model::{Change, ChangeId, Extension, Heads, Kind, Members, SpaceId, TypeName, limits::PARENTS};
+use instep_wire::{Record, ToDevice, TypeState};
+
+use super::{
+    Client, ClientError, Session, clock_ms,
+    members::{STEP, ended, subscribe},
+};
+
+/// A space's retention, and all its types and periods.
+#[derive(Debug)]
+pub struct Periods {
+    /// It names no device.
+    pub members: Members,
+    states: BTreeMap<TypeName, TypeState>,
+}
+
+impl Periods {
+    /// Those of one type that have objects, by their ends.
+    pub fn of(&self, ty: &TypeName) -> BTreeMap<u64, TypeState> {
+        let periods = self.states.range(ty.periods()).filter(|(_, state)| state.trees > 0);
+        periods.map(|(period, state)| (period.period_end_ms(), *state)).collect()
+    }
+}
+
+impl Client {
+    /// A space's periods, with every change that was saved before the call.
+    pub async fn periods(&self, space: SpaceId) -> Result<Periods, ClientError> {
+        let unknown = Members::new(space, self.map().admin);
+        let mut states = self.ask_an_owner(space, |session| read_states(session, space, &unknown)).await?;
+        let members = self.members_among(space, &[]).await?;
+        states.retain(|ty, _| !members.has_expired(ty));
+        Ok(Periods { members, states })
+    }
+
+    /// Adds an edit to a space's membership tree, and returns once that is saved.
+    pub async fn extend(&self, space: SpaceId, edit: &Extension) -> Result<ChangeId, ClientError> {
+        let (members, heads) = self.membership(space, &[]).await?;
+        let parents = Heads::from_iter(heads.iter().copied().take(PARENTS));
+        let change = Change::sign(&self.key, members.tree(), parents, clock_ms(), Kind::Extension, edit.payload())?;
+        let id = change.id();
+        self.offer(space, &[Record { ty: TypeName::members(), nonce: None, change }]).await?;
+        Ok(id)
+    }
+}
+
+/// A subscriber that is no replica starts at the end of each type, so its first round has their states and nothing else.
+async fn read_states(
+    mut session: Session,
+    space: SpaceId,
+    members: &Members,
+) -> Result<BTreeMap<TypeName, TypeState>, ClientError> {
+    subscribe(&mut session, space);
+    let mut states = BTreeMap::new();
+    loop {
+        match session.receive_within(STEP).await? {
+            ToDevice::Feed { ty, state: Some(state), .. } => _ = states.insert(ty, state),
+            ToDevice::Beat { .. } => return Ok(states),
+            ToDevice::Ended { why, .. } => return Err(ended(members, why)),
+            _ => {}
+        }
+    }
+}
