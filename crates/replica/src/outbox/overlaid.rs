@@ -70,9 +70,10 @@ impl Local {
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };
         let state = self.trees.state_of(&ty, id, &heads, &held_heads);
-let (pinned, expires_ms) = (self.trees.pins().is_of_app(id), self.trees.members().retention(&ty).expires_ms(&ty));
-Entry { id, ty: ty.plain(), state, heads, held_heads, pinned, expires_ms, period: ty }
-}
+        let (pinned, expires_ms) =
+            (self.trees.pins().is_of_app(id), self.trees.members().retention(&ty).expires_ms(&ty));
+        Entry { id, ty: ty.plain(), state, heads, held_heads, pinned, expires_ms, period: ty }
+    }
 
     /// [`Local::scan`] of all periods of a type. Each tree comes with its own.
     pub fn scan_periods<'a>(

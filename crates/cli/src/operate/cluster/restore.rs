@@ -1,10 +1,10 @@
 //! `instep cluster restore`: adds the changes of backups, and of stopped nodes' folders, to a running cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
-use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
