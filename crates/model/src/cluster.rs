@@ -1,9 +1,15 @@
 //! The cluster map: which nodes there are, and which of them own a space.
 
+mod balancing;
+mod bridging;
+mod connectivity;
+mod converting;
 mod form;
 mod grouping;
+mod pieces;
 mod regrouping;
 mod table;
+mod usage;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -12,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     form::Section,
     table::{Group, GroupIndex, SpacePin, SpaceRange, TableError},
+    usage::{DiskUse, SpaceUse, Usage},
 };
 use crate::{
     DeviceId, Digest, SecretKey, Signature, SpaceId,
@@ -111,11 +118,22 @@ impl ClusterMap {
     }
 
     /// The map that follows this one. If that has groups, they are fitted to the new `nodes`, so that little moves.
+    ///
+    /// New nodes take the places of those that leave their zones, both in the order of their maps.
     pub fn successor(&self, admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        let mut next = Self { version: self.version + 1, previous: self.hash(), nodes, ..self.clone() };
-        self.check_table()?;
+        self.successor_beside(admin, nodes, &BTreeSet::new())
+    }
+
+    /// [`ClusterMap::successor`], which gives the `absent` nodes nothing to copy if it can be helped.
+    pub fn successor_beside(
+        &self,
+        admin: &SecretKey,
+        nodes: Vec<NodeInfo>,
+        absent: &BTreeSet<NodeIndex>,
+    ) -> Result<Self, MapError> {
+        let mut next = Self { nodes, ..self.next_draft()? };
         next.check_nodes()?;
-        next.regroup(self);
+        next.regroup(self, absent);
         next.signed(admin)
     }
 
@@ -128,6 +146,12 @@ impl ClusterMap {
     /// The [withdrawal](ClusterMap::withdrawal) of `next`, with a `signature` that has yet to be checked.
     pub fn in_place_of(&self, next: &Self, signature: String) -> Self {
         Self { version: next.version.saturating_add(1), previous: next.hash(), signature, ..self.clone() }
+    }
+
+    /// The next version, unchanged and yet to be signed.
+    fn next_draft(&self) -> Result<Self, MapError> {
+        self.check_table()?;
+        Ok(Self { version: self.version + 1, previous: self.hash(), ..self.clone() })
     }
 
     /// A successor with the same nodes, for a cluster that has been restored and may have forgotten later maps. Devices

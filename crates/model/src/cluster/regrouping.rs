@@ -1,52 +1,23 @@
 //! Fitting a table to other nodes, while moving as little as can be.
 //!
 //! The ranges are cut into *slices*, and in each slice at most one seat changes hands: that of a node which leaves, or one
-//! that a new node takes over. So no space is copied but to fill a seat, and none has two new owners at once. A node that
-//! replaces one of its own zone gets just that node's seats.
+//! that a new node takes over. So no space is copied but to fill a seat, and none has two new owners at once, unless two
+//! of its owners leave or the cluster grows by over half. A node that replaces one of its own zone gets just that node's seats.
 //!
 //! Finer slices even out the load, but each further set of owners gives its nodes more peers. So a table is cut only while it
 //! has few sets. The journal's `placement-table.md` has the figures.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{ClusterMap, Group, GroupIndex, NodeIndex, OWNERS, SpacePin, SpaceRange, table::count_zones};
-use crate::SpaceId;
+use super::bridging::BRIDGE_WIDTH;
+use super::pieces::{ALL, Owners, Piece, as_set, with_seat_given};
+use super::{ClusterMap, NodeIndex, OWNERS, table::count_zones};
 
-/// The width of all ranges together.
-const ALL: u64 = 1 << u32::BITS;
 /// A table may have as many sets of owners as nodes, and so many more. Six nodes can then have all of their twenty.
 const SPARE_SETS: usize = 14;
 /// Homes move until no two co-owners' differ by more than the mean, divided by this.
 const HOME_TOLERANCE: u64 = 4;
-
-type Owners = [NodeIndex; OWNERS];
-
-/// Spaces that have the same owners and home.
-#[derive(Clone, Copy)]
-struct Piece {
-    spaces: Spaces,
-    owners: Owners,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Spaces {
-    Range { from: u64, width: u64 },
-    Pin(SpaceId),
-}
-
-impl Piece {
-    fn width(&self) -> u64 {
-        if let Spaces::Range { width, .. } = self.spaces { width } else { 0 }
-    }
-
-    /// Keeps the first `kept` of its width, and gives the rest, if that leaves something on both sides.
-    fn split_off(&mut self, kept: u64) -> Option<Self> {
-        let Spaces::Range { from, width } = self.spaces else { return None };
-        let rest = width.checked_sub(kept).filter(|rest| *rest > 0 && kept > 0)?;
-        self.spaces = Spaces::Range { from, width: kept };
-        Some(Self { spaces: Spaces::Range { from: from + kept, width: rest }, owners: self.owners })
-    }
-}
 
 /// Pieces that have the same owners, whoever is their home, and that move together.
 struct Slice {
@@ -63,6 +34,10 @@ impl Slice {
         self.pieces.iter().map(Piece::width).sum()
     }
 
+    fn is_bridge(&self) -> bool {
+        self.pieces.iter().all(|piece| piece.width() == BRIDGE_WIDTH)
+    }
+
     /// Gives its second half.
     fn halve(&mut self) -> Self {
         let (mut wanted, mut pieces) = (self.width() / 2, Vec::new());
@@ -77,18 +52,9 @@ impl Slice {
     }
 }
 
-fn with_seat_given(owners: Owners, from: NodeIndex, to: NodeIndex) -> Owners {
-    owners.map(|owner| if owner == from { to } else { owner })
-}
-
-fn as_set(mut owners: Owners) -> Owners {
-    owners.sort_unstable();
-    owners
-}
-
 impl ClusterMap {
     /// Fits the table, which is still that of the map `before`, to this map's nodes.
-    pub(super) fn regroup(&mut self, before: &Self) {
+    pub(super) fn regroup(&mut self, before: &Self, absent: &BTreeSet<NodeIndex>) {
         let only_in = |map: &Self, other: &Self| {
             Vec::from_iter(map.nodes.iter().map(|node| node.index).filter(|node| other.node(*node).is_none()))
         };
@@ -96,7 +62,7 @@ impl ClusterMap {
         if self.groups.is_empty() || leaving.is_empty() && joining.is_empty() {
             return;
         }
-        let mut plan = Plan::new(self);
+        let mut plan = Plan::new(self, absent);
         leaving.retain(|old| {
             let is_alike = |new: &NodeIndex| self.node(*new).map(|it| &it.zone) == before.node(*old).map(|it| &it.zone);
             let Some(at) = joining.iter().position(is_alike) else { return true };
@@ -107,51 +73,22 @@ impl ClusterMap {
             plan.remove(*old);
         }
         plan.span_zones();
-        for new in &joining {
-            plan.add(*new);
-        }
+        plan.add(&joining);
         let mut pieces = Vec::from_iter(plan.slices.into_iter().flat_map(|slice| slice.pieces));
         if !leaving.is_empty() || !joining.is_empty() {
             even_out_homes(&mut pieces, self.nodes.len());
         }
+        self.bridge(&mut pieces, before, absent);
         self.write_table(pieces);
     }
 
-    fn pieces(&self) -> impl Iterator<Item = Piece> {
-        let piece = |spaces, group: GroupIndex| Piece { spaces, owners: self.groups[usize::from(group)].owners };
-        let ends = self.ranges.iter().skip(1).map(|next| u64::from(next.from)).chain([ALL]);
-        let ranges = self.ranges.iter().zip(ends).filter_map(move |(range, end)| {
-            let from = u64::from(range.from);
-            Some(piece(Spaces::Range { from, width: end - from }, range.group?))
-        });
-        ranges.chain(self.pins.iter().map(move |pin| piece(Spaces::Pin(pin.space), pin.group)))
-    }
-
-    /// Replaces all of the table but the ranges that have no group.
-    fn write_table(&mut self, mut pieces: Vec<Piece>) {
-        let epochs = BTreeMap::from_iter(self.groups.drain(..).map(|group| (as_set(group.owners), group.epoch)));
-        self.ranges.retain(|range| range.group.is_none());
-        self.pins.clear();
-        pieces.sort_by_key(|piece| piece.spaces);
-        let mut numbers = BTreeMap::new();
-        for Piece { spaces, owners } in pieces {
-            let group = *numbers.entry(owners).or_insert_with(|| {
-                self.groups.push(Group { owners, epoch: epochs.get(&as_set(owners)).copied().unwrap_or(self.version) });
-                (self.groups.len() - 1) as GroupIndex
-            });
-            match spaces {
-                Spaces::Range { from, .. } => self.ranges.push(SpaceRange { from: from as u32, group: Some(group) }),
-                Spaces::Pin(space) => self.pins.push(SpacePin { space, group }),
-            }
-        }
-        self.ranges.sort_by_key(|range| range.from);
-        self.ranges.dedup_by_key(|range| range.group);
-    }
 }
 
 /// Who is to own what.
 struct Plan<'a> {
     map: &'a ClusterMap,
+    /// The nodes that are down, and so could not copy anything.
+    absent: &'a BTreeSet<NodeIndex>,
     /// How many zones each slice has to span.
     zones: usize,
     slices: Vec<Slice>,
@@ -160,7 +97,7 @@ struct Plan<'a> {
 }
 
 impl<'a> Plan<'a> {
-    fn new(map: &'a ClusterMap) -> Self {
+    fn new(map: &'a ClusterMap, absent: &'a BTreeSet<NodeIndex>) -> Self {
         let mut loads = BTreeMap::from_iter(map.nodes.iter().map(|node| (node.index, 0)));
         let mut by_owners = BTreeMap::<_, Vec<_>>::new();
         for piece in map.pieces() {
@@ -170,7 +107,7 @@ impl<'a> Plan<'a> {
             }
         }
         let slices = by_owners.into_values().map(|pieces| Slice { pieces, has_moved: false }).collect();
-        Self { map, zones: count_zones(&map.nodes).min(OWNERS), slices, loads }
+        Self { map, absent, zones: count_zones(&map.nodes).min(OWNERS), slices, loads }
     }
 
     fn give_seat(&mut self, slice: usize, from: NodeIndex, to: NodeIndex) {
@@ -196,8 +133,9 @@ impl<'a> Plan<'a> {
     fn cut(&mut self, is_chosen: impl Fn(&Self, &Slice) -> bool) {
         let most = self.map.nodes.len() + SPARE_SETS;
         let mean = ALL / most as u64;
+        let bridges = self.slices.iter().filter(|slice| slice.is_bridge()).count();
         loop {
-            let least = if self.slices.len() < most { mean } else { mean + mean / 2 };
+            let least = if self.slices.len() - bridges < most { mean } else { mean + mean / 2 };
             let chosen = self.slices.iter().enumerate().filter(|(_, slice)| is_chosen(self, slice));
             let widest = chosen.map(|(at, slice)| (slice.width(), at)).max();
             let Some((_, at)) = widest.filter(|(width, _)| *width >= least) else { return };
@@ -221,11 +159,11 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// Gives a seat to the least loaded of the nodes with which its slice spans the most zones.
+    /// Gives a seat to the least loaded of the nodes with which its slice spans the most zones, and to an absent one last.
     fn pass_on(&mut self, slice: usize, from: NodeIndex) {
         let owners = self.slices[slice].owners();
         let others = self.map.nodes.iter().map(|node| node.index).filter(|node| !owners.contains(node));
-        let rank = |to: &NodeIndex| (Reverse(self.zones_of(with_seat_given(owners, from, *to))), self.loads[to]);
+        let rank = |to: &NodeIndex| (Reverse(self.zones_of(with_seat_given(owners, from, *to))), self.absent.contains(to), self.loads[to]);
         let to = others.min_by_key(rank).expect("a seat is passed on only if some node has none");
         self.give_seat(slice, from, to);
     }
@@ -249,28 +187,42 @@ impl<'a> Plan<'a> {
         count_zones(self.map.node(one).into_iter().chain(self.map.node(other)))
     }
 
-    /// The owners of a slice whose seat a new node could take.
+    /// The owners of a slice whose seat a new node could take. A slice with two absent owners cannot move.
     fn seats_for(&self, slice: &Slice, new: NodeIndex) -> impl Iterator<Item = NodeIndex> {
         let owners = slice.owners();
-        let is_open = !slice.has_moved && !owners.contains(&new);
+        let can_move = owners.iter().filter(|owner| self.absent.contains(owner)).count() <= 1;
+        let is_open = can_move && !slice.has_moved && !owners.contains(&new) && !slice.is_bridge();
         owners.into_iter().filter(move |old| is_open && self.zones_of(with_seat_given(owners, *old, new)) >= self.zones)
     }
 
-    /// Has a new node take the seat that evens the loads out the most, until none does.
-    fn add(&mut self, new: NodeIndex) {
-        self.cut(|plan, slice| plan.seats_for(slice, new).next().is_some());
-        loop {
-            let mut best = None;
-            for (at, slice) in self.slices.iter().enumerate() {
-                for old in self.seats_for(slice, new) {
-                    // Half of what the sum of the loads' squares falls by.
-                    let gain = slice.width() * self.loads[&old].saturating_sub(self.loads[&new] + slice.width());
-                    best = best.max(Some((gain, at, old)));
+    /// Has the new nodes take seats in turn. One seat in each slice is enough unless they are over a third of all nodes.
+    fn add(&mut self, joining: &[NodeIndex]) {
+        for pass in 0..(OWNERS * joining.len()).div_ceil(self.map.nodes.len()) {
+            for slice in self.slices.iter_mut().filter(|_| pass > 0) {
+                slice.has_moved = false;
+            }
+            self.cut(|plan, slice| joining.iter().any(|new| plan.seats_for(slice, *new).next().is_some()));
+            let mut taking = BTreeSet::from_iter(joining.iter().copied());
+            while let Some(&emptiest) = taking.iter().min_by_key(|new| self.loads[new]) {
+                match self.best_seat_for(emptiest) {
+                    Some((slice, old)) => self.give_seat(slice, old, emptiest),
+                    None => _ = taking.remove(&emptiest),
                 }
             }
-            let Some((1.., at, old)) = best else { return };
-            self.give_seat(at, old, new);
         }
+    }
+
+    /// The slice and owner whose seat would even the loads out the most, if any would.
+    fn best_seat_for(&self, new: NodeIndex) -> Option<(usize, NodeIndex)> {
+        let mut best = None;
+        for (at, slice) in self.slices.iter().enumerate() {
+            for old in self.seats_for(slice, new) {
+                // Half of what the sum of the loads' squares falls by.
+                let gain = slice.width() * self.loads[&old].saturating_sub(self.loads[&new] + slice.width());
+                best = best.max(Some((gain, at, old)));
+            }
+        }
+        best.filter(|(gain, ..)| *gain > 0).map(|(_, at, old)| (at, old))
     }
 }
 

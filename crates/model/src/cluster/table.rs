@@ -72,13 +72,18 @@ pub(super) fn count_zones<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> 
     nodes.into_iter().filter(|node| node.zone.is_empty() || zones.insert(&node.zone)).count()
 }
 
+/// Where a space lies among the ranges.
+pub(super) fn start_of(space: &SpaceId) -> u32 {
+    u32::from_be_bytes(space.0.as_chunks().0[0])
+}
+
 impl ClusterMap {
     /// The group that keeps a space, if the table places it.
     pub fn group_of(&self, space: &SpaceId) -> Option<GroupIndex> {
         if let Ok(at) = self.pins.binary_search_by_key(space, |pin| pin.space) {
             return Some(self.pins[at].group);
         }
-        self.group_at(u32::from_be_bytes(space.0.as_chunks().0[0]))
+        self.group_at(start_of(space))
     }
 
     /// The group of the range that has the ids which begin so.
@@ -90,6 +95,10 @@ impl ClusterMap {
         Some(self.groups.get(usize::from(group?))?.owners)
     }
 
+    pub(super) fn owners_at(&self, start: u32) -> Option<[NodeIndex; OWNERS]> {
+        self.owners_of_group(self.group_at(start))
+    }
+
     pub(super) fn owners_in_table(&self, space: &SpaceId) -> Option<[NodeIndex; OWNERS]> {
         self.owners_of_group(self.group_of(space))
     }
@@ -98,7 +107,7 @@ impl ClusterMap {
     pub fn owners_beside<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = [Option<[NodeIndex; OWNERS]>; 2]> {
         let both = [self, other];
         let starts = self.ranges.iter().chain(&other.ranges).map(|range| range.from).chain([0]);
-        let ranged = starts.map(move |start| both.map(|map| map.owners_of_group(map.group_at(start))));
+        let ranged = starts.map(move |start| both.map(|map| map.owners_at(start)));
         ranged
             .chain(self.pins.iter().chain(&other.pins).map(move |pin| both.map(|map| map.owners_in_table(&pin.space))))
     }
