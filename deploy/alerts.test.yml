@@ -32,3 +32,32 @@ tests:
         eval_time: 1m
         exp_samples:
           - { labels: '{alertname="InstepNoBbr",instance="b"}', value: 1 }
+  - name: a disk that fills steadily is reported hours before it is low, and one that stands still only if it is low
+    interval: 1m
+    input_series:
+      - { series: 'instep_disk_size_bytes{instance="filling"}', values: 1000x900 }
+      - { series: 'instep_disk_free_bytes{instance="filling"}', values: 900-1x900 }
+      - { series: 'instep_disk_size_bytes{instance="still"}', values: 1000x900 }
+      - { series: 'instep_disk_free_bytes{instance="still"}', values: 300x900 }
+      - { series: 'instep_disk_size_bytes{instance="low"}', values: 1000x900 }
+      - { series: 'instep_disk_free_bytes{instance="low"}', values: 100x900 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8h
+        exp_samples:
+          - { labels: '{alertname="InstepDiskFillingUp",instance="filling"}', value: 1 }
+          - { labels: '{alertname="InstepDiskLow",instance="low"}', value: 1 }
+  - name: spaces that cannot save are critical at once, and those that lack a copy a warning later
+    interval: 1m
+    input_series:
+      - { series: 'instep_spaces_unavailable{instance="a"}', values: 3x5 0x40 }
+      - { series: 'instep_spaces_degraded{instance="a"}', values: 9x45 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="InstepSpacesCannotSave"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="InstepSpacesLackACopy"}', value: 1 }

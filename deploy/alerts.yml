@@ -9,12 +9,49 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, and its spaces have two copies. Start it, or replace it."
 
+      - alert: InstepSpacesCannotSave
+        expr: sum(instep_spaces_unavailable) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Nodes report spaces that cannot save. `instep cluster status` lists them first."
+
+      # Nobody reports a space whose three owners are all down.
       - alert: InstepSavingAtRisk
         expr: count(up{job="instep"} unless on (instance) (instep_ready == 1 and instep_storage_full == 0)) >= 2
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} nodes are down, full or not ready. A space that two of them own cannot save."
+
+      # `instep cluster repair` begins after 10 minutes, if its timer runs.
+      - alert: InstepSpacesLackACopy
+        expr: sum(instep_spaces_degraded) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Spaces have lacked a copy for half an hour. `instep cluster status` says on which nodes."
+
+      - alert: InstepDiskLow
+        expr: instep_disk_free_bytes < 0.15 * instep_disk_size_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free. Add disk space or nodes, or run `instep cluster rebalance`."
+
+      - alert: InstepDiskFillingUp
+        expr: instep_disk_free_bytes < 0.5 * instep_disk_size_bytes and predict_linear(instep_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "At its present rate, the disk of {{ $labels.instance }} is full within a day."
+
+      - alert: InstepMixedVersions
+        expr: count(count by (version) (instep_build_info)) > 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "The nodes have run different versions for a day. Finish the upgrade."
 
       - alert: InstepNodeNotReady
         expr: instep_ready == 0

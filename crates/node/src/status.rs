@@ -59,6 +59,10 @@ pub struct Status {
     pub spaces_behind: u64,
     /// In how many others it lacks the large payload of such a change, which a co-owner may have.
     pub spaces_lacking_payloads: u64,
+    /// How many of the spaces that it owns cannot save, as far as it can tell: it knows of no two owners that can.
+    pub spaces_unavailable: u64,
+    /// How many others lack a current copy, here or on a co-owner that it misses.
+    pub spaces_degraded: u64,
     /// Whether a large payload waits for room on its disk. Small writes may still fit.
     pub lacks_room: bool,
     /// How many device connections it has.
@@ -75,6 +79,12 @@ pub struct Status {
     pub disk_bytes: u64,
     /// About how much of that is the cache of runs, which gives way when the disk fills.
     pub cache_bytes: u64,
+    /// The free space on its disk, if the system tells.
+    pub disk_free_bytes: Option<u64>,
+    /// The size of that disk.
+    pub disk_total_bytes: Option<u64>,
+    /// The version of instep that it runs.
+    pub release: String,
     /// Changes that are logged and not yet known to be on a second owner.
     pub unsaved: u64,
     /// Large payloads of logged changes that it has yet to fetch from a peer.
@@ -141,6 +151,8 @@ pub struct PeerStatus {
     pub index: NodeIndex,
     /// Whether each is following the other's log.
     pub connected: bool,
+    /// For how many seconds this node has had no link to it.
+    pub absent_s: u64,
     /// How much of the peer's log this node has yet to read, as last heard.
     pub behind_bytes: u64,
     /// How much of this node's log the peer has yet to acknowledge; 0 while it is not connected.
@@ -219,6 +231,8 @@ pub struct SpaceStatus {
     pub objects: u64,
     /// Whether the node owns it and has caught up on it.
     pub serving: bool,
+    /// Whether the node and a co-owner would save a change now.
+    pub can_save: bool,
     /// Why its copy is not current. A current one has all that was saved over 3 s ago, payloads included.
     pub lack: Option<Lack>,
     /// How many of its large payloads no owner has.
@@ -282,6 +296,7 @@ pub struct Transition {
 instep_wire::extensible!(Transition);
 
 /// What an operator asks: `ToNode::Admin(instep_wire::encode(&request))`, on a connection with the admin key.
+/// A node of the map may ask the first two with its own key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Answered by [`AdminReply::Status`].

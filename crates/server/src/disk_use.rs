@@ -5,18 +5,18 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use instep_disk::Disk;
+use instep_disk::{Disk, Room};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 /// Each pause is this many times as long as the measuring, so that any number of files takes 1% of a thread.
 const PAUSE_FACTOR: u32 = 100;
 
-/// Calls `tell` with the size in bytes, again and again, until the result is dropped.
-pub(crate) fn watch(disk: Arc<dyn Disk>, tell: impl Fn(u64) + Send + 'static) -> io::Result<Sender<()>> {
+/// Calls `tell` with the size in bytes and the room on the disk, again and again, until the result is dropped.
+pub(crate) fn watch(disk: Arc<dyn Disk>, tell: impl Fn(u64, Room) + Send + 'static) -> io::Result<Sender<()>> {
     let (watching, dropped) = mpsc::channel();
     let measure = move || {
         let began = Instant::now();
-        tell(bytes_in(&*disk, ""));
+        tell(bytes_in(&*disk, ""), disk.room());
         SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR)
     };
     let repeat = move || while dropped.recv_timeout(measure()) == Err(RecvTimeoutError::Timeout) {};

@@ -32,12 +32,12 @@ use std::time::Duration;
 use std::{io, thread};
 
 pub use accept::{OpenFiles, listen};
-pub use http::condition;
 use instep_disk::Disk;
 use instep_model::{ClusterMap, SecretKey};
 use instep_net::{Dialer, Endpoint, TcpDialer};
 pub use instep_node::Config;
 use instep_node::{Report, Saver};
+pub use instep_survey::condition;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
@@ -138,7 +138,7 @@ impl Server {
         (0..threads.get()).for_each(|_| drop(for_devices.spawn(sockets.clone().keep_sweeping())));
         let links = Arc::new(Links::new(
             endpoint.clone(),
-            dialer,
+            dialer.clone(),
             inboxes.clone(),
             &map,
             for_peers.iter().map(|it| it.handle().clone()).collect(),
@@ -155,12 +155,13 @@ impl Server {
                     inbox: serving.clone(),
                     traffic: endpoint.traffic().clone(),
                     timings: timings.clone(),
+                    cluster: Arc::new(http::ClusterView::new(key, map, dialer)),
                 };
                 for_devices.spawn(accept::in_runtime(listener, |it| http::serve(it, view))?);
             }
         }
         let told = saving.clone();
-        let measuring = disk_use::watch(disk, move |bytes| told.post(Lane::Devices, saving::Input::DiskUsed(bytes)))?;
+        let measuring = disk_use::watch(disk, move |bytes, room| told.post(Lane::Devices, saving::Input::DiskUsed(bytes, room)))?;
         let (alive, running) = watch::channel(());
         let (saver, runtime) = (Arc::new(saver.into()), for_peers[0].handle().clone());
         let crew_size = threads.get().div_ceil(2);

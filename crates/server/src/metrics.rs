@@ -77,6 +77,10 @@ pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> p
         }
         registry.register(Box::new(gauge))?;
     }
+    let help = "Always 1. Its label has the version of instep that the node runs.";
+    let build = IntGaugeVec::new(Opts::new("build_info", help).namespace("instep"), &["version"])?;
+    build.with_label_values(&[&status.release]).set(1);
+    registry.register(Box::new(build))?;
     for histogram in [&timings.saving, &timings.serving, &timings.visits] {
         registry.register(Box::new(histogram.clone()))?;
     }
@@ -91,7 +95,11 @@ pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> p
 type Figure<T> = (&'static str, &'static str, T);
 
 fn gauges(status: &Status) -> Vec<Figure<u64>> {
-    vec![
+    let disk = [
+        ("disk_free_bytes", "The free space on the node's disk.", status.disk_free_bytes),
+        ("disk_size_bytes", "The size of that disk.", status.disk_total_bytes),
+    ];
+    let mut gauges = vec![
         ("ready", "1 if the node has caught up and can save to every space it has.", status.ready.into()),
         ("recovering", "1 while the node reads back data that it lost.", status.recovering.into()),
         ("closed", "1 while spaces wait for `instep cluster open`.", (!status.closure.is_empty()).into()),
@@ -101,6 +109,8 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("map_version", "The version of the cluster map in force.", status.map.version),
         ("map_changing", "1 while the cluster moves to a new map.", status.transition.is_some().into()),
         ("spaces", "Spaces on this node.", status.spaces),
+        ("spaces_unavailable", "Owned spaces in which it knows of no two owners that can save.", status.spaces_unavailable),
+        ("spaces_degraded", "Other owned spaces that lack a current copy.", status.spaces_degraded),
         ("spaces_behind", "Owned spaces in which the node may lack changes saved over 3 s ago.", status.spaces_behind),
         (
             "spaces_lacking_payloads",
@@ -121,7 +131,9 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("lost_payloads", "Those of them that no owner has.", status.lost_payloads),
         ("set_apart_bytes", "Damaged logs that are set apart and still kept.", status.set_apart_bytes),
         ("damaged_trees", "Trees that follow from a change which no owner has.", status.damaged_trees),
-    ]
+    ];
+    gauges.extend(disk.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))));
+    gauges
 }
 
 fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {

@@ -36,7 +36,7 @@ pub(crate) enum Input {
     /// A job or the serving thread has panicked, and the node would wait for it for ever.
     Panicked,
     /// The size of the node's folder, in bytes.
-    DiskUsed(u64),
+    DiskUsed(u64, instep_disk::Room),
     Stop,
 }
 
@@ -193,7 +193,7 @@ impl Saving {
             }
             Input::JobDone => self.job_done = true,
             Input::Panicked => return Err(Error::Panicked),
-            Input::DiskUsed(bytes) => saver.set_disk_bytes(bytes),
+            Input::DiskUsed(bytes, room) => saver.set_disk_use(bytes, room),
             Input::Stop => {
                 self.stop_at.get_or_insert(now + saver.prepare_to_stop());
             }

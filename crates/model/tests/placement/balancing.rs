@@ -45,6 +45,10 @@ fn balancing(map: &ClusterMap, usage: &Usage) -> Vec<ClusterMap> {
     maps
 }
 
+fn steps(maps: &[ClusterMap]) -> impl Iterator<Item = (&ClusterMap, &ClusterMap)> {
+    maps.iter().zip(&maps[1..])
+}
+
 #[test]
 fn an_old_cluster_gets_a_new_clusters_table_in_sixteen_steps_that_fill_no_node() {
     let old = even(30, 3);
@@ -52,7 +56,7 @@ fn an_old_cluster_gets_a_new_clusters_table_in_sixteen_steps_that_fill_no_node()
     let maps = Vec::from_iter(std::iter::successors(Some(old.clone()), |it| it.step_towards_groups(&admin()).unwrap()));
     assert_eq!(maps.len(), 17);
     let mean = 3 * 6000 * 1000 / 30;
-    for [map, next] in maps.array_windows() {
+    for (map, next) in steps(&maps) {
         assert!(next.succeeds(map) && map.owners_beside(next).all(|[old, new]| old.is_none() || old == new));
         let held = held(map, &usage, |size| size.bytes);
         for (node, copied) in usage.copied_bytes(map, next) {
@@ -89,7 +93,7 @@ fn uneven_spaces_are_evened_out_by_bytes_and_by_devices() {
         let usage = uneven(&map, spaces);
         let maps = balancing(&map, &usage);
         let last = maps.last().unwrap();
-        let copied: u64 = maps.array_windows().flat_map(|[a, b]| usage.copied_bytes(a, b).into_values()).sum();
+        let copied: u64 = steps(&maps).flat_map(|(a, b)| usage.copied_bytes(a, b).into_values()).sum();
         let share = copied as f64 / held(&map, &usage, |size| size.bytes).values().sum::<u64>() as f64;
         let (before, after, steps) = (peaks(&map, &usage), peaks(last, &usage), maps.len() - 1);
         let (pins, ranges) = (last.pins.len(), last.ranges.len());
@@ -149,7 +153,7 @@ proptest! {
         for (disk, bits) in usage.disks.values_mut().zip(spare_bits) {
             disk.spare_bytes = 1 << bits;
         }
-        for [before, after] in balancing(&map, &usage).array_windows() {
+        for (before, after) in steps(&balancing(&map, &usage)) {
             prop_assert!(after.succeeds(before) && after.is_all_in_groups() && usage.overfull(before, after).is_empty());
             prop_assert!(pairs(after).keys().eq(pairs(&map).keys()));
         }

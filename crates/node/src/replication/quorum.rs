@@ -42,6 +42,14 @@ impl Replication {
         self.groups.is_clear(ledger, place) && self.voters(ledger.me(), place).any(|it| it.can_answer(now, place))
     }
 
+    /// Whether both co-owners are in reach, and neither has said that it cannot vote or write.
+    pub fn has_two_sound_co_owners(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
+        let is_sound = |it: &&Follower| {
+            it.is_lively(now) && it.pong.as_ref().is_none_or(|pong| pong.counts(it.peer, place) && !pong.cannot_write)
+        };
+        self.links.sources(ledger.me(), place).filter(is_sound).count() >= 2
+    }
+
     /// Whether this node has to read much of a co-owner's log first: after a start, a loss of data or a long absence.
     pub fn awaits_co_owner(&self, ledger: &Ledger, place: &Placement, now: Now) -> bool {
         !self.groups.is_whole(ledger.me(), place)

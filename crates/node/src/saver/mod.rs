@@ -65,6 +65,7 @@ pub struct Saver {
     birthmark: Birthmark,
     /// The size of the node's folder, as the driver has last measured it.
     disk_bytes: u64,
+    disk_room: instep_disk::Room,
     /// Messages for devices, other than the answers to their offers.
     replies: Replies,
     persister: Persister,
@@ -137,6 +138,7 @@ impl Saver {
             is_draining: false,
             stopped: false,
             disk_bytes: 0,
+disk_room: instep_disk::Room::UNKNOWN,
             replies: Replies::default(),
             log,
             ledger,

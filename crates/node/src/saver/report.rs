@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use instep_disk::Room;
 use instep_feed::Feed;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_rules::Finding;
@@ -63,6 +64,7 @@ impl Report<'_> {
             PeerStatus {
                 index: follower.peer,
                 connected: follower.conn().is_some() && shipper.is_some_and(|shipper| shipper.is_counted()),
+                absent_s: self.saver.replication.links().absence(follower.peer, now).as_secs(),
                 behind_bytes: follower.behind_bytes(),
                 unacknowledged_bytes: shipper.map_or(0, |shipper| shipper.unacknowledged_bytes(log)),
                 has_twin: self.saver.replication.links().has_twin(follower.peer, now),
@@ -78,8 +80,18 @@ impl Report<'_> {
                 && replication.keeps_up(log, ledger, place, now)
                 && replication.has_writing_co_owner(ledger, place, now)
         });
-        let lacks: Vec<_> =
-            owned().filter_map(|place| self.lack(place)).filter(|lack| *lack != Lack::LostPayloads).collect();
+        let (mut lacks, mut spaces_unavailable, mut spaces_degraded) = (Vec::new(), 0, 0);
+        for place in owned() {
+            let lack = self.lack(place).filter(|lack| *lack != Lack::LostPayloads);
+            let has_both_co_owners = replication.has_two_sound_co_owners(ledger, place, now);
+            if !has_both_co_owners && !self.can_save(place) {
+                spaces_unavailable += 1;
+            } else if !has_both_co_owners || lack.is_some() {
+                spaces_degraded += 1;
+            }
+            lacks.extend(lack);
+        }
+        let room = Some(self.saver.disk_room).filter(|room| *room != Room::UNKNOWN);
         let spaces_behind = lacks.iter().filter(|lack| **lack < Lack::Payloads).count();
         let lacks_room = self.saver.payloads.fetcher.lacks_room();
         let for_room = |wait: Wait| match wait.cause {
@@ -137,6 +149,8 @@ impl Report<'_> {
             kept_spaces: ledger.needed_kept_spaces().collect(),
             spaces_behind: spaces_behind as u64,
             spaces_lacking_payloads: (lacks.len() - spaces_behind) as u64,
+            spaces_unavailable,
+            spaces_degraded,
             lacks_room: self.saver.payloads.fetcher.turns_payloads_away(),
             devices: feed.connections as u64,
             subscriptions: feed.subscriptions as u64,
@@ -145,6 +159,9 @@ impl Report<'_> {
             log_bytes: log.end(),
             disk_bytes: self.saver.disk_bytes,
             cache_bytes: feed.disk_cache_bytes,
+            disk_free_bytes: room.map(|room| room.free_bytes),
+            disk_total_bytes: room.map(|room| room.total_bytes),
+            release: env!("CARGO_PKG_VERSION").into(),
             unsaved: log.unsaved_count(),
             missing_payloads: self.saver.payloads.missing_count(),
             lost_payloads: places.iter().map(|place| self.saver.payloads.lost_count(place.space)).sum(),
@@ -199,6 +216,7 @@ impl Report<'_> {
                 digest,
                 objects,
                 serving: false,
+                can_save: false,
                 lack: Some(Lack::Content),
                 lost_payloads,
                 lost_mark,
@@ -216,12 +234,19 @@ impl Report<'_> {
             objects: types.map(|(_, summary)| summary.trees).sum(),
             closed: ledger.is_closed(space),
             serving: self.saver.replication.groups().is_clear(ledger, &place),
+            can_save: self.can_save(&place),
             lack: self.lack(&place),
             lost_payloads,
             lost_mark,
             deleted,
             bytes_by_type,
         })
+    }
+
+    fn can_save(&self, place: &Placement) -> bool {
+        let Saver { log, ledger, replication, intake, timers, now, .. } = self.saver;
+        let can_write = !intake.paused && log.fullness < Fullness::Full && !timers.is_disk_failing();
+        can_write && replication.has_quorum(ledger, place, *now) && replication.has_writing_co_owner(ledger, place, *now)
     }
 
     fn lack(&self, place: &Placement) -> Option<Lack> {
@@ -242,15 +267,20 @@ impl Report<'_> {
 }
 
 impl Saver {
-    /// Takes the size of the node's folder, which the driver measures.
-    pub fn set_disk_bytes(&mut self, bytes: u64) {
+    /// Takes the size of the node's folder and the room on its disk, which the driver measures.
+    pub fn set_disk_use(&mut self, bytes: u64, room: Room) {
+        self.disk_room = room;
         self.disk_bytes = bytes;
     }
 
     pub(super) fn answer_operator(&mut self, feed: &Feed, id: DeviceId, request: &[u8]) -> Bytes {
         let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
-        let outcome = match AdminRequest::read(request) {
-            _ if id != self.ledger.layout.map.admin => Err("this takes the cluster's admin key".into()),
+        let request = AdminRequest::read(request);
+        let only_looks = matches!(request, Ok(AdminRequest::Status | AdminRequest::Spaces));
+        let layout = &self.ledger.layout;
+        let may_ask = id == layout.map.admin || only_looks && layout.index_of(&id).is_some();
+        let outcome = match request {
+            _ if !may_ask => Err("this takes the cluster's admin key".into()),
             Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),

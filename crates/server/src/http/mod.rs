@@ -1,5 +1,7 @@
 //! The node's HTTP routes: health, metrics and the status page. They show no content, and change nothing.
 
+mod cluster;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +12,12 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use instep_model::SpaceId;
 use instep_net::Traffic;
-use instep_node::{Report, Status, WaitCause};
+use instep_node::Report;
+use instep_survey::condition;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
+pub(crate) use self::cluster::ClusterView;
 use crate::inbox::{Inbox, Lane};
 use crate::metrics::{self, Timings};
 use crate::serving::Input;
@@ -31,6 +35,7 @@ pub(crate) struct View {
     pub(crate) inbox: Inbox<Input>,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) timings: Timings,
+    pub(crate) cluster: Arc<ClusterView>,
 }
 
 impl View {
@@ -68,9 +73,12 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
         .route("/", file("text/html; charset=utf-8", include_str!("status.html")))
         .route("/status.css", file("text/css; charset=utf-8", include_str!("status.css")))
         .route("/status.js", file("text/javascript; charset=utf-8", include_str!("status.js")))
+        .route("/cluster.js", file("text/javascript; charset=utf-8", include_str!("cluster.js")))
+        .route("/drawing.js", file("text/javascript; charset=utf-8", include_str!("drawing.js")))
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
+        .route("/v1/cluster", get(cluster::overview))
         .route("/v1/status", get(overview))
         .route("/v1/spaces/{space}", get(space))
         .fallback(async || Failure(StatusCode::NOT_FOUND, "not_found", "no such route".into()))
@@ -88,56 +96,6 @@ async fn health(State(view): State<View>) -> Result<&'static str, Failure> {
 async fn readiness(State(view): State<View>) -> Result<(StatusCode, String), Failure> {
     let status = view.inspect(|node| node.status()).await?;
     Ok((if status.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, condition(&status) + "\n"))
-}
-
-/// A node's state in a few words, which say for whom it waits and why.
-pub fn condition(status: &Status) -> String {
-    let named = |indexes: &[_]| {
-        let name = |&index| match status.map.node(index) {
-            Some(node) => format!("node {index} ({})", node.address),
-            None => format!("node {index}"),
-        };
-        indexes.iter().map(name).collect::<Vec<_>>().join(", ")
-    };
-    let lost: Vec<_> = status.peers.iter().filter(|peer| !peer.connected).map(|peer| peer.index).collect();
-    let state = match status {
-        Status { removed: true, .. } => return "removed".into(),
-        Status { storage_stalled: true, .. } => return STALLED.into(),
-        Status { storage_error: Some(error), .. } => return format!("disk full or failing: {error}"),
-        Status { ready: true, closed_spaces: 1.., .. } => {
-            return "restored, and closed to devices until `instep cluster open`".into();
-        }
-        Status { ready: true, .. } => return "ready".into(),
-        Status { recovering: true, .. } => "recovering",
-        _ => "catching up",
-    };
-    let waits = [
-        (WaitCause::Log, "which may hold the only copy of a saved change"),
-        (WaitCause::Payloads, "for large payloads"),
-        (WaitCause::Room, "for large payloads that this node's disk has no room for"),
-        (WaitCause::Acknowledgement, "to confirm this node's log"),
-        (WaitCause::Pledge, "to release this node from its pledge"),
-        (WaitCause::Unknown, "for a reason that only a newer instep can name"),
-    ];
-    let waits = waits.into_iter().filter_map(|(cause, why)| {
-        let peers: Vec<_> = status.waits.iter().filter(|wait| wait.cause == cause).map(|wait| wait.peer).collect();
-        (!peers.is_empty()).then(|| format!("waiting for {}, {why}", named(&peers)))
-    });
-    let waits = Vec::from_iter(waits);
-    let is_level = status.peers.iter().all(|peer| !peer.connected || peer.behind_bytes == 0);
-    let full = Vec::from_iter(status.peers.iter().filter(|it| it.connected && it.storage_full).map(|it| it.index));
-    let away = if lost.is_empty() { String::new() } else { format!("cannot reach {}; ", named(&lost)) };
-    if !waits.is_empty() {
-        format!("{state}: {}", waits.join("; "))
-    } else if !full.is_empty() && is_level {
-        format!("{away}waiting for {}, whose disk refuses writes", named(&full))
-    } else if status.unsaved > 0 && is_level && lost.len() < status.peers.len() {
-        format!("{away}waiting for a co-owner to write this node's last changes")
-    } else if !lost.is_empty() {
-        format!("cannot reach {}", named(&lost))
-    } else {
-        state.into()
-    }
 }
 
 async fn scrape(State(view): State<View>) -> Result<impl IntoResponse, Failure> {

@@ -1,13 +1,9 @@
-// Asks the node for its state once a second, and draws it. Whatever comes from the node is set as text, never as markup.
+// The half of the page about this node.
+
+import { bytes, count, element, follow, parent, percent, row, say, show } from "./drawing.js";
 
 const PLOTTED_S = 120;
 
-const count = (value) => Math.round(value).toLocaleString("en");
-const percent = (value) => `${Math.round(value * 100)}%`;
-function bytes(value) {
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, value)) / 3));
-  return `${(value / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
-}
 const lag = (node) => node.peers.reduce((sum, peer) => sum + peer.behind_bytes, 0);
 
 // A plot of a `total` shows how fast it grows; one of a `level` shows it as it is.
@@ -23,37 +19,10 @@ const plots = [
   return { ...plot, figure, points: [] };
 });
 
-function element(tag, text, className = "") {
-  return Object.assign(document.createElement(tag), { textContent: text, className });
-}
-
-function parent(tag, children) {
-  const made = document.createElement(tag);
-  made.append(...children);
-  return made;
-}
-
-// Children that have not changed stay, so that selected text stays selected.
-function fill(target, children) {
-  while (target.children.length > children.length) target.lastChild.remove();
-  children.forEach((child, at) => {
-    const shown = target.children[at];
-    if (!shown) target.append(child);
-    else if (shown.children.length) fill(shown, [...child.children]);
-    else if (!shown.isEqualNode(child)) shown.replaceWith(child);
-  });
-}
-
-const show = (selector, children) => fill(document.querySelector(selector), children);
-const row = (...cells) => parent("tr", cells.map(([text, className]) => element("td", text, className)));
-
-function showCondition(text, good) {
-  Object.assign(document.querySelector("#condition"), { textContent: text, className: good ? "good" : "bad" });
-}
-
 function showSummary({ node, condition }) {
-  document.title = document.querySelector("#title").textContent = `instep node ${node.index}`;
-  showCondition(condition, condition === "ready");
+  document.title = `instep node ${node.index}`;
+  say("#title", `Node ${node.index}`);
+  say("#condition", condition, condition !== "ready" ? "bad" : node.spaces_degraded ? "weak" : "good");
   const moving = node.transition;
   const notices = [
     moving && `Moving to map version ${moving.target.version}: ${bytes(moving.done_bytes)} of ${bytes(moving.total_bytes)}`,
@@ -78,13 +47,13 @@ function showSummary({ node, condition }) {
   show("#figures", Object.entries(figures).map(([name, value]) => parent("div", [element("dt", name), element("dd", value)])));
 }
 
-function showNodes({ node }) {
+function showPeers({ node }) {
   const everyNode = new Map([...node.map.node, ...(node.transition?.target.node ?? [])].map((info) => [info.index, info]));
-  show("#nodes", [...everyNode.values()].map(({ index, address, zone }) => {
-    const peer = node.peers.find((peer) => peer.index === index);
-    const link = index === node.index ? ["this node"] : peer?.connected ? ["connected", "good"] : ["not connected", "bad"];
-    const behind = (field) => [peer?.connected ? bytes(peer[field]) : "", "number"];
-    return row([index], [address], [zone, "name"], link, behind("behind_bytes"), behind("unacknowledged_bytes"));
+  show("#peers", node.peers.map((peer) => {
+    const { address = "", zone = "" } = everyNode.get(peer.index) ?? {};
+    const link = peer.connected ? ["connected", "good"] : ["not connected", "bad"];
+    const behind = (field) => [peer.connected ? bytes(peer[field]) : "", "number"];
+    return row([peer.index], [address], [zone, "name"], link, behind("behind_bytes"), behind("unacknowledged_bytes"));
   }));
 }
 
@@ -113,20 +82,15 @@ function drawPlot(plot, state, before) {
   plot.figure.querySelector(".peak").textContent = `peak ${plot.format(peak)}`;
 }
 
-async function ask() {
-  const answer = await fetch("v1/status", { cache: "no-store", signal: AbortSignal.timeout(8000) });
-  if (!answer.ok) throw new Error(answer.statusText);
-  return { ...(await answer.json()), at: performance.now() / 1000 };
-}
-
-for (let before; ; await new Promise((resume) => setTimeout(resume, 1000))) {
-  const state = await ask().catch(() => undefined);
-  document.body.classList.toggle("stale", !state);
+let before;
+follow("v1/status", 8000, (answer) => {
+  const state = answer && { ...answer, at: performance.now() / 1000 };
+  document.querySelector("#node").classList.toggle("stale", !state);
   if (state) {
-    for (const part of [showSummary, showNodes, showSpaces]) part(state);
+    for (const part of [showSummary, showPeers, showSpaces]) part(state);
     for (const plot of plots) drawPlot(plot, state, before);
   } else {
-    showCondition("no answer from the node; trying again", false);
+    say("#condition", "no answer", "bad");
   }
   before = state;
-}
+});

@@ -68,6 +68,7 @@ fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
         lacks: [(0, Lack::LostPayloads), (1, Lack::Payloads)].into(),
         lost_payloads: 2,
         lost_marks: [(0, mark), (1, mark)].into(),
+        can_save: true,
         servers: 2,
         closed: false,
     };

@@ -1,4 +1,4 @@
-//! `instep cluster status`: every node's state, and the spaces that have fewer than three copies.
+//! `instep cluster status`: every node's state, the spaces that cannot save, and those that lack a copy.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -7,18 +7,20 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
-use instep_model::{NodeIndex, OWNERS, SpaceId};
+use instep_model::{NodeIndex, SpaceId};
 use instep_net::Stopwatch;
-use instep_node::{Lack, Status, Transition};
+use instep_node::Lack;
 use serde::Serialize;
 
 use super::{Folder, admin_client, listing::Listing, lost_payloads::Accepted, open::why_unsettled};
-use crate::operate::survey::{Depth, SpaceSummary, Survey};
-use crate::output::plain;
+use crate::operate::survey::{Depth, Health, NodeRow, SpaceSummary, Survey, ZoneRow};
+use crate::output::count;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The table lists this many spaces of each kind, but for the closed ones; JSON has all.
 const LISTED_SPACES: usize = 20;
+/// A cluster with more nodes is shown by its zones, and by so many of the nodes that need attention.
+const LISTED_NODES: usize = 30;
 
 #[derive(Args)]
 pub struct Show {
@@ -32,6 +34,9 @@ pub struct Show {
     /// folder, and a device can still bring them back
     #[arg(long)]
     accept_lost_payloads: bool,
+    /// List every node, even in a cluster of over 30
+    #[arg(long)]
+    all: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -39,20 +44,10 @@ pub struct Show {
 
 #[derive(Serialize)]
 struct Report {
-    /// The cluster is sound, and nothing is closed.
-    healthy: bool,
-    /// Every node is ready and can store payloads, every space has three current copies, and the map is not changing.
-    #[serde(skip)]
-    is_sound: bool,
-    map_version: u64,
-    moving_to_version: Option<u64>,
-    nodes: Vec<NodeRow>,
-    spaces: usize,
-    spaces_lacking_a_copy: Vec<SpaceSummary>,
+    #[serde(flatten)]
+    health: Health,
     /// Those with large payloads that no owner has, whether or not that has been accepted.
     spaces_with_lost_payloads: Vec<SpaceSummary>,
-    /// Whether anything is closed to devices, if only spaces that no node has.
-    closed: bool,
     /// The closed spaces whose members can be checked now, and those whose owners have yet to recover.
     closed_spaces: Vec<SpaceSummary>,
     closed_spaces_recovering: Vec<SpaceSummary>,
@@ -60,30 +55,6 @@ struct Report {
     cannot_open: Option<String>,
     /// By node, the spaces that its folder has from a backup, and that their owners may lack.
     kept_spaces: BTreeMap<NodeIndex, Vec<SpaceId>>,
-}
-
-#[derive(Serialize, Default)]
-struct NodeRow {
-    index: NodeIndex,
-    address: String,
-    zone: String,
-    up: bool,
-    ready: bool,
-    /// A large payload waits for room on its disk.
-    lacks_room: bool,
-    /// Why else it cannot store some.
-    payload_error: Option<String>,
-    state: String,
-    /// The absent nodes that it has no need of at its next start.
-    can_restart_without: Vec<NodeIndex>,
-    spaces: Option<u64>,
-    devices: Option<u64>,
-    disk_bytes: Option<u64>,
-    log_bytes: Option<u64>,
-    /// Of its peers' logs, as last heard.
-    behind_bytes: Option<u64>,
-    missing_payloads: Option<u64>,
-    damaged_trees: Option<u64>,
 }
 
 pub async fn run(show: Show) -> Result<()> {
@@ -101,7 +72,7 @@ pub async fn run(show: Show) -> Result<()> {
     let (report, listing) = loop {
         // The folder is read afresh, because `cluster up` may still be writing it.
         let report = look().await;
-        if report.as_ref().is_ok_and(|(report, _)| report.is_sound) || waiting.elapsed() >= patience {
+        if report.as_ref().is_ok_and(|(report, _)| report.health.is_sound) || waiting.elapsed() >= patience {
             break report?;
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -109,94 +80,70 @@ pub async fn run(show: Show) -> Result<()> {
     if show.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
-        report.print(&mut io::stdout().lock())?;
+        report.print(&mut io::stdout().lock(), show.all)?;
     }
     listing.keep(&show.folder.files());
-    let cause = if report.closed { ": spaces are closed to devices until `instep cluster open`" } else { "" };
-    ensure!(report.healthy || show.wait.is_none(), "the cluster is not healthy{cause}");
+    let cause = if report.health.closed { ": spaces are closed to devices until `instep cluster open`" } else { "" };
+    ensure!(report.health.healthy || show.wait.is_none(), "the cluster is not healthy{cause}");
     Ok(())
 }
 
 impl Report {
     fn of(survey: &Survey, accepted: &Accepted) -> Result<Self> {
-        let newest = survey.require_newest()?;
-        let map = survey.in_force().unwrap_or(newest);
-        let changing = survey.is_changing();
-        let mut nodes = Vec::new();
-        for (&index, (node, answer)) in &survey.nodes {
-            let row = NodeRow { index, address: node.address.clone(), zone: node.zone.clone(), ..NodeRow::default() };
-            match answer {
-                _ if map.node(index).or(newest.node(index)).is_none() => {}
-                Ok(answer) => nodes.push(row.answered(&answer.status)),
-                Err(error) => nodes.push(NodeRow { state: format!("down: {error}"), ..row }),
-            }
+        let mut spaces = survey.spaces();
+        let spaces_with_lost_payloads = spaces.iter().filter(|space| space.lost_payloads > 0).cloned().collect();
+        for space in &mut spaces {
+            accepted.excuse(space);
         }
-        let mut spaces_lacking_a_copy = survey.spaces();
-        let spaces = spaces_lacking_a_copy.len();
-        spaces_lacking_a_copy.iter_mut().for_each(|space| accepted.excuse(space));
-        spaces_lacking_a_copy.retain(|space| !space.missing_on.is_empty());
-        let (closed, closed_spaces) = (!survey.closure().is_empty(), survey.closed_spaces());
-        let (closed_spaces, closed_spaces_recovering) = closed_spaces.partition(SpaceSummary::can_be_checked);
-        let is_sound = !changing && spaces_lacking_a_copy.is_empty() && nodes.iter().all(NodeRow::is_sound);
-        let moving_to_version = changing.then_some(newest.version);
+        let health = Health::of(survey, &spaces)?;
+        let (closed_spaces, closed_spaces_recovering) = survey.closed_spaces().partition(SpaceSummary::can_be_checked);
         Ok(Self {
-            healthy: is_sound && !closed,
-            is_sound,
-            map_version: map.version,
-            moving_to_version,
-            nodes,
-            spaces,
-            spaces_lacking_a_copy,
-            spaces_with_lost_payloads: survey.spaces().into_iter().filter(|it| it.lost_payloads > 0).collect(),
-            closed,
+            cannot_open: why_unsettled(survey).filter(|_| health.closed),
+            health,
+            spaces_with_lost_payloads,
             closed_spaces,
             closed_spaces_recovering,
-            cannot_open: why_unsettled(survey).filter(|_| closed),
             kept_spaces: survey.kept_spaces(),
         })
     }
 
-    fn print(&self, out: &mut impl Write) -> io::Result<()> {
-        let count = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
-        let bytes = |value: Option<u64>| value.map_or("-".into(), |value| HumanBytes(value).to_string());
-        let mut table = tabwriter::TabWriter::new(&mut *out);
-        writeln!(table, "NODE\tADDRESS\tZONE\tSPACES\tDEVICES\tDISK\tBEHIND\tSTATE")?;
-        for node @ NodeRow { index, address, state, .. } in &self.nodes {
-            let zone = if node.zone.is_empty() { "-" } else { &node.zone };
-            let (spaces, devices) = (count(node.spaces), count(node.devices));
-            let (disk, behind) = (bytes(node.disk_bytes), bytes(node.behind_bytes));
-            writeln!(table, "{index}\t{address}\t{zone}\t{spaces}\t{devices}\t{disk}\t{behind}\t{state}")?;
-        }
-        table.flush()?;
-        let moving = self.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
-        let short = &self.spaces_lacking_a_copy;
-        let verdict = match self.is_sound {
-            true if !self.closed => "healthy",
+    fn print(&self, out: &mut impl Write, all: bool) -> io::Result<()> {
+        let health = &self.health;
+        print_nodes(out, health, all)?;
+        let moving = health.moving_to_version.map(|version| format!(", moving to {version}")).unwrap_or_default();
+        let verdict = match health.is_sound {
+            true if !health.closed => "healthy",
             true => "closed to devices",
             false => "not healthy",
         };
+        let unavailable = match health.spaces_unavailable.len() {
+            0 => String::new(),
+            count => format!(", unable to save: {count}"),
+        };
         writeln!(
             out,
-            "\n{verdict}: map version {}{moving}; spaces: {}, lacking a copy: {}",
-            self.map_version,
-            self.spaces,
-            short.len()
+            "{verdict}: map version {}{moving}; spaces: {}{unavailable}, lacking a copy: {}",
+            health.map_version,
+            health.spaces,
+            health.spaces_degraded().count()
         )?;
-        list(out, short, |space| {
-            let why = space.lacks.iter().map(|(node, lack)| format!("; node {node} {}", describe(*lack)));
-            format!("has no current copy on nodes {:?}{}", space.missing_on, why.collect::<String>())
-        })?;
+        if let Some(first) = health.groups_down.first() {
+            let groups = count(health.groups_down.len() as u64, "group");
+            writeln!(out, "  In {groups}, such as nodes {first:?}, all owners are down. Their spaces cannot save, and are not counted.")?;
+        }
+        list(out, &health.spaces_unavailable, |space| format!("cannot save, and {}", describe_copies(space)))?;
+        list(out, health.spaces_degraded(), describe_copies)?;
         list(out, &self.spaces_with_lost_payloads, |space| format!("has lost {} large payloads", space.lost_payloads))?;
-        if short.iter().flat_map(|space| space.lacks.values()).any(|lack| *lack == Lack::LostPayloads) {
+        if health.spaces_lacking_a_copy.iter().flat_map(|space| space.lacks.values()).any(|lack| *lack == Lack::LostPayloads) {
             writeln!(
                 out,
                 "  If no device has them any more, --accept-lost-payloads stops counting them against health."
             )?;
         }
-        if self.nodes.iter().filter(|node| !node.up).count() >= OWNERS {
+        if health.may_miss_spaces {
             writeln!(out, "  A space whose owners are all down is not counted.")?;
         }
-        if self.closed {
+        if health.closed {
             writeln!(
                 out,
                 "\nTwo or more nodes were restored or have lost data together. These spaces admit no device:"
@@ -227,6 +174,50 @@ impl Report {
     }
 }
 
+fn print_nodes(out: &mut impl Write, health: &Health, all: bool) -> io::Result<()> {
+    let number = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
+    let bytes = |value: Option<u64>| value.map_or("-".into(), |value| HumanBytes(value).to_string());
+    let named = |zone: &str| if zone.is_empty() { "-".into() } else { zone.to_owned() };
+    let mut table = tabwriter::TabWriter::new(out);
+    let mut nodes = Vec::from_iter(&health.nodes);
+    if nodes.len() > LISTED_NODES {
+        writeln!(table, "ZONE\tNODES\tUP\tREADY\tDEVICES\tDISK\tLEAST FREE")?;
+        for row @ ZoneRow { nodes, up, ready, devices, .. } in &health.zones {
+            let (zone, disk, free) = (named(&row.zone), HumanBytes(row.disk_bytes), bytes(row.least_free_bytes));
+            writeln!(table, "{zone}\t{nodes}\t{up}\t{ready}\t{devices}\t{disk}\t{free}")?;
+        }
+        writeln!(table)?;
+        if !all {
+            nodes.retain(|node| node.needs_attention);
+            // Those that are down may be a whole zone, and the table above has that.
+            nodes.sort_by_key(|node| (node.is_sound(), !node.up));
+            nodes.truncate(LISTED_NODES);
+        }
+    }
+    if !nodes.is_empty() {
+        writeln!(table, "NODE\tADDRESS\tZONE\tSPACES\tDEVICES\tDISK\tFREE\tBEHIND\tSTATE")?;
+    }
+    for node @ NodeRow { index, address, state, .. } in &nodes {
+        let (zone, spaces, devices) = (named(&node.zone), number(node.spaces), number(node.devices));
+        let [disk, free, behind] = [node.disk_bytes, node.disk_free_bytes, node.behind_bytes].map(bytes);
+        writeln!(table, "{index}\t{address}\t{zone}\t{spaces}\t{devices}\t{disk}\t{free}\t{behind}\t{state}")?;
+    }
+    if nodes.len() < health.nodes.len() {
+        let troubled = health.nodes.iter().filter(|node| node.needs_attention).count();
+        writeln!(table, "Nodes that need attention: {troubled} of {}. --all lists every node.", health.nodes.len())?;
+    }
+    writeln!(table)?;
+    table.flush()
+}
+
+fn describe_copies(space: &SpaceSummary) -> String {
+    if space.missing_on.is_empty() {
+        return format!("is on nodes {:?}", space.owners);
+    }
+    let why = space.lacks.iter().map(|(node, lack)| format!("; node {node} {}", describe(*lack)));
+    format!("has no current copy on nodes {:?}{}", space.missing_on, why.collect::<String>())
+}
+
 fn describe(lack: Lack) -> &'static str {
     match lack {
         Lack::Content => "has the heads, and is fetching their content",
@@ -240,68 +231,17 @@ fn describe(lack: Lack) -> &'static str {
     }
 }
 
-fn list(out: &mut impl Write, spaces: &[SpaceSummary], state: impl Fn(&SpaceSummary) -> String) -> io::Result<()> {
-    for space in spaces.iter().take(LISTED_SPACES) {
+fn list<'a>(
+    out: &mut impl Write,
+    spaces: impl IntoIterator<Item = &'a SpaceSummary>,
+    state: impl Fn(&SpaceSummary) -> String,
+) -> io::Result<()> {
+    let mut spaces = spaces.into_iter();
+    for space in spaces.by_ref().take(LISTED_SPACES) {
         writeln!(out, "  {} {}", space.label(), state(space))?;
     }
-    if spaces.len() > LISTED_SPACES {
-        writeln!(out, "  and {} more; --json lists all", spaces.len() - LISTED_SPACES)?;
-    }
-    Ok(())
-}
-
-impl NodeRow {
-    fn is_sound(&self) -> bool {
-        self.ready && !self.lacks_room && self.payload_error.is_none() && self.damaged_trees == Some(0)
-    }
-
-    fn answered(self, status: &Status) -> Self {
-        let mut state = instep_server::condition(status);
-        if let Some(Transition { done_bytes, total_bytes, .. }) = status.transition {
-            state += &format!(", copied {} of {}", HumanBytes(done_bytes), HumanBytes(total_bytes));
-        }
-        if status.ready && !status.can_restart_without.is_empty() {
-            state += &format!(", can restart without nodes {:?}", status.can_restart_without);
-        }
-        if status.lacks_room {
-            state += ", no room for large payloads";
-        }
-        if let Some(error) = &status.payload_error {
-            state += &format!(", cannot store large payloads: {}", plain(error));
-        }
-        for twin in status.peers.iter().filter(|peer| peer.has_twin) {
-            state += &format!(", has turned away a second process with the key of node {}", twin.index);
-        }
-        if status.lacks_bbr {
-            state += ", slow on lossy links for lack of BBR";
-        }
-        if status.set_apart_bytes > 0 {
-            state += &format!(", keeps a damaged log of {}", HumanBytes(status.set_apart_bytes));
-        }
-        for (count, what) in [
-            (status.missing_payloads.saturating_sub(status.lost_payloads), "payloads to fetch"),
-            (status.lost_payloads, "lost payloads"),
-            (status.damaged_trees, "trees that lack a change"),
-        ] {
-            if count > 0 {
-                state += &format!(", {count} {what}");
-            }
-        }
-        Self {
-            up: true,
-            lacks_room: status.lacks_room,
-            payload_error: status.payload_error.clone(),
-            ready: status.ready && !status.storage_full,
-            state,
-            can_restart_without: status.can_restart_without.clone(),
-            spaces: Some(status.spaces),
-            devices: Some(status.devices),
-            disk_bytes: Some(status.disk_bytes),
-            log_bytes: Some(status.log_bytes),
-            behind_bytes: Some(status.peers.iter().map(|peer| peer.behind_bytes).sum()),
-            missing_payloads: Some(status.missing_payloads),
-            damaged_trees: Some(status.damaged_trees),
-            ..self
-        }
+    match spaces.count() {
+        0 => Ok(()),
+        more => writeln!(out, "  and {more} more; --json lists all"),
     }
 }

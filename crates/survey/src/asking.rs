@@ -1,0 +1,43 @@
+//! Single requests to nodes.
+
+use std::time::Duration;
+
+use instep_model::NodeInfo;
+use instep_net::{Client, ClientError, Stopwatch};
+use instep_node::{AdminReply, AdminRequest};
+use instep_wire::{ToDevice, ToNode};
+use tokio::time::Instant;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+
+/// One request to one node. All are safe to repeat, and a failure while this process was suspended says nothing of the node.
+pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply, ClientError> {
+    loop {
+        let asking = Stopwatch::start();
+        match ask_once(client, node, request).await {
+            Err(_) if asking.has_slept() => {}
+            reply => return reply,
+        }
+    }
+}
+
+async fn ask_once(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply, ClientError> {
+    let mut session = client.session(node);
+    session.send(&ToNode::Admin(instep_wire::encode(request)));
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    loop {
+        if let ToDevice::Admin(reply) = session.receive_by(deadline).await? {
+            return Ok(AdminReply::read(&reply)?);
+        }
+    }
+}
+
+/// The same request to many nodes at once, so that none that is silent holds up another. The replies are in their order.
+pub async fn ask_each<'a>(
+    client: &Client,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
+    request: &AdminRequest,
+) -> Vec<(&'a NodeInfo, Result<AdminReply, ClientError>)> {
+    futures_util::future::join_all(nodes.map(async |node| (node, ask(client, node, request).await))).await
+}
+

@@ -1,0 +1,14 @@
+//! Asks a cluster's nodes how they are, and adds their answers up.
+//!
+//! A node knows only its own spaces and co-owners, so whoever wants the whole cluster asks every node. The operator's commands
+//! do that with the admin key, and a node does it with its own key for its status page.
+
+mod asking;
+mod condition;
+mod health;
+mod survey;
+
+pub use asking::{ask, ask_each};
+pub use condition::condition;
+pub use health::{Health, NodeRow, ZoneRow};
+pub use survey::{Answer, Depth, NoNodeAnswers, SpaceSummary, Survey, Unanswered};
