@@ -161,7 +161,8 @@ impl Server {
             }
         }
         let told = saving.clone();
-        let measuring = disk_use::watch(disk, move |bytes, room| told.post(Lane::Devices, saving::Input::DiskUsed(bytes, room)))?;
+        let measuring =
+            disk_use::watch(disk, move |bytes, room| told.post(Lane::Devices, saving::Input::DiskUsed(bytes, room)))?;
         let (alive, running) = watch::channel(());
         let (saver, runtime) = (Arc::new(saver.into()), for_peers[0].handle().clone());
         let crew_size = threads.get().div_ceil(2);

@@ -109,7 +109,11 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("map_version", "The version of the cluster map in force.", status.map.version),
         ("map_changing", "1 while the cluster moves to a new map.", status.transition.is_some().into()),
         ("spaces", "Spaces on this node.", status.spaces),
-        ("spaces_unavailable", "Owned spaces in which it knows of no two owners that can save.", status.spaces_unavailable),
+        (
+            "spaces_unavailable",
+            "Owned spaces in which it knows of no two owners that can save.",
+            status.spaces_unavailable,
+        ),
         ("spaces_degraded", "Other owned spaces that lack a current copy.", status.spaces_degraded),
         ("spaces_behind", "Owned spaces in which the node may lack changes saved over 3 s ago.", status.spaces_behind),
         (

@@ -40,4 +40,3 @@ pub async fn ask_each<'a>(
 ) -> Vec<(&'a NodeInfo, Result<AdminReply, ClientError>)> {
     futures_util::future::join_all(nodes.map(async |node| (node, ask(client, node, request).await))).await
 }
-

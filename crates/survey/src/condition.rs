@@ -51,4 +51,3 @@ pub fn condition(status: &Status) -> String {
         state.into()
     }
 }
-

@@ -120,7 +120,8 @@ impl Health {
             let row = NodeRow { index, address: node.address.clone(), zone: node.zone.clone(), ..NodeRow::default() };
             nodes.push(match answer {
                 Ok(answer) => {
-                    let is_cut = |peer: &&PeerStatus| peer.absent_s >= BROKEN_LINK_S && survey.answer(peer.index).is_some();
+                    let is_cut =
+                        |peer: &&PeerStatus| peer.absent_s >= BROKEN_LINK_S && survey.answer(peer.index).is_some();
                     let unreached = Vec::from_iter(answer.status.peers.iter().filter(is_cut).map(|peer| peer.index));
                     row.answered(&answer.status, &unreached)
                 }
@@ -213,10 +214,9 @@ impl NodeRow {
         if status.set_apart_bytes > 0 {
             state += &format!(", keeps a damaged log of {}", HumanBytes(status.set_apart_bytes));
         }
-        for (count, what) in [
-            (status.lost_payloads, "lost payloads"),
-            (status.damaged_trees, "trees that lack a change"),
-        ] {
+        for (count, what) in
+            [(status.lost_payloads, "lost payloads"), (status.damaged_trees, "trees that lack a change")]
+        {
             if count > 0 {
                 state += &format!(", {count} {what}");
             }

@@ -191,8 +191,8 @@ impl Survey {
     pub fn closure(&self) -> Closure {
         let mut closure = Closure::default();
         for answer in self.answers().filter(|answer| !answer.status.removed) {
- closure.merge(&answer.status.closure);
-}
+            closure.merge(&answer.status.closure);
+        }
         closure
     }
 
@@ -216,7 +216,7 @@ impl Survey {
             for space in spaces {
                 let summary = summaries.entry(space.space).or_insert_with_key(|&id| {
                     let owners = map.owners(&id);
-SpaceSummary { id, owners, missing_on: owners.into(), ..SpaceSummary::default() }
+                    SpaceSummary { id, owners, missing_on: owners.into(), ..SpaceSummary::default() }
                 });
                 summary.name = summary.name.take().or_else(|| space.name.clone());
                 summary.objects = summary.objects.max(space.objects);
@@ -250,7 +250,10 @@ SpaceSummary { id, owners, missing_on: owners.into(), ..SpaceSummary::default() 
             let room = Room { free_bytes, total_bytes: status.disk_total_bytes? };
             Some((status.index, DiskUse { spare_bytes: room.spare_bytes(), total_bytes: room.total_bytes }))
         };
-        Usage { spaces: self.spaces().into_iter().map(size).collect(), disks: self.answers().filter_map(disk).collect() }
+        Usage {
+            spaces: self.spaces().into_iter().map(size).collect(),
+            disks: self.answers().filter_map(disk).collect(),
+        }
     }
 
     /// The spaces that admit no device.

@@ -32,6 +32,8 @@ pub enum Command {
 
 /// Runs one operator's command.
 pub fn run(command: Command) -> anyhow::Result<()> {
+    // A command may ask a thousand nodes at once.
+    _ = rlimit::increase_nofile_limit(u64::MAX);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async {
         match command {

@@ -9,10 +9,11 @@ use clap::{Args, Subcommand, ValueEnum};
 use indicatif::HumanBytes;
 use instep_api::Code;
 use instep_backup::Intent;
-use instep_model::{DeviceId, Members, OWNERS, Role, SECRET_MARK, SpaceId};
+use instep_model::{DeviceId, Members, NodeIndex, OWNERS, Role, SECRET_MARK, SpaceId};
 use instep_net::{Client, ClientError, Edited, read_cluster, read_key};
 use serde_json::json;
 
+use super::cluster::space_move;
 use super::device_list;
 use super::journal::JournalFolder;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
@@ -80,6 +81,17 @@ pub enum Command {
     #[command(after_help = "Objects go only when `instep cluster expire` runs, so run that from a timer.\n\n\
                       Example:\n  instep space retain north --type reading --keep 30d --cluster cluster.toml --admin admin.key")]
     Retain(super::retain::Retain),
+    /// Move a space to other nodes while it goes on saving; takes the cluster's admin key
+    #[command(after_help = "Example:\n  instep space move north --cluster cluster.toml --admin admin.key")]
+    Move {
+        /// The space's name, id or id prefix
+        space: String,
+        /// Its three new owners, the home first [default: the group with the fewest bytes and devices]
+        #[arg(long, value_name = "N,N,N", value_parser = space_move::parse_owners)]
+        to: Option<[NodeIndex; OWNERS]>,
+        #[command(flatten)]
+        access: Access,
+    },
     /// List the cluster's spaces, with the room that each takes on a node; takes the cluster's admin key
     List {
         /// List the deleted spaces instead
@@ -156,6 +168,12 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Revoke { whom, access } => set_role(&access, whom, None, false).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
         Command::Retain(retain) => super::retain::run(retain).await,
+        Command::Move { space, to, access } => {
+            let client = access.client()?;
+            let id = space_id(&client, &space).await?;
+            client.members_among(id, &[]).await.map_err(in_space(&space))?;
+            space_move::run(&client, &access.admin, &access.cluster, id, to).await
+        }
         Command::List { deleted, access, format } => list_spaces(&access, deleted, format).await,
         Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }

@@ -15,4 +15,3 @@ pub fn read_admin_key(path: &Path, map: &ClusterMap) -> Result<SecretKey> {
     ensure!(key.id() == map.admin, bad_input(format!("{} is not this cluster's admin key", path.display())));
     Ok(key)
 }
-

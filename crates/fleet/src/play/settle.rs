@@ -153,6 +153,7 @@ mod tests {
         let (space, digest) = (SpaceId([1; 32]), Digest([2; 32]));
         let answer = |serving| {
             let status = SpaceStatus {
+                can_save: false,
                 deleted: false,
                 bytes_by_type: Default::default(),
                 space,

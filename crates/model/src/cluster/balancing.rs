@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bridging::BRIDGE_WIDTH;
 use super::converting::STEPS;
 use super::pieces::{Owners, Piece, Spaces, as_set, newcomers};
-use super::table::start_of;
+use super::table::{count_zones, start_of};
 use super::usage::with_overhead;
-use super::{ClusterMap, MapError, NodeIndex, OWNERS, SpaceUse, Usage};
+use super::{ClusterMap, MapError, NodeIndex, OWNERS, SpaceUse, TableError, Usage};
 use crate::{SecretKey, SpaceId};
 
 /// A parcel moves only if its old owners would still be this much fuller than its new ones were, in mean shares.
@@ -33,7 +33,12 @@ impl ClusterMap {
             pieces.push(Piece { spaces: Spaces::Pin(space), owners });
         }
         next.write_table(pieces);
-        next.signed(admin)
+        let next = next.signed(admin)?;
+        // The table's own check counts only the zones of nodes in groups, and this may be an old cluster's first group.
+        if count_zones(owners.iter().filter_map(|owner| self.node(*owner))) < self.zones_of_a_space() {
+            return Err(TableError::SharedZone(next.group_of(&space).map_or(0, usize::from)).into());
+        }
+        Ok(next)
     }
 
     /// The other group that is best able to take a space, among those whose nodes have all answered and have room for it.

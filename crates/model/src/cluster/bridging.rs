@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::connectivity::{Parts, Triple, number_zones, outages, spans};
 use super::pieces::{Owners, Piece, Spaces, newcomers, with_seat_given};
-use super::{ClusterMap, NodeIndex, OWNERS, table::count_zones};
+use super::{ClusterMap, NodeIndex};
 
 pub const BRIDGE_WIDTH: u64 = 1;
 
@@ -25,7 +25,7 @@ impl ClusterMap {
             absent,
             places: self.nodes.iter().map(|node| node.index).zip(0..).collect(),
             zone_of: number_zones(self),
-            zones: count_zones(&self.nodes).min(OWNERS),
+            zones: self.zones_of_a_space(),
         };
         // A pin may go with any later map, so nothing rests on one.
         let ranges = pieces.iter().filter(|piece| piece.width() > 0);

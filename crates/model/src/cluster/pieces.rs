@@ -83,4 +83,3 @@ impl ClusterMap {
         self.ranges.dedup_by_key(|range| range.group);
     }
 }
-

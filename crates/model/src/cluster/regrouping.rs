@@ -81,7 +81,6 @@ impl ClusterMap {
         self.bridge(&mut pieces, before, absent);
         self.write_table(pieces);
     }
-
 }
 
 /// Who is to own what.
@@ -107,7 +106,7 @@ impl<'a> Plan<'a> {
             }
         }
         let slices = by_owners.into_values().map(|pieces| Slice { pieces, has_moved: false }).collect();
-        Self { map, absent, zones: count_zones(&map.nodes).min(OWNERS), slices, loads }
+        Self { map, absent, zones: map.zones_of_a_space(), slices, loads }
     }
 
     fn give_seat(&mut self, slice: usize, from: NodeIndex, to: NodeIndex) {
@@ -163,7 +162,9 @@ impl<'a> Plan<'a> {
     fn pass_on(&mut self, slice: usize, from: NodeIndex) {
         let owners = self.slices[slice].owners();
         let others = self.map.nodes.iter().map(|node| node.index).filter(|node| !owners.contains(node));
-        let rank = |to: &NodeIndex| (Reverse(self.zones_of(with_seat_given(owners, from, *to))), self.absent.contains(to), self.loads[to]);
+        let rank = |to: &NodeIndex| {
+            (Reverse(self.zones_of(with_seat_given(owners, from, *to))), self.absent.contains(to), self.loads[to])
+        };
         let to = others.min_by_key(rank).expect("a seat is passed on only if some node has none");
         self.give_seat(slice, from, to);
     }

@@ -112,6 +112,11 @@ impl ClusterMap {
             .chain(self.pins.iter().chain(&other.pins).map(move |pin| both.map(|map| map.owners_in_table(&pin.space))))
     }
 
+    /// In how many zones each space has its owners.
+    pub fn zones_of_a_space(&self) -> usize {
+        count_zones(&self.nodes).min(OWNERS)
+    }
+
     /// Whether every space is in some range with a group.
     pub fn is_all_in_groups(&self) -> bool {
         self.ranges.first().is_some_and(|range| range.from == 0) && self.ranges.iter().all(|it| it.group.is_some())

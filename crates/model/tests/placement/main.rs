@@ -144,7 +144,8 @@ fn neighbours(map: &ClusterMap) -> BTreeMap<NodeIndex, Vec<NodeIndex>> {
 
 /// A zone, or none, without which some nodes do not reach the first through their groups, and those nodes.
 fn cut_off(map: &ClusterMap) -> Option<(Option<String>, BTreeSet<NodeIndex>)> {
-    let (neighbours, zone_of) = (neighbours(map), Vec::from_iter(map.nodes.iter().map(|node| (node.index, zone(node)))));
+    let (neighbours, zone_of) =
+        (neighbours(map), Vec::from_iter(map.nodes.iter().map(|node| (node.index, zone(node)))));
     let zones = BTreeSet::from_iter(zone_of.iter().map(|(_, zone)| zone));
     zones.iter().copied().filter(|_| zones.len() > 1).map(Some).chain([None]).find_map(|lost| {
         let mut unreached = BTreeSet::from_iter(zone_of.iter().filter(|it| Some(&it.1) != lost).map(|it| it.0));

@@ -9,7 +9,8 @@ fn grown(map: &ClusterMap, by: usize, absent: &BTreeSet<NodeIndex>) -> ClusterMa
 
 /// The nodes that gain any id.
 fn gainers(map: &ClusterMap, next: &ClusterMap) -> BTreeSet<NodeIndex> {
-    let gained = |[old, new]: [Option<[NodeIndex; 3]>; 2]| &BTreeSet::from(new.unwrap()) - &BTreeSet::from(old.unwrap());
+    let gained =
+        |[old, new]: [Option<[NodeIndex; 3]>; 2]| &BTreeSet::from(new.unwrap()) - &BTreeSet::from(old.unwrap());
     map.owners_beside(next).flat_map(gained).collect()
 }
 

@@ -138,7 +138,7 @@ impl Saver {
             is_draining: false,
             stopped: false,
             disk_bytes: 0,
-disk_room: instep_disk::Room::UNKNOWN,
+            disk_room: instep_disk::Room::UNKNOWN,
             replies: Replies::default(),
             log,
             ledger,

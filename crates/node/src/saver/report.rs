@@ -246,7 +246,9 @@ impl Report<'_> {
     fn can_save(&self, place: &Placement) -> bool {
         let Saver { log, ledger, replication, intake, timers, now, .. } = self.saver;
         let can_write = !intake.paused && log.fullness < Fullness::Full && !timers.is_disk_failing();
-        can_write && replication.has_quorum(ledger, place, *now) && replication.has_writing_co_owner(ledger, place, *now)
+        can_write
+            && replication.has_quorum(ledger, place, *now)
+            && replication.has_writing_co_owner(ledger, place, *now)
     }
 
     fn lack(&self, place: &Placement) -> Option<Lack> {

@@ -1,13 +1,13 @@
 //! Which closed spaces the operator has been shown, so that `cluster open` opens no other.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use instep_model::SpaceId;
 use instep_net::ClusterFolder;
 use instep_node::LossId;
 use serde::{Deserialize, Serialize};
 
+use super::notes;
 use super::open::why_unsettled;
 use crate::operate::survey::{SpaceSummary, Survey};
 
@@ -35,10 +35,7 @@ impl Listing {
     /// Notes that it has been shown. Whoever cannot write the folder cannot open the cluster from it either.
     pub fn keep(&self, folder: &ClusterFolder) {
         if !self.losses.is_empty() {
-            _ = instep_disk::durable::draft_of(&folder.0.join(FILE)).and_then(|mut draft| {
-                serde_json::to_writer(&mut draft, self)?;
-                instep_disk::durable::keep(draft, &folder.0.join(FILE))
-            });
+            _ = notes::write(&folder.0.join(FILE), self);
         }
     }
 
@@ -53,7 +50,7 @@ impl Listing {
 
     /// The one that was shown last, which is empty if none ever was.
     pub fn shown(folder: &ClusterFolder) -> Self {
-        fs::read(folder.0.join(FILE)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+        notes::read(&folder.0.join(FILE)).unwrap_or_default()
     }
 
     /// What has happened since, so that the operator has members to check.

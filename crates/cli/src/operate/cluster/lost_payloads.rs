@@ -4,15 +4,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
     path::PathBuf,
 };
 
-use anyhow::{Context, Result};
-use instep_disk::durable;
+use anyhow::Result;
 use instep_net::ClusterFolder;
 use instep_node::Lack;
 
+use super::notes;
 use crate::operate::survey::SpaceSummary;
 
 pub struct Accepted {
@@ -24,23 +23,14 @@ pub struct Accepted {
 impl Accepted {
     pub fn read(folder: &ClusterFolder) -> Result<Self> {
         let path = folder.0.join("lost-payloads.json");
-        let marks = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
-            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-        };
-        Ok(Self { marks: marks.with_context(|| format!("cannot read {}", path.display()))?, path })
+        Ok(Self { marks: notes::read(&path)?, path })
     }
 
     /// Accepts all that these spaces have lost.
     pub fn add(&mut self, spaces: &[SpaceSummary]) -> Result<()> {
         let lost = spaces.iter().filter(|space| space.lost_payloads > 0);
         self.marks.extend(lost.map(|space| (space.id.to_string(), space.lost_marks.values().copied().collect())));
-        let write = || {
-            let mut draft = durable::draft_of(&self.path)?;
-            serde_json::to_writer_pretty(&mut draft, &self.marks)?;
-            durable::keep(draft, &self.path)
-        };
-        write().with_context(|| format!("cannot write {}", self.path.display()))
+        notes::write(&self.path, &self.marks)
     }
 
     /// Counts the copies as current that lack just what was accepted.

@@ -2,15 +2,24 @@
 
 mod backup;
 mod expire;
+mod drafting;
 mod listing;
 mod lost_payloads;
+mod notes;
 mod open;
 mod proposing;
+mod rebalance;
 mod rebuild;
+mod repair;
+mod request;
 mod reshape;
 mod restore;
+mod retirement;
+mod safeguards;
+pub mod space_move;
 mod status;
 mod up;
+mod watching;
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -21,7 +30,8 @@ use clap::{Args, Subcommand};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
 use instep_net::{Client, ClusterFolder, generate_key, read_cluster};
 
-use self::reshape::Reshape;
+use self::request::{Replacement, Reshape};
+use self::reshape::interruptibly;
 use super::survey::read_admin_key;
 use crate::exit::bad_input;
 use crate::output::note;
@@ -69,36 +79,40 @@ pub enum Command {
         #[arg(long)]
         accept_loss: bool,
     },
-    /// Add a node, and wait until it has its share of the spaces; safe to interrupt and repeat
-    #[command(after_help = "Example:\n  instep cluster add-node prod d.example:7400")]
+    /// Add nodes, and wait until they have their share of the spaces; safe to interrupt and repeat
+    #[command(after_help = "Example:\n  instep cluster add-node prod d.example:7400@east e.example:7400@west")]
     AddNode {
         #[command(flatten)]
         folder: Folder,
-        /// The new node's address and zone. In a cluster with zones it has to name one; `@` alone is a zone of its own
-        #[arg(value_name = "HOST:PORT[@ZONE]")]
-        address: String,
+        /// Each new node's address and zone. In a cluster with zones it has to name one; `@` alone is a zone of its own
+        #[arg(value_name = "HOST:PORT[@ZONE]", required = true)]
+        places: Vec<String>,
         #[command(flatten)]
         waiting: Waiting,
     },
-    /// Move a node's spaces to the others, and wait until it can be switched off; safe to interrupt and repeat
+    /// Move nodes' spaces to the others, and wait until they can be switched off; safe to interrupt and repeat
     RemoveNode {
         #[command(flatten)]
         folder: Folder,
-        /// The node's number, as `instep cluster status` shows it
-        index: NodeIndex,
+        /// The nodes' numbers, as `instep cluster status` shows them
+        #[arg(value_name = "N", required = true)]
+        nodes: Vec<NodeIndex>,
         #[command(flatten)]
         loss: Loss,
         #[command(flatten)]
         waiting: Waiting,
     },
-    /// Put a new node, with a new number and key, in the place of a lost one; safe to interrupt and repeat
-    #[command(after_help = "A node that only lost its disk needs no command: start it again on an empty folder.")]
+    /// Put new nodes, with new numbers and keys, in the places of lost ones; safe to interrupt and repeat
+    #[command(after_help = "A node that only lost its disk needs no command: start it again on an empty folder.\n\n\
+                            Example:\n  instep cluster replace-node prod 1=f.example:7400 4=g.example:7400")]
     ReplaceNode {
         #[command(flatten)]
         folder: Folder,
-        /// The old node's number
-        index: NodeIndex,
-        /// The new node's address [default: the old one's]. It keeps the old one's zone unless another is given; `@` alone is none
+        /// Each old node's number, and the new node's address if that is another. It keeps the old one's zone unless the
+        /// address ends in @ZONE; `@` alone is none
+        #[arg(value_name = "N[=HOST:PORT]", required = true)]
+        nodes: Vec<Replacement>,
+        /// The same as N=HOST:PORT, for a single node
         #[arg(long, value_name = "HOST:PORT[@ZONE]")]
         address: Option<String>,
         #[command(flatten)]
@@ -106,6 +120,25 @@ pub enum Command {
         #[command(flatten)]
         waiting: Waiting,
     },
+    /// Give a node another address. It keeps its number, key, zone and data
+    #[command(after_help = "Example:\n  instep cluster set-address prod 2 c2.example:7400")]
+    SetAddress {
+        #[command(flatten)]
+        folder: Folder,
+        /// The node's number
+        #[arg(value_name = "N")]
+        index: NodeIndex,
+        /// Where devices and peers are to reach it. Start it there before or afterwards
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Remove the nodes that have long been dead, so that their spaces get three copies again; safe to run from a timer
+    #[command(after_help = "It keeps three quarters of the nodes, never drops a zone, and never accepts a loss.")]
+    Repair(repair::Repair),
+    /// Even out the nodes' bytes and devices, and take a cluster of 0.8.0 or earlier to groups; safe to interrupt and repeat
+    Rebalance(rebalance::Rebalance),
 }
 
 #[derive(Args)]
@@ -116,7 +149,7 @@ pub struct Folder {
 
 #[derive(Args)]
 pub struct Waiting {
-    /// Return once the cluster has the request; the nodes finish by themselves
+    /// Return once the cluster has the request, even if its new nodes have yet to start; the nodes finish by themselves
     #[arg(long)]
     no_wait: bool,
 }
@@ -148,15 +181,26 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Restore(restore) => return restore::run(restore).await,
         Command::Rebuild(rebuild) => return rebuild::run(rebuild).await,
         Command::Open { folder, accept_loss } => return open::run(&folder.files(), accept_loss).await,
-        Command::AddNode { folder, address, waiting } => (folder, Reshape::Add(address), false, waiting),
-        Command::RemoveNode { folder, index, loss, waiting } => {
-            (folder, Reshape::Remove(index), loss.accept_loss, waiting)
+        Command::Repair(repair) => return interruptibly(repair::run(repair)).await,
+        Command::Rebalance(rebalance) => return interruptibly(rebalance::run(rebalance)).await,
+        Command::AddNode { folder, places, waiting } => (folder, Reshape::Add(places), false, waiting),
+        Command::RemoveNode { folder, nodes, loss, waiting } => {
+            (folder, Reshape::Remove(nodes), loss.accept_loss, waiting)
         }
-        Command::ReplaceNode { folder, index, address, loss, waiting } => {
-            (folder, Reshape::Replace(index, address), loss.accept_loss, waiting)
+        Command::ReplaceNode { folder, mut nodes, address, loss, waiting } => {
+            match (&mut nodes[..], address) {
+                (_, None) => {}
+                ([Replacement { place: place @ None, .. }], address) => *place = address,
+                _ => return Err(bad_input("--address is for a single N; give each node's address as N=HOST:PORT")),
+            }
+            (folder, Reshape::Replace(nodes), loss.accept_loss, waiting)
+        }
+        Command::SetAddress { folder, index, address, waiting } => {
+            ensure!(!address.contains('@'), bad_input("a node keeps its zone; `replace-node` puts one in another"));
+            (folder, Reshape::SetAddress(index, address), false, waiting)
         }
     };
-    reshape::run(&folder.files(), change, accept_loss, !waiting.no_wait).await
+    interruptibly(reshape::run(&folder.files(), change, accept_loss, !waiting.no_wait)).await
 }
 
 /// A first map with a node at each `HOST:PORT[@ZONE]`, numbered from `first`, and their new keys.

@@ -10,10 +10,11 @@ use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::admin_client;
 use super::listing::Listing;
-use super::proposing::{LOOK_EVERY, Retirement, propose, watch};
+use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
-use super::reshape::numbers_in;
 use super::restore::Unfinished;
+use super::retirement::{Retirement, numbers_in};
+use super::watching::watch;
 use crate::operate::journal;
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::note;
@@ -152,7 +153,7 @@ pub fn why_unsettled(survey: &Survey) -> Option<String> {
 async fn begin_era(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<ClusterMap> {
     let known = read_cluster(&folder.cluster_file())?.version;
     let map = survey.require_newest()?.begin_era(&read_key(&folder.admin_key())?, known, era_clock())?;
-    propose(folder, client, survey, &AdminRequest::Propose(map.clone()), None, None).await?;
+    propose(client, survey, &map, &AdminRequest::Propose(map.clone())).await?;
     watch(client, &map, &[], false).await?;
     let is_in_force = Survey::take(client, Depth::Nodes).await.in_force() == Some(&map);
     ensure!(is_in_force, "nothing was opened: the map was being changed at the same time; run this again");

@@ -5,9 +5,9 @@ use clap::Args;
 use instep_model::NodeIndex;
 use instep_net::{clock_ms, read_cluster, read_key, write_cluster, write_key};
 
-use super::proposing::{Retirement, take_turn};
-use super::reshape::{numbers_in, unused_index};
+use super::proposing::take_turn;
 use super::restore::Unfinished;
+use super::retirement::{Retirement, numbers_in, unused_index};
 use super::{Folder, admin_client, first_map};
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{note, print};
@@ -32,7 +32,7 @@ pub fn era_clock() -> u32 {
 pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
-    let _turn = take_turn(&folder).await?;
+    let _turn = take_turn(&folder.admin_key()).await?;
     let (lost, admin) = (read_cluster(&folder.cluster_file())?, read_key(&folder.admin_key())?);
     // With the old keys or numbers, the old site or an old folder could join, and bring its members unchecked.
     let (map, keys) = first_map(&admin, &nodes, unused_index(&folder, &lost)?)?;

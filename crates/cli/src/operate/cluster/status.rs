@@ -129,12 +129,20 @@ impl Report {
         )?;
         if let Some(first) = health.groups_down.first() {
             let groups = count(health.groups_down.len() as u64, "group");
-            writeln!(out, "  In {groups}, such as nodes {first:?}, all owners are down. Their spaces cannot save, and are not counted.")?;
+            writeln!(
+                out,
+                "  In {groups}, such as nodes {first:?}, all owners are down. Their spaces cannot save, and are not counted."
+            )?;
         }
         list(out, &health.spaces_unavailable, |space| format!("cannot save, and {}", describe_copies(space)))?;
         list(out, health.spaces_degraded(), describe_copies)?;
         list(out, &self.spaces_with_lost_payloads, |space| format!("has lost {} large payloads", space.lost_payloads))?;
-        if health.spaces_lacking_a_copy.iter().flat_map(|space| space.lacks.values()).any(|lack| *lack == Lack::LostPayloads) {
+        if health
+            .spaces_lacking_a_copy
+            .iter()
+            .flat_map(|space| space.lacks.values())
+            .any(|lack| *lack == Lack::LostPayloads)
+        {
             writeln!(
                 out,
                 "  If no device has them any more, --accept-lost-payloads stops counting them against health."

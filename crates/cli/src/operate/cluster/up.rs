@@ -11,7 +11,9 @@ use instep_disk::RealDisk;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, limits};
 use instep_net::{Client, ClusterFolder, LocalPorts, read_cluster, read_key};
 
-use super::{Folder, admin_client, init, proposing::Retirement, reshape::unused_index};
+use super::retirement::{Retirement, unused_index};
+use super::watching::status_of;
+use super::{Folder, admin_client, init};
 use crate::exit::bad_input;
 use crate::operate::node::last_cluster_file;
 use crate::operate::process::{NodeProcess, data_folder};
@@ -114,7 +116,12 @@ impl Nodes {
             if let Some(index) = self.reap()?.into_iter().find(|index| map.node(*index).is_some()) {
                 bail!("node {index} could not start");
             }
-            if map.nodes.iter().all(|node| survey.is_ready(node.index)) {
+            // The file may have a draft, whose new nodes wait until its command is run again.
+            let mut proposed = survey.proposals();
+            proposed.extend(survey.newest());
+            let is_drafted =
+                |node: &NodeInfo| !survey.is_guess() && proposed.iter().all(|it| it.node(node.index).is_none());
+            if map.nodes.iter().all(|node| survey.is_ready(node.index) || is_drafted(node)) {
                 break;
             }
             self.start_missing(&emptied_leavers(&self.folder, &map, &survey))?;
@@ -140,11 +147,11 @@ impl Nodes {
 
     fn start_missing(&mut self, nodes: &[NodeInfo]) -> Result<()> {
         for node in nodes {
-            if self.started.contains_key(&node.index) {
+            if self.started.get(&node.index).is_some_and(|(earlier, _)| earlier.address == node.address) {
                 continue;
             }
-            // A replacement may take over its predecessor's port.
-            self.started.retain(|_, (earlier, _)| earlier.address != node.address);
+            // A replacement may take over its predecessor's port, and a node may get another.
+            self.started.retain(|index, (earlier, _)| earlier.address != node.address && *index != node.index);
             let port = |first: u16| {
                 first.checked_add(node.index).ok_or_else(|| bad_input("--http leaves no port for every node"))
             };
@@ -164,7 +171,7 @@ impl Nodes {
         for (node, process) in self.started.values_mut() {
             if process.is_some()
                 && map.node(node.index).is_none()
-                && super::proposing::status_of(&self.client, node).await.is_some_and(|it| it.may_be_switched_off())
+                && status_of(&self.client, node).await.is_some_and(|it| it.may_be_switched_off())
             {
                 *process = None;
             }

@@ -1,0 +1,126 @@
+//! The next map for a change of nodes, with numbers and keys for the new ones.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use instep_api::Code;
+use instep_model::{ClusterMap, DeviceId, MapError, NodeIndex, NodeInfo, OWNERS, SecretKey};
+use instep_net::{ClusterFolder, generate_key, read_cluster, read_key};
+
+use super::request::{Reshape, has_node_at};
+use super::retirement::unused_index;
+use super::{ensure_zone_is_meant, node_at};
+use crate::exit::{bad_input, failure};
+use crate::operate::survey::Survey;
+
+pub struct Draft {
+    pub map: ClusterMap,
+    /// Those of its new nodes' keys that have yet to be stored.
+    pub keys: Vec<(NodeIndex, SecretKey)>,
+}
+
+impl Draft {
+    /// The map to follow the survey's newest. This command may have put an earlier one, its `own`, in the cluster file.
+    pub fn new(folder: &ClusterFolder, survey: &Survey, reshape: &Reshape, own: Option<&ClusterMap>) -> Result<Self> {
+        Self::try_new(folder, survey, reshape, own).context("nothing was changed")
+    }
+
+    fn try_new(folder: &ClusterFolder, survey: &Survey, reshape: &Reshape, own: Option<&ClusterMap>) -> Result<Self> {
+        let (newest, file) = (survey.require_newest()?, read_cluster(&folder.cluster_file())?);
+        let mut nodes = staying(newest, reshape)?;
+        let has_witness = nodes.iter().any(|node| survey.answer(node.index).is_some());
+        let pending = pending_nodes(survey, newest, &file, own == Some(&file));
+        let mut numbers = unused_index(folder, newest)?.max(unused_index(folder, &file)?)..=NodeIndex::MAX;
+        let (places, mut keys) = (new_places(newest, reshape), Vec::new());
+        for place in &places {
+            let node = node_at(place, 0, DeviceId::default())?;
+            ensure_zone_is_meant(place, &nodes)?;
+            ensure_vacant(&nodes, &node.address)?;
+            match pending.iter().find(|earlier| (&earlier.address, &earlier.zone) == (&node.address, &node.zone)) {
+                Some(earlier) => nodes.push((*earlier).clone()),
+                None => {
+                    let (index, key) = (numbers.next().context("no node number is left")?, generate_key());
+                    nodes.push(NodeInfo { index, id: key.id(), ..node });
+                    keys.push((index, key));
+                }
+            }
+        }
+        // A later one may be the first to name a zone.
+        for place in places.iter().filter(|place| !place.contains('@')) {
+            ensure_zone_is_meant(place, &nodes)?;
+        }
+        ensure!(
+            nodes.len() >= OWNERS,
+            bad_input(format!("a cluster needs {OWNERS} nodes; run `add-node` first, or `replace-node` instead"))
+        );
+        // Empty nodes that meet no other take themselves for a cluster that has lost every disk.
+        ensure!(has_witness, bad_input("one node that is up has to stay; replace the nodes in two steps"));
+
+        // Without a majority, or behind another change, the map has to wait anyway, and by then others may be down.
+        let mut absent = survey.silent_in(newest);
+        if survey.is_changing() || absent.len() * 2 >= newest.nodes.len() {
+            absent.clear();
+        }
+        let admin = read_key(&folder.admin_key())?;
+        Ok(Self { map: outrank(newest.successor_beside(&admin, nodes, &absent)?, &file, &admin)?, keys })
+    }
+}
+
+/// Gives a map a higher version than a rival in the cluster `file` that was never chosen. Devices may have been set up with
+/// that, and take no other map of the same version.
+pub fn outrank(map: ClusterMap, file: &ClusterMap, admin: &SecretKey) -> Result<ClusterMap, MapError> {
+    if file.previous != map.previous {
+        return Ok(map);
+    }
+    let level = ClusterMap { version: file.version, ..map };
+    let version = file.version + u64::from(level.hash() != file.hash());
+    ClusterMap { version, ..level }.signed(admin)
+}
+
+fn staying(newest: &ClusterMap, reshape: &Reshape) -> Result<Vec<NodeInfo>> {
+    let leavers = BTreeSet::from_iter(reshape.leavers());
+    let mut nodes = Vec::from_iter(newest.nodes.iter().filter(|node| !leavers.contains(&node.index)).cloned());
+    if let Reshape::SetAddress(index, address) = reshape {
+        ensure_vacant(&nodes, address)?;
+        let unknown =
+            || failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"));
+        let node = nodes.iter_mut().find(|node| node.index == *index).ok_or_else(unknown)?;
+        node.address = node_at(address, *index, node.id)?.address;
+    }
+    Ok(nodes)
+}
+
+fn ensure_vacant(nodes: &[NodeInfo], address: &str) -> Result<()> {
+    match nodes.iter().find(|node| node.address == address) {
+        Some(there) => Err(bad_input(format!("{address} is the address of node {}", there.index))),
+        None => Ok(()),
+    }
+}
+
+/// Where the new nodes are. Replacements come in the order in which [`ClusterMap::successor`] pairs them with the old nodes.
+fn new_places(newest: &ClusterMap, reshape: &Reshape) -> Vec<String> {
+    let replacements = match reshape {
+        Reshape::Add(places) => return places.iter().filter(|place| !has_node_at(newest, place)).cloned().collect(),
+        Reshape::Remove(_) | Reshape::SetAddress(..) => return Vec::new(),
+        Reshape::Replace(replacements) => replacements,
+    };
+    let mut places = Vec::new();
+    for old in &newest.nodes {
+        let Some(replacement) = replacements.iter().find(|it| it.index == old.index) else { continue };
+        let place = replacement.place.as_ref().unwrap_or(&old.address);
+        let (address, zone) = place.split_once('@').unwrap_or((place, &old.zone));
+        places.push((zone != old.zone, format!("{address}@{zone}")));
+    }
+    places.sort_by_key(|(changes_zone, _)| *changes_zone);
+    places.into_iter().map(|(_, place)| place).collect()
+}
+
+/// The new nodes of the cluster file that may be used again. Its map may be a draft, have lost to a rival or been forgotten, and
+/// they may be running already. But after a restore it may have been in force, and their keys have been lost with their machines.
+fn pending_nodes<'a>(survey: &Survey, newest: &ClusterMap, file: &'a ClusterMap, is_own: bool) -> Vec<&'a NodeInfo> {
+    let has_loss = survey.answers().any(|it| it.status.has_loss && newest.node(it.status.index).is_some());
+    let may_be_restored = has_loss || !survey.closure().is_empty();
+    let (is_next, highest) = (file.succeeds(newest), newest.nodes.iter().map(|node| node.index).max());
+    let is_pending = |node: &&NodeInfo| is_own || is_next && (!may_be_restored || survey.answer(node.index).is_some());
+    file.nodes.iter().filter(|node| Some(node.index) > highest).filter(is_pending).collect()
+}

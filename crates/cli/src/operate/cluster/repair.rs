@@ -1,0 +1,184 @@
+//! `instep cluster repair`: removes the nodes that have long been dead, so that the others make new copies of their spaces.
+//!
+//! It runs unattended, so it does only what cannot make matters worse, and leaves the rest to an operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, Usage};
+use instep_net::read_key;
+use serde::{Deserialize, Serialize};
+
+use super::proposing::steady_map;
+use super::request::Reshape;
+use super::safeguards::{ensure_fit, ensure_no_loss};
+use super::{Folder, Waiting, admin_client, notes, reshape};
+use crate::operate::survey::{Depth, Survey};
+use crate::output::{note, print};
+
+#[derive(Args)]
+pub struct Repair {
+    #[command(flatten)]
+    folder: Folder,
+    /// How long all its running peers must have missed a node
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    after: Duration,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
+    let folder = folder.files();
+    let client = admin_client(&folder)?;
+    let survey = Survey::take(&client, Depth::Nodes).await;
+    let silent = survey.silent_in(survey.require_newest()?);
+    let Ok(map) = steady_map(&survey) else { return print("nothing was repaired: the map is being changed") };
+    let (dead, recent): (Vec<_>, Vec<_>) = silent.iter().partition(|node| absence(&survey, **node) >= after);
+    if !recent.is_empty() {
+        note(format_args!("Nodes {recent:?} have been missed for less than {}.", humantime::format_duration(after)));
+    }
+    if dead.is_empty() {
+        return print("nothing to repair");
+    }
+    ensure!(
+        survey.closure().is_empty(),
+        "nothing was repaired: spaces are closed, and nodes {dead:?} may have what they lack"
+    );
+    ensure!(
+        !client.map().succeeds(map),
+        "nothing was repaired: the cluster file has a change that was not proposed yet; finish that, or run `instep cluster abort`"
+    );
+    let sizes_file = folder.0.join(Sizes::FILE);
+    let limits = Limits {
+        map,
+        admin: &read_key(&folder.admin_key())?,
+        silent: &silent,
+        usage: &Survey::take(&client, Depth::Spaces).await.usage(),
+        full_size: notes::read::<Sizes>(&sizes_file)?.full_size(map.nodes.len()),
+    };
+    let (leavers, left) = limits.choose(&dead, |node| ensure_no_loss(&survey, node));
+    if !leavers.is_empty() {
+        note(format_args!("Removing nodes {leavers:?}."));
+        notes::write(&sizes_file, &Sizes { full: limits.full_size, repaired: map.nodes.len() - leavers.len() })?;
+        reshape::run(&folder, Reshape::Remove(leavers), false, !waiting.no_wait).await?;
+    }
+    let line = |(why, nodes)| format!("\n  nodes {nodes:?}: {why}");
+    let left = String::from_iter(left.into_iter().map(line));
+    ensure!(left.is_empty(), "some dead nodes are left; start them, or use `instep cluster replace-node`{left}");
+    Ok(())
+}
+
+/// For how long all its peers that answer have missed a node. That goes by their own timers, so no clock has to be right.
+fn absence(survey: &Survey, node: NodeIndex) -> Duration {
+    let members = survey.answers().filter(|answer| answer.status.confirmed && !answer.status.removed);
+    let views = members.flat_map(|answer| &answer.status.peers).filter(|peer| peer.index == node);
+    // A node that has no peer left is never removed, but the operator has to hear of it.
+    views.map(|peer| Duration::from_secs(peer.absent_s)).min().unwrap_or(Duration::MAX)
+}
+
+struct Limits<'a> {
+    map: &'a ClusterMap,
+    admin: &'a SecretKey,
+    silent: &'a BTreeSet<NodeIndex>,
+    usage: &'a Usage,
+    /// How many nodes there would be without earlier repairs.
+    full_size: usize,
+}
+
+impl Limits<'_> {
+    /// As many of the `dead` as may go, and the others by the reason why not.
+    fn choose(
+        &self,
+        dead: &[NodeIndex],
+        ensure_no_loss: impl Fn(NodeIndex) -> Result<()>,
+    ) -> (Vec<NodeIndex>, BTreeMap<String, Vec<NodeIndex>>) {
+        let (mut leavers, mut left) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for node in self.map.nodes.iter().filter(|node| dead.contains(&node.index)) {
+            match ensure_no_loss(node.index).and_then(|()| self.allow(&leavers, node)) {
+                Ok(()) => leavers.push(node.index),
+                Err(why) => left.entry(why.to_string()).or_default().push(node.index),
+            }
+        }
+        (leavers, left)
+    }
+
+    /// Fails unless one more `node` may go with the `leavers`.
+    fn allow(&self, leavers: &[NodeIndex], node: &NodeInfo) -> Result<()> {
+        let Self { map, silent, .. } = *self;
+        ensure!(silent.len() * 2 < map.nodes.len(), "a new map takes a majority of the nodes");
+        let is_heir = |other: &NodeInfo| other.zone == node.zone && !silent.contains(&other.index);
+        ensure!(node.zone.is_empty() || map.nodes.iter().any(is_heir), "the whole zone {:?} is down", node.zone);
+        let stays = |other: &&NodeInfo| *other != node && !leavers.contains(&other.index);
+        let staying = Vec::from_iter(map.nodes.iter().filter(stays).cloned());
+        let least = (self.full_size * 3).div_ceil(4).max(OWNERS);
+        ensure!(staying.len() >= least, "repairs keep {least} of the cluster's {} nodes", self.full_size);
+        let next = map.successor_beside(self.admin, staying, silent)?;
+        ensure!(next.zones_of_a_space() == map.zones_of_a_space(), "spaces would be left in fewer zones");
+        let idle = Vec::from_iter(self.usage.copied_bytes(map, &next).into_keys().filter(|it| silent.contains(it)));
+        ensure!(idle.is_empty(), "nodes {idle:?} would have to take spaces over, and do not answer");
+        ensure_fit(self.usage, map, &next)
+    }
+}
+
+/// How far repairs have shrunk the cluster, so that many together keep to the limit of one.
+#[derive(Default, Serialize, Deserialize)]
+struct Sizes {
+    full: usize,
+    /// What the last repair has left.
+    repaired: usize,
+}
+
+impl Sizes {
+    const FILE: &str = "repaired.json";
+
+    /// Nodes that were added since make up for the dead ones. Those that an operator has removed were not wanted.
+    fn full_size(&self, now: usize) -> usize {
+        self.full.min(instep_model::limits::NODES).saturating_sub(self.repaired.saturating_sub(now)).max(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use instep_model::{DeviceId, DiskUse, SpaceId, SpaceUse};
+
+    use super::*;
+
+    /// Which of the `dead` nodes go, if there is one in the zone of each letter, and each disk can spare so much.
+    fn repaired(zones: &str, dead: &[NodeIndex], full_size: usize, spare_bytes: u64) -> Vec<NodeIndex> {
+        let admin = &SecretKey::from_seed([9; 32]);
+        let node = |(index, zone): (NodeIndex, char)| NodeInfo {
+            index,
+            id: DeviceId([index as u8; 32]),
+            address: format!("n:{index}"),
+            zone: zone.to_string().trim().into(),
+        };
+        let map = &ClusterMap::grouped(admin, (0..).zip(zones.chars()).map(node).collect()).unwrap();
+        let usage = &Usage {
+            spaces: (0..=255).map(|byte| (SpaceId([byte; 32]), SpaceUse { bytes: 100, devices: 0 })).collect(),
+            disks: map.nodes.iter().map(|it| (it.index, DiskUse { spare_bytes, total_bytes: u64::MAX })).collect(),
+        };
+        Limits { map, admin, silent: &dead.iter().copied().collect(), usage, full_size }.choose(dead, |_| Ok(())).0
+    }
+
+    #[test]
+    fn three_quarters_of_the_nodes_stay_over_any_number_of_repairs() {
+        assert_eq!(repaired("aaaaabbbbbccccc", &[0, 1, 2, 3], 15, u64::MAX), [0, 1, 2]);
+        let sizes = Sizes { full: 15, repaired: 12 };
+        assert!(repaired("aabbbbbccccc", &[0], sizes.full_size(12), u64::MAX).is_empty());
+        assert_eq!(repaired("aaabbbbbccccc", &[0], sizes.full_size(13), u64::MAX), [0]);
+        assert_eq!([10, 20].map(|now| sizes.full_size(now)), [13, 20]);
+        assert_eq!(["   ", "    "].map(|zones| repaired(zones, &[1], zones.len(), u64::MAX).len()), [0, 1]);
+    }
+
+    #[test]
+    fn no_zone_is_dropped_and_no_disk_is_filled() {
+        for zones in ["aabbbbcccc", "aabbccddee"] {
+            assert!(repaired(zones, &[0, 1], 10, u64::MAX).is_empty());
+            assert_eq!(repaired(zones, &[0], 10, u64::MAX), [0]);
+            assert!(repaired(zones, &[0], 10, 100).is_empty());
+        }
+        assert!(repaired(" bbbbcccc", &[0], 9, u64::MAX).is_empty());
+    }
+}

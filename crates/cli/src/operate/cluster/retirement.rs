@@ -1,0 +1,75 @@
+//! The marks in a cluster's folder for nodes that have left, and the numbers that are used up.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use instep_disk::durable;
+use instep_model::{ClusterMap, NodeIndex};
+use instep_net::ClusterFolder;
+
+/// How a node has left. A file in the cluster's folder says so, which outlasts a restore of the nodes. It also keeps the
+/// number from being given out again, even after the key file has been deleted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Retirement {
+    Removed,
+    Replaced,
+    /// Given up with all the others, by a rebuild.
+    Lost,
+    /// Up to 0.7.0 the file was empty in either case.
+    Unstated,
+}
+
+impl Retirement {
+    pub const REMOVED: &str = "removed, not replaced";
+    pub const REPLACED: &str = "replaced";
+    pub const LOST: &str = "replaced by a rebuild";
+
+    pub fn mark(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
+        folder.node_key(index).with_extension("removed")
+    }
+
+    pub fn of(folder: &ClusterFolder, index: NodeIndex) -> Option<Self> {
+        match fs::read(Self::mark(folder, index)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Ok(text) if text.trim_ascii() == Self::REMOVED.as_bytes() => Some(Self::Removed),
+            Ok(text) if text.trim_ascii() == Self::REPLACED.as_bytes() => Some(Self::Replaced),
+            Ok(text) if text.trim_ascii() == Self::LOST.as_bytes() => Some(Self::Lost),
+            _ => Some(Self::Unstated),
+        }
+    }
+
+    pub fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
+        // A removal does not make a key safe that an earlier command may have replaced.
+        if self == Self::Removed && Self::of(folder, index).is_some() {
+            return Ok(());
+        }
+        let path = Self::mark(folder, index);
+        let mut draft = durable::draft_of(&path)?;
+        let text = match self {
+            Self::Removed => Self::REMOVED,
+            Self::Replaced | Self::Unstated => Self::REPLACED,
+            Self::Lost => Self::LOST,
+        };
+        writeln!(draft, "{text}")?;
+        Ok(durable::keep(draft, &path)?)
+    }
+}
+
+/// One more than any number in the map, or in the name of a key file or a removal mark.
+pub fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
+    let highest = map.nodes.iter().map(|node| node.index).chain(numbers_in(folder)?).max();
+    highest.and_then(|index| index.checked_add(1)).context("no node number is left")
+}
+
+/// The nodes that have a file in the folder.
+pub fn numbers_in(folder: &ClusterFolder) -> Result<BTreeSet<NodeIndex>> {
+    let number = |name: &str| name.strip_prefix("node-")?.split_once('.')?.0.parse::<NodeIndex>().ok();
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(&folder.0)? {
+        numbers.extend(entry?.file_name().to_str().and_then(number));
+    }
+    Ok(numbers)
+}
