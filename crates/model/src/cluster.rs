@@ -1,8 +1,6 @@
 //! The cluster map: which nodes there are, and which of them own a space.
 
 mod balancing;
-mod bridging;
-mod connectivity;
 mod converting;
 mod form;
 mod grouping;

@@ -64,7 +64,7 @@ fn two_dead_nodes_that_share_no_space_are_not_said_to_hold_the_only_copy() {
     nodes.drain(..3);
     nodes.push(start(&shell, 2, "--pledge-after 1"));
     wait_for_status(&shell, "the restarted node to be ready", |status| status["nodes"][2]["ready"] == true);
-    shell.fails(1, "cluster replace-node c 0", "nodes [1] do not answer either; they share no space with node 0");
+    shell.fails(1, "cluster replace-node c 0", "They need none of its changes");
 }
 
 #[test]

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::bridging::BRIDGE_WIDTH;
 use super::converting::STEPS;
 use super::pieces::{Owners, Piece, Spaces, as_set, newcomers};
 use super::table::{count_zones, start_of};
@@ -67,7 +66,6 @@ impl ClusterMap {
             }
         }
         let mut pieces = Vec::from_iter(parcels.into_iter().map(|parcel| parcel.piece));
-        next.bridge(&mut pieces, self, &BTreeSet::new());
         next.write_table(pieces);
         next.drop_needless_pins();
         let has_moved = self.owners_beside(&next).any(|[old, new]| old != new);
@@ -107,7 +105,7 @@ struct Burden {
 struct Scales {
     mean: Weight,
     nodes: BTreeMap<NodeIndex, Burden>,
-    /// Those that keep more than a bridge or pins.
+    /// Those that have a range.
     groups: Vec<Owners>,
 }
 
@@ -123,7 +121,7 @@ impl Scales {
             let fair = [disk.map_or(1.0, |disk| disk.total_bytes.max(1) as f64 / mean_disk), 1.0];
             (index, Burden { weight: [0.0; 2], fair, spare_bytes: disk.map(|disk| disk.spare_bytes) })
         };
-        let wide = map.pieces().filter(|piece| piece.width() > BRIDGE_WIDTH);
+        let wide = map.pieces().filter(|piece| piece.width() > 0);
         let groups = BTreeMap::from_iter(wide.map(|piece| (as_set(piece.owners), piece.owners)));
         let nodes = map.nodes.iter().map(|node| empty(node.index)).collect();
         let mut scales = Self { mean, nodes, groups: groups.into_values().collect() };

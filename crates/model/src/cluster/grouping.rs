@@ -9,12 +9,13 @@
 //! Zones can have any sizes, so this is a local search from a random start. That also gives each node random neighbours,
 //! which keeps the paths between nodes short. The journal's `placement-table.md` has the figures.
 
+use std::collections::BTreeMap;
+
 use rand_chacha::{
     ChaCha8Rng,
     rand_core::{RngCore, SeedableRng},
 };
 
-use super::connectivity::{Parts, Triple, number_zones, outages, spans};
 use super::{ClusterMap, Group, MapError, OWNERS, SpaceRange};
 use crate::SecretKey;
 
@@ -47,6 +48,15 @@ impl ClusterMap {
     }
 }
 
+/// Each node's zone, as the place of its first node.
+fn number_zones(map: &ClusterMap) -> Vec<usize> {
+    let mut firsts = BTreeMap::new();
+    let nodes = map.nodes.iter().enumerate();
+    nodes.map(|(at, node)| if node.zone.is_empty() { at } else { *firsts.entry(&node.zone).or_insert(at) }).collect()
+}
+
+/// The owners of a group, by their places in the map.
+type Triple = [usize; OWNERS];
 /// New owners for two groups, which may be the same.
 type Step = [(usize, Triple); 2];
 
@@ -91,7 +101,8 @@ impl Search {
     }
 
     fn is_allowed(&self, triple: Triple) -> bool {
-        spans(&self.zone_of, triple, self.zones.len().min(OWNERS))
+        let distinct = |[a, b, c]: Triple| 1 + usize::from(b != a) + usize::from(c != a && c != b);
+        distinct(triple) == OWNERS && distinct(triple.map(|node| self.zone_of[node])) == self.zones.len().min(OWNERS)
     }
 
     fn pairs_of(&self, [a, b, c]: Triple) -> [usize; 3] {
@@ -201,6 +212,29 @@ impl Search {
 
     /// Into how many more parts than one the nodes fall, added up over the loss of each zone and of none.
     fn splits(&self) -> usize {
-        outages(&self.zone_of).map(|lost| Parts::new(&self.zone_of, &self.groups, lost).count() - 1).sum()
+        let lost = self.zones.iter().copied().filter(|_| self.zones.len() > 1).map(Some).chain([None]);
+        lost.map(|zone| self.parts_without(zone) - 1).sum()
     }
+
+    fn parts_without(&self, zone: Option<usize>) -> usize {
+        let is_left = |node: &usize| Some(self.zone_of[*node]) != zone;
+        let mut parents: Vec<_> = (0..self.zone_of.len()).collect();
+        for triple in &self.groups {
+            let mut left = triple.iter().copied().filter(is_left);
+            let Some(first) = left.next() else { continue };
+            for other in left {
+                let joined = root_of(&mut parents, other);
+                parents[joined] = root_of(&mut parents, first);
+            }
+        }
+        (0..parents.len()).filter(|node| is_left(node) && parents[*node] == *node).count()
+    }
+}
+
+fn root_of(parents: &mut [usize], mut node: usize) -> usize {
+    while parents[node] != node {
+        parents[node] = parents[parents[node]];
+        node = parents[node];
+    }
+    node
 }

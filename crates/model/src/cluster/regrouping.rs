@@ -10,7 +10,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::bridging::BRIDGE_WIDTH;
 use super::pieces::{ALL, Owners, Piece, as_set, with_seat_given};
 use super::{ClusterMap, NodeIndex, OWNERS, table::count_zones};
 
@@ -32,10 +31,6 @@ impl Slice {
 
     fn width(&self) -> u64 {
         self.pieces.iter().map(Piece::width).sum()
-    }
-
-    fn is_bridge(&self) -> bool {
-        self.pieces.iter().all(|piece| piece.width() == BRIDGE_WIDTH)
     }
 
     /// Gives its second half.
@@ -78,7 +73,6 @@ impl ClusterMap {
         if !leaving.is_empty() || !joining.is_empty() {
             even_out_homes(&mut pieces, self.nodes.len());
         }
-        self.bridge(&mut pieces, before, absent);
         self.write_table(pieces);
     }
 }
@@ -132,9 +126,8 @@ impl<'a> Plan<'a> {
     fn cut(&mut self, is_chosen: impl Fn(&Self, &Slice) -> bool) {
         let most = self.map.nodes.len() + SPARE_SETS;
         let mean = ALL / most as u64;
-        let bridges = self.slices.iter().filter(|slice| slice.is_bridge()).count();
         loop {
-            let least = if self.slices.len() - bridges < most { mean } else { mean + mean / 2 };
+            let least = if self.slices.len() < most { mean } else { mean + mean / 2 };
             let chosen = self.slices.iter().enumerate().filter(|(_, slice)| is_chosen(self, slice));
             let widest = chosen.map(|(at, slice)| (slice.width(), at)).max();
             let Some((_, at)) = widest.filter(|(width, _)| *width >= least) else { return };
@@ -192,7 +185,7 @@ impl<'a> Plan<'a> {
     fn seats_for(&self, slice: &Slice, new: NodeIndex) -> impl Iterator<Item = NodeIndex> {
         let owners = slice.owners();
         let can_move = owners.iter().filter(|owner| self.absent.contains(owner)).count() <= 1;
-        let is_open = can_move && !slice.has_moved && !owners.contains(&new) && !slice.is_bridge();
+        let is_open = can_move && !slice.has_moved && !owners.contains(&new);
         owners.into_iter().filter(move |old| is_open && self.zones_of(with_seat_given(owners, *old, new)) >= self.zones)
     }
 

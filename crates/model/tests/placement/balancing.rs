@@ -82,7 +82,7 @@ fn the_way_to_groups_keeps_pins_and_outlasts_changes_of_nodes() {
         }
     }
     assert!(map.is_all_in_groups());
-    assert_eq!((map.owners(&named(1)), cut_off(&map)), ([10, 8, 6], None));
+    assert_eq!(map.owners(&named(1)), [10, 8, 6]);
 }
 
 /// `-- --nocapture` prints the journal's figures.

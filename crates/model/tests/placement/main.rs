@@ -111,6 +111,7 @@ fn loads(map: &ClusterMap) -> Vec<usize> {
 fn check_table(map: &ClusterMap) {
     assert!(map.is_signed_by(&admin().id()));
     assert!(map.groups.iter().map(|group| group.owners[0]).eq(map.nodes.iter().map(|node| node.index)));
+    let zone = |node: &NodeInfo| if node.zone.is_empty() { node.address.clone() } else { node.zone.clone() };
     let zone_of: BTreeMap<_, _> = map.nodes.iter().map(|node| (node.index, zone(node))).collect();
     let zones: BTreeSet<_> = zone_of.values().collect();
     let width = (1u64 << 32) / map.nodes.len() as u64;
@@ -119,42 +120,25 @@ fn check_table(map: &ClusterMap) {
         assert!(map.may_own_together(group.owners));
         assert_eq!(map.owners(&space((at * width + width / 2) as u32)), group.owners);
     }
-    let neighbours = neighbours(map);
+    let mut neighbours = BTreeMap::<_, Vec<_>>::new();
+    for [a, b] in pairs(map).into_keys() {
+        neighbours.entry(a).or_default().push(b);
+        neighbours.entry(b).or_default().push(a);
+    }
     let first = map.nodes[0].index;
     assert!(
         map.nodes[1..]
             .iter()
             .all(|it| map.may_share_a_space(first, it.index) == neighbours[&first].contains(&it.index))
     );
-    assert_eq!(cut_off(map), None);
-}
-
-fn zone(node: &NodeInfo) -> String {
-    if node.zone.is_empty() { node.address.clone() } else { node.zone.clone() }
-}
-
-fn neighbours(map: &ClusterMap) -> BTreeMap<NodeIndex, Vec<NodeIndex>> {
-    let mut neighbours = BTreeMap::from_iter(map.nodes.iter().map(|node| (node.index, Vec::new())));
-    for [a, b] in pairs(map).into_keys() {
-        neighbours.entry(a).or_default().push(b);
-        neighbours.entry(b).or_default().push(a);
-    }
-    neighbours
-}
-
-/// A zone, or none, without which some nodes do not reach the first through their groups, and those nodes.
-fn cut_off(map: &ClusterMap) -> Option<(Option<String>, BTreeSet<NodeIndex>)> {
-    let (neighbours, zone_of) =
-        (neighbours(map), Vec::from_iter(map.nodes.iter().map(|node| (node.index, zone(node)))));
-    let zones = BTreeSet::from_iter(zone_of.iter().map(|(_, zone)| zone));
-    zones.iter().copied().filter(|_| zones.len() > 1).map(Some).chain([None]).find_map(|lost| {
-        let mut unreached = BTreeSet::from_iter(zone_of.iter().filter(|it| Some(&it.1) != lost).map(|it| it.0));
+    for lost in zones.iter().copied().filter(|_| zones.len() > 1).map(Some).chain([None]) {
+        let mut unreached: BTreeSet<_> = zone_of.keys().filter(|node| Some(&zone_of[node]) != lost).collect();
         let mut reached = Vec::from_iter(unreached.pop_first());
         while let Some(node) = reached.pop() {
-            reached.extend(neighbours[&node].iter().filter(|other| unreached.remove(other)));
+            reached.extend(neighbours[node].iter().filter(|other| unreached.remove(other)));
         }
-        (!unreached.is_empty()).then(|| (lost.cloned(), unreached))
-    })
+        assert!(unreached.is_empty(), "without {lost:?}, {unreached:?} are cut off");
+    }
 }
 
 /// Three groups each, with no pair twice, take six other nodes, or three in each other zone.
@@ -255,7 +239,6 @@ fn a_cluster_that_grows_and_shrinks_node_by_node_stays_even_and_sparse() {
             let (data, homes, co_owners) = (peak(map, 3), peak(map, 1), mean_co_owners(map));
             let (nodes, bytes) = (map.nodes.len(), postcard::to_stdvec(map).unwrap().len());
             println!("{first} to {nodes} in {zones}: {data:.2}, {homes:.2}, {co_owners:.1} co-owners, {bytes} bytes");
-            assert_eq!(cut_off(map), None);
             assert!(data < 1.35 && homes < 1.35 && co_owners < 9.0 && bytes < 130 * nodes);
         };
         for at in first..most {
@@ -296,7 +279,6 @@ proptest! {
             }
             prop_assert!(most <= 1 + usize::from(changes_zone) && most == map.most_new_owners(&next));
             prop_assert!(new.is_none() || loads(&next).last() > Some(&0));
-            prop_assert_eq!(cut_off(&next), None);
             map = next;
         }
     }

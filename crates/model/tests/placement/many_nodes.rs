@@ -22,30 +22,29 @@ fn nodes_that_are_added_together_all_get_their_share() {
         let (data, homes, co_owners) = (peak(&next, 3), peak(&next, 1), mean_co_owners(&next));
         println!("{first} and {added}: {data:.2}, {homes:.2}, {co_owners:.1} co-owners");
         assert!(data < 1.35 && homes < 1.35 && co_owners < 9.0);
-        assert_eq!((map.most_new_owners(&next), cut_off(&next)), (new_owners, None));
+        assert_eq!(map.most_new_owners(&next), new_owners);
         assert!(gainers(&map, &next).into_iter().eq(3000..3000 + added as NodeIndex));
     }
 }
 
 #[test]
-fn years_of_nodes_that_come_and_go_leave_the_table_sparse_and_connected() {
+fn years_of_nodes_that_come_and_go_leave_the_table_even_and_sparse() {
     let mut map = even(30, 3).with_new_table(&admin(), 1).unwrap();
     for round in 0..200 {
         let at = round * 7 % 30;
         let zone = map.nodes[at].zone.clone();
         map = changed(&changed(&map, Some(at), None), None, Some(&zone));
-        assert_eq!(cut_off(&map), None);
     }
     let (data, co_owners) = (peak(&map, 3), mean_co_owners(&map));
     println!("{data:.2}, {co_owners:.1} co-owners, {} ranges", map.ranges.len());
-    assert!(data < 1.35 && co_owners < 12.0);
+    assert!(data < 1.35 && co_owners < 9.0);
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn any_change_of_many_nodes_gives_a_sound_and_connected_table(
+    fn any_change_of_many_nodes_gives_a_sound_table_in_which_each_new_node_has_a_seat(
         zones in prop::collection::vec("[abc]?", 3..20),
         changes in prop::collection::vec((any::<u32>(), prop::collection::vec("[abcd]?", 0..8)), 4),
     ) {
@@ -58,7 +57,8 @@ proptest! {
             if nodes.len() >= 3 {
                 let next = map.successor(&admin(), nodes).unwrap();
                 prop_assert!(next.succeeds(&map) && next.is_all_in_groups());
-                prop_assert_eq!(cut_off(&next), None);
+                let idle = next.nodes.iter().zip(loads(&next)).filter(|(_, groups)| *groups == 0);
+ prop_assert_eq!(idle.filter(|(node, _)| map.node(node.index).is_none()).count(), 0);
                 map = next;
             }
         }

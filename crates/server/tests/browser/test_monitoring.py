@@ -35,17 +35,18 @@ def reserve_address(reservations):
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    """Three nodes and a running tablet. Yields node 0's URL and the nodes' processes."""
+def cluster(request, tmp_path, monkeypatch):
+    """Three nodes, or as many as the test asks for, and a tablet. Yields node 0's URL and the nodes' processes."""
     monkeypatch.chdir(tmp_path)
     reservations, processes = [], []
-    instep("cluster", "init", "c", *(f"--node={reserve_address(reservations)}@<b>{zone}</b>" for zone in "abc"))
-    pages = [reserve_address(reservations) for _ in range(3)]
+    zones = "abc" * (getattr(request, "param", 3) // 3)
+    instep("cluster", "init", "c", *(f"--node={reserve_address(reservations)}@<b>{zone}</b>" for zone in zones))
+    pages = [reserve_address(reservations) for _ in zones]
     try:
         for index, page in enumerate(pages):
             files = ["--cluster=c/cluster.toml", f"--key=c/node-{index}.key", f"--data=data-{index}"]
             with open(f"node-{index}.log", "w") as log:
-                command = ["instep", "node", "run", *files, f"--http={page}", "--log-format=json"]
+                command = ["instep", "node", "run", *files, f"--http={page}", "--log-format=json", "--threads=1"]
                 processes.append(subprocess.Popen(command, stderr=log))
         space = instep("space", "create", MARKUP, *ACCESS).strip()
         tablet = instep("device", "init", "tablet", "--cluster=c/cluster.toml").strip()
@@ -73,11 +74,13 @@ def test_the_status_page_follows_the_cluster_and_keeps_names_as_text(cluster, pa
     page.on("pageerror", lambda error: errors.append(error))
     page.on("console", lambda message: errors.append(message.text))
     page.goto(url)
-    expect(page.get_by_role("status")).to_have_text("ready")
+    expect(page.get_by_role("status")).to_have_text("Healthy")
+    expect(page.locator("#condition")).to_have_text("ready")
     expect(page.locator("#nodes td:nth-child(3)")).to_have_text(["<b>a</b>", "<b>b</b>", "<b>c</b>"])
-    expect(page.locator("#nodes td:nth-child(4)")).to_have_text(["this node", "connected", "connected"])
+    expect(page.locator("#peers td:nth-child(4)")).to_have_text(["connected", "connected"])
     name, _, digest, _, objects, _ = page.locator("#spaces td").all()
     assert name.text_content() == MARKUP
+    assert page.locator("#largest td").first.text_content() == MARKUP
     assert page.locator("img, b").count() == 0
     assert page.title() == "instep node 0"
     expect(objects).to_have_text("0")
@@ -92,9 +95,8 @@ def test_the_status_page_follows_the_cluster_and_keeps_names_as_text(cluster, pa
     expect(saves.locator("polyline")).to_have_attribute("points", re.compile(r"^\S+( \S+){3}"))
 
     nodes[2].send_signal(signal.SIGKILL)
-    expect(page.locator("#nodes td:nth-child(4)")).to_have_text(["this node", "connected", "not connected"])
-    if "SCREENSHOT" in os.environ:
-        page.screenshot(path=os.environ["SCREENSHOT"], full_page=True)
+    expect(page.locator("#peers td:nth-child(4)")).to_have_text(["connected", "not connected"])
+    expect(page.locator("#degraded")).to_be_visible()
     page.set_viewport_size({"width": 360, "height": 700})
     assert page.evaluate("document.documentElement.scrollWidth") <= 360
     assert errors == []
@@ -105,6 +107,57 @@ def test_the_status_page_follows_the_cluster_and_keeps_names_as_text(cluster, pa
     # Whether it warns of its limit on open files depends on the machine.
     logged = [message for message in logged if not message.startswith("the limit on open files")]
     assert (logged[0], logged[-1]) == ("listening", "stopped")
+
+
+def metric(url, name):
+    metrics = urllib.request.urlopen(url + "metrics").read().decode()
+    return float(re.search(rf"^instep_{name} (\S+)", metrics, re.MULTILINE)[1])
+
+
+@pytest.mark.parametrize("cluster", [15], indirect=True)
+def test_one_nodes_page_shows_the_whole_cluster_as_a_zone_dies_and_then_a_further_node(cluster, page):
+    url, nodes = cluster
+    for number in range(45):
+        instep("space", "create", f"depot {number}", *ACCESS)
+    Path("orders.jsonl").write_text('{"state": "open"}\n' * 500)
+    instep("import", "--records", "orders.jsonl", "--type", "order")
+    instep("sync")
+    owners = {space["name"]: space["owners"] for space in json.loads(instep("space", "list", "--json", *ACCESS))}
+    page.goto(url)
+    verdict = page.get_by_role("status")
+    expect(verdict).to_have_class("good")
+    expect(page.locator("#largest small")).to_have_text("10 of 46")
+    expect(page.locator("#largest td").first).to_have_text(MARKUP)
+    expect(page.locator("#nodes tr")).to_have_count(0)
+    page.get_by_label("list all").check()
+    expect(page.locator("#nodes td:last-child")).to_have_text([re.compile(r"B \(\d+%\)$")] * 15)
+    page.get_by_label("list all").uncheck()
+
+    # The others of its own zone share no space with node 0, so it has no link to miss.
+    nodes[3].send_signal(signal.SIGSTOP)
+    expect(verdict).to_have_text("1 node of 15 down")
+    nodes[3].send_signal(signal.SIGCONT)
+    expect(verdict).to_have_class("good")
+
+    for node in nodes[1::3]:
+        node.kill()
+    expect(verdict).to_have_text("Zone <b>b</b> is down")
+    expect(verdict).to_have_class("bad")
+    expect(page.locator("#zones td:nth-child(2)")).to_have_text(["5 of 5", "0 of 5", "5 of 5"])
+    expect(page.locator("#degraded small")).to_have_text("10 of 46")
+    expect(page.locator("#unavailable")).to_be_hidden()
+    own = sum(0 in nodes for nodes in owners.values())
+    assert (metric(url, "spaces_degraded"), metric(url, "spaces_unavailable")) == (own, 0)
+
+    (further,) = (node for node in min(owners.values(), key=min) if node % 3 == 2)
+    nodes[further].kill()
+    stopped = [name for name, nodes in owners.items() if further in nodes]
+    expect(verdict).to_have_text(re.compile(f"^{len(stopped)} spaces? cannot save"))
+    listed = page.locator("#unavailable td:first-child").all_text_contents()
+    assert len(listed) == min(10, len(stopped)) and set(listed) <= set(stopped)
+    assert metric(url, "spaces_unavailable") == sum(0 in owners[name] for name in stopped)
+    if "SCREENSHOT" in os.environ:
+        page.screenshot(path=os.environ["SCREENSHOT"], full_page=True)
 
 
 def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
