@@ -189,19 +189,25 @@ impl<'a> Plan<'a> {
         owners.into_iter().filter(move |old| is_open && self.zones_of(with_seat_given(owners, *old, new)) >= self.zones)
     }
 
-    /// Has the new nodes take seats in turn. One seat in each slice is enough unless they are over a third of all nodes.
+    /// One seat in each slice is enough for the new nodes, unless they are over a third of all nodes.
     fn add(&mut self, joining: &[NodeIndex]) {
-        for pass in 0..(OWNERS * joining.len()).div_ceil(self.map.nodes.len()) {
-            for slice in self.slices.iter_mut().filter(|_| pass > 0) {
+        self.deal_seats(joining.iter().copied().collect());
+        for pass in 1..=OWNERS {
+            for slice in &mut self.slices {
                 slice.has_moved = false;
             }
-            self.cut(|plan, slice| joining.iter().any(|new| plan.seats_for(slice, *new).next().is_some()));
-            let mut taking = BTreeSet::from_iter(joining.iter().copied());
-            while let Some(&emptiest) = taking.iter().min_by_key(|new| self.loads[new]) {
-                match self.best_seat_for(emptiest) {
-                    Some((slice, old)) => self.give_seat(slice, old, emptiest),
-                    None => _ = taking.remove(&emptiest),
-                }
+            let is_due = pass * self.map.nodes.len() < OWNERS * joining.len();
+            self.deal_seats(joining.iter().copied().filter(|new| is_due || self.loads[new] == 0).collect());
+        }
+    }
+
+    /// Has these nodes take seats in turn, the emptiest first.
+    fn deal_seats(&mut self, mut taking: BTreeSet<NodeIndex>) {
+        self.cut(|plan, slice| taking.iter().any(|new| plan.seats_for(slice, *new).next().is_some()));
+        while let Some(&emptiest) = taking.iter().min_by_key(|new| self.loads[new]) {
+            match self.best_seat_for(emptiest) {
+                Some((slice, old)) => self.give_seat(slice, old, emptiest),
+                None => _ = taking.remove(&emptiest),
             }
         }
     }
