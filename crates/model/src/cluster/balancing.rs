@@ -56,16 +56,25 @@ impl ClusterMap {
         let mut scales = Scales::new(self, usage);
         let mut parcels = scales.parcels(self, usage);
         let mut budget = (total(usage.spaces.values()).bytes / STEPS).max(LEAST_SHARE.bytes);
-        let mut queue = Vec::from_iter(parcels.iter_mut().filter_map(|it| Some((scales.best_move(it)?.0, it))));
+        let gains = parcels.iter().enumerate().filter_map(|(at, parcel)| Some((scales.best_move(parcel)?.0, at)));
+        let mut queue = Vec::from_iter(gains);
         queue.sort_by(|(a, _), (b, _)| b.total_cmp(a));
-        for (_, parcel) in queue {
-            if let Some((_, new)) = scales.best_move(parcel).filter(|_| budget > 0) {
-                scales.shift(parcel.size, parcel.piece.owners, new);
-                parcel.piece.owners = new;
-                budget = budget.saturating_sub(parcel.size.bytes);
+        for (_, at) in queue {
+            let Parcel { piece, size } = parcels[at];
+            // A group without a range would be gone, and its nodes could be given nothing again.
+            let keeps_group = |other: &Parcel| {
+                other.piece.owners == piece.owners && other.piece.spaces != piece.spaces && other.piece.width() > 0
+            };
+            if budget > 0
+                && let Some((_, new)) = scales.best_move(&parcels[at])
+                && (piece.width() == 0 || parcels.iter().any(keeps_group))
+            {
+                scales.shift(size, piece.owners, new);
+                parcels[at].piece.owners = new;
+                budget = budget.saturating_sub(size.bytes);
             }
         }
-        let mut pieces = Vec::from_iter(parcels.into_iter().map(|parcel| parcel.piece));
+        let pieces = parcels.into_iter().map(|parcel| parcel.piece).collect();
         next.write_table(pieces);
         next.drop_needless_pins();
         let has_moved = self.owners_beside(&next).any(|[old, new]| old != new);
@@ -175,7 +184,7 @@ impl Scales {
             let Spaces::Range { mut from, width } = piece.spaces else { continue };
             let mut open = Parcel { piece, size: SpaceUse::default() };
             for (at, (start, size)) in small.range(from..from + width).enumerate() {
-                // The ids before the first space weigh nothing and so stay, which keeps the group and its links.
+                // The ids before the first space weigh nothing and so stay, which lets all the rest go.
                 let is_full = at == 0 || self.is_heavy(total([&open.size, size]));
                 if is_full && let Some(rest) = open.piece.split_off(start - from) {
                     parcels.push(std::mem::replace(&mut open, Parcel { piece: rest, size: SpaceUse::default() }));
