@@ -1,5 +1,6 @@
 //! `instep cluster`: the commands that work from the folder with the cluster file and the keys.
 
+mod abort;
 mod backup;
 mod expire;
 mod drafting;
@@ -134,6 +135,11 @@ pub enum Command {
         #[command(flatten)]
         waiting: Waiting,
     },
+    /// Withdraw a change of the map that is stuck, such as one whose new node never starts
+    Abort {
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// Remove the nodes that have long been dead, so that their spaces get three copies again; safe to run from a timer
     #[command(after_help = "It keeps three quarters of the nodes, never drops a zone, and never accepts a loss.")]
     Repair(repair::Repair),
@@ -181,6 +187,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Restore(restore) => return restore::run(restore).await,
         Command::Rebuild(rebuild) => return rebuild::run(rebuild).await,
         Command::Open { folder, accept_loss } => return open::run(&folder.files(), accept_loss).await,
+        Command::Abort { folder } => return interruptibly(abort::run(&folder.files())).await,
         Command::Repair(repair) => return interruptibly(repair::run(repair)).await,
         Command::Rebalance(rebalance) => return interruptibly(rebalance::run(rebalance)).await,
         Command::AddNode { folder, places, waiting } => (folder, Reshape::Add(places), false, waiting),

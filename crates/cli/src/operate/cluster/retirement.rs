@@ -41,6 +41,14 @@ impl Retirement {
         }
     }
 
+    /// Takes the mark back from a node that stays after all.
+    pub fn clear(folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
+        match fs::remove_file(Self::mark(folder, index)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     pub fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
         // A removal does not make a key safe that an earlier command may have replaced.
         if self == Self::Removed && Self::of(folder, index).is_some() {

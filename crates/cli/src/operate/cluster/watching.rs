@@ -1,6 +1,6 @@
 //! Watching the nodes move to a map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -29,6 +29,7 @@ pub async fn watch(
     let style = ProgressStyle::with_template("{bar:30} {bytes}/{total_bytes}, {eta} left  {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let mut went_well_at = Stopwatch::start();
+    let began = Stopwatch::start();
     let mut last_linked = BTreeMap::new();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
@@ -80,6 +81,11 @@ pub async fn watch(
         }
         if !cut_off.is_empty() {
             message += &format!("; nodes {cut_off:?} reach no other node");
+        }
+        let unfit = moving.iter().flat_map(|step| &step.unfit).filter(|node| survey.answer(**node).is_some());
+        let unfit = Vec::from_iter(BTreeSet::from_iter(unfit));
+        if !unfit.is_empty() && began.elapsed() >= STARTING {
+            message += &format!("; nodes {unfit:?} have yet to catch up");
         }
         if bar.is_hidden() && bar.message() != message {
             note(format_args!("{message}"));
