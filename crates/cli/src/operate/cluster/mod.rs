@@ -2,8 +2,8 @@
 
 mod abort;
 mod backup;
-mod expire;
 mod drafting;
+mod expire;
 mod listing;
 mod lost_payloads;
 mod notes;
