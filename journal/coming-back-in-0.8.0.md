@@ -10,7 +10,7 @@ cargo build --release --locked -p instep -p instep-fleet --bins
 tools/coming-back.sh night-hundredth     # and so on, as in the tables
 ```
 
-The script says how each row is cut to fit a quarter of an hour. `PROGRAMS=DIR` plays it with another build. Below, *tenth* stands for
+The script says how each row is cut to fit a quarter of an hour. Its `tunnel` has since become `tunnel-half`. `PROGRAMS=DIR` plays it with another build. Below, *tenth* stands for
 `EDIT='s/objects = 3000000/objects = 300000/'`. All ran on one machine with 32 cores of AMD EPYC, and **each line is a single run**.
 Links have 20 Mbit/s and 60 ms. CPU is that of all nodes, in ms for each MB that the crowd received: all of it, and what the crowd added.
 

@@ -13,15 +13,21 @@ case $row in
   burst) file=targets/headline-burst edit='s/^duration_s = 290/duration_s = 90/' ;;
   slow-relays) file=slow-relays edit=$tenth ;;
   cut-off-zone) file=targets/cut-off-zone edit=$tenth ;;
+  # Full size. The missed changes are written at twice their rate.
+  tunnel) file=tunnel edit='s/^changes_per_s = 5000/changes_per_s = 10000/; s/^duration_s = 720/duration_s = 360/
+    s/for_s = 300/for_s = 150/; s/for_s = 600/for_s = 302/
+    $a [[event]]\nat_s = 305\ndo = "rate"\nspace = "north"\nchanges_per_s = 5000' ;;
   # Half of the objects, the absences and the nodes' history, at the full rate.
-  tunnel) file=tunnel edit='s/objects = 3000000/objects = 1500000/; s/^nodes = 6/&\nhistory_kib = 262144/
+  tunnel-half) file=tunnel edit='s/objects = 3000000/objects = 1500000/; s/^nodes = 6/&\nhistory_kib = 262144/
     s/for_s = 300/for_s = 150/; s/for_s = 600/for_s = 300/; s/^duration_s = 720/duration_s = 400/' ;;
   # A tenth of the objects, the changes and the history. The shift returns in a tenth of the time.
   quiet-night) file=quiet-night edit="$tenth"'; s/^nodes = 6/&\nhistory_kib = 52429/; s/for_s = 900/for_s = 90/
     s/spread_s = 60/spread_s = 6/; s/at_s = 905/at_s = 95/; s/changes_per_s = 5000/changes_per_s = 500/
     s/^duration_s = 1200/duration_s = 130/' ;;
   night-hundredth | new-tablets) file=$row edit= ;;
-  absences | sync-beside-widening) file=targets/$row edit= ;;
+  absences-after-restart) file=targets/absences
+    edit='/^event = /a { at_s = 262, do = "kill_node", zone = 0, for_s = 1 },' ;;
+  absences | widening-hour | sync-beside-widening) file=targets/$row edit= ;;
   *) echo "there is no row $row" >&2; exit 2 ;;
 esac
 

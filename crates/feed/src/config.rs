@@ -15,9 +15,7 @@ pub struct Config {
     pub all_links_bytes: usize,
     /// The size of all waiting requests, past which devices are told to come back.
     pub request_bytes: usize,
-    /// The memory for cached pages.
-    pub page_cache_bytes: usize,
-    /// The memory for encoded runs of the feed.
+    /// The memory for encoded runs of the feed, and pages.
     pub run_cache_bytes: usize,
     /// The most disk space for cached runs. They never take more than a quarter of what is free.
     pub disk_cache_bytes: u64,
@@ -55,7 +53,6 @@ impl Default for Config {
             link_bytes: 128 << 10,
             all_links_bytes: 256 << 20,
             request_bytes: 64 << 20,
-            page_cache_bytes: 256 << 20,
             run_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             directory_bytes: 128 << 20,

@@ -53,6 +53,7 @@ pub(crate) struct Jobs<W: Work> {
     waiting: usize,
     line: VecDeque<W::Key>,
     running: Vec<Running<W>>,
+    most_running: usize,
     /// For the driver.
     pub unstarted: VecDeque<Job>,
 }
@@ -60,7 +61,7 @@ pub(crate) struct Jobs<W: Work> {
 impl<W: Work> Default for Jobs<W> {
     fn default() -> Self {
         let (waiters, line, running, unstarted) = Default::default();
-        Self { waiters, waiting: 0, line, running, unstarted }
+        Self { waiters, waiting: 0, line, running, most_running: W::JOBS, unstarted }
     }
 }
 
@@ -71,8 +72,13 @@ impl<W: Work> std::fmt::Debug for Jobs<W> {
 }
 
 impl<W: Work> Jobs<W> {
+    /// Begins only one job at a time while it `is_throttled`.
+    pub fn throttle(&mut self, is_throttled: bool) {
+        self.most_running = if is_throttled { 1 } else { W::JOBS };
+    }
+
     pub fn is_full(&self) -> bool {
-        self.running.len() >= W::JOBS
+        self.running.len() >= self.most_running
     }
 
     pub fn has_line(&self) -> bool {
@@ -128,7 +134,7 @@ impl<W: Work> Jobs<W> {
         let (key, outcome) = self.take_outcome().map(|(key, outcome)| (key, Some(outcome))).or_else(|| {
             let overdue = self.running.iter().filter(|job| now >= job.since + W::PATIENCE);
             let awaited = overdue.clone().filter_map(|job| job.key.as_ref()).find(|key| self.waiters.contains_key(key));
-            let is_stuck = overdue.count() >= W::JOBS;
+            let is_stuck = overdue.count() >= self.most_running;
             Some((awaited.cloned().or_else(|| self.line.pop_front_if(|_| is_stuck))?, None))
         })?;
         Some(Ended { waiters: self.take_waiters(&key), key, outcome })

@@ -15,7 +15,7 @@ pub struct Stats {
     pub relayed_spaces: usize,
     /// Connections that fetched a page in the last few seconds.
     pub widening: usize,
-    /// The memory in history, cached runs and pages, waiting requests and frames on their way.
+    /// The memory in history, cached runs, waiting requests and frames on their way.
     pub memory_bytes: usize,
     /// The disk space that cached runs count for.
     pub disk_cache_bytes: u64,
@@ -32,8 +32,6 @@ pub struct Totals {
     pub comparison_steps: u64,
     /// Pages sent.
     pub pages: u64,
-    /// Pages that had to be built, not being cached.
-    pub pages_built: u64,
     /// Runs of the feed that were encoded in jobs.
     pub runs_encoded: u64,
     /// Trees in pages and pulls.
@@ -48,11 +46,13 @@ pub struct Totals {
     pub stored: StoredRuns,
 }
 
-/// Counts of the runs from before the histories.
+/// Counts of the runs from before the histories, and of pages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StoredRuns {
     /// Made from this node's store.
     pub made: u64,
+    /// Those of them that are pages.
+    pub pages_made: u64,
     /// Fetched from an owner.
     pub fetched: u64,
     /// Read from the cache on disk.

@@ -149,7 +149,7 @@ fn a_tablet_that_widens_leaves_a_node_whose_disk_stalls_under_its_pages() {
     world.set_disk_stalled(owners[0], true);
     world.select(reader, &["order", "photo"]);
     world.try_sync(reader, secs(30)).expect("another owner builds the pages");
-    let built = owners.map(|node| world.node(node).feed_stats().totals.pages_built);
+    let built = owners.map(|node| world.node(node).feed_stats().totals.stored.pages_made);
     assert!(built[1] + built[2] > 0, "{built:?}");
     world.settle();
 }

@@ -98,6 +98,37 @@ impl<'a> Walk<'a> {
         }
     }
 
+    /// Another walk in the same history.
+    pub fn starting_at(&self, last: Option<Offset>) -> Self {
+        Self { ty: self.ty.clone(), next: last, failed: false, ahead: Vec::new(), ..*self }
+    }
+
+    /// What its first changes have as their parent.
+    pub fn root(&self) -> ChangeId {
+        self.tree.as_change()
+    }
+
+    /// Reports the history as damaged.
+    pub fn damaged<T>(&self, why: &'static str) -> Result<T> {
+        self.note(Err(Error::Damaged(why)))
+    }
+
+    /// Takes the ids that it meets out of `sought`, but stops and returns true if it meets `child`.
+    pub fn strike_off(mut self, sought: &mut Vec<ChangeId>, child: Option<ChangeId>) -> Result<bool> {
+        let mut unmet = sought.iter().copied().collect::<Heads>();
+        while !unmet.is_empty()
+            && let Some(visited) = self.next()
+        {
+            let id = visited?.link.id;
+            if Some(id) == child {
+                return Ok(true);
+            }
+            unmet.remove(&id);
+        }
+        sought.retain(|id| unmet.has(id) && *id != self.root());
+        Ok(false)
+    }
+
     /// Loads each change in turn.
     pub fn changes(mut self) -> impl Iterator<Item = Result<StoredChange>> + use<'a> {
         std::iter::from_fn(move || {
@@ -265,7 +296,7 @@ impl<'a> Tree<'a> {
 
     /// Reports the history as damaged.
     pub fn damaged<T>(self, why: &'static str) -> Result<T> {
-        self.walk(None).note(Err(Error::Damaged(why)))
+        self.walk(None).damaged(why)
     }
 
     /// The records are sound, so it may be the heads that are wrong. Fetching the content again would not mend those.

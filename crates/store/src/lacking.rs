@@ -11,18 +11,15 @@ use std::{
 use instep_model::{ChangeId, Guess, Heads, Since, SpaceId, TreeId, TypeName};
 
 use crate::{
-    Error, Offset, Result, Side, Store, StoreOf, StoredChange, Tip,
-    history::{Tree, Visited, Walk},
-    log::{Log, NodeFiles},
-    places::{Milestone, Place, Places},
+    Error, Offset, Result, Side, StoreOf, StoredChange, Tip,
+    history::{Visited, Walk},
+    places::{Milestone, Place, PlaceIndex, Places},
     record::Link,
 };
 
 /// How far back a search goes, in lengths of the shortest long history: from the tip, and from a held change.
 const REACH_FROM_TIP: u64 = 2;
-const REACH_FROM_HELD: u64 = 8;
-/// A [`Stretch`] is cut short after this many milestones.
-const STRETCH_MILESTONES: usize = 128;
+pub(crate) const REACH_FROM_HELD: u64 = 8;
 
 /// What somebody lacks of a tree.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -96,49 +93,9 @@ impl Part {
     }
 }
 
-/// Some changes of a long history on a node, to be read on any thread.
-#[derive(Debug)]
-pub struct Stretch {
-    log: Log<NodeFiles>,
-    name: (SpaceId, TypeName, TreeId),
-    ordinals: Range<u64>,
-    ends: Vec<Place>,
-}
-
-impl Stretch {
-    /// [`Store::changes_since`], except that it reports no damage to the store.
-    pub fn read(self, max_bytes: usize) -> Result<Lacking> {
-        let (mut part, (space, ty, tree)) = (Part::new(max_bytes), &self.name);
-        let walk = |last| Walk::apart(self.log.view(), *space, ty, *tree, last);
-        let read = |end, count| walk(Some(end)).take(count).collect();
-        part.read_on(self.ordinals.clone(), self.ends.iter().copied().map(Ok), read)?;
-        part.load(&walk(None), Some(self.ordinals.end), Vec::new())
-    }
-}
-
 /// Those of the ordinals that a history has.
-fn within(ordinals: &Range<u64>, tip: &Tip) -> Range<u64> {
+pub(crate) fn within(ordinals: &Range<u64>, tip: &Tip) -> Range<u64> {
     ordinals.start.clamp(1, tip.length + 1)..ordinals.end.min(tip.length + 1)
-}
-
-impl Store {
-    /// The changes with these ordinals, unless the history has no index.
-    pub fn stretch(
-        &self,
-        (space, ty, tree): (SpaceId, &TypeName, TreeId),
-        tip: &Tip,
-        ordinals: &Range<u64>,
-    ) -> Result<Option<Stretch>> {
-        let Some(places) = Places::of(self.tree(space, ty, tree), tip) else { return Ok(None) };
-        let (ordinals, mut ends) = (within(ordinals, tip), Vec::<Place>::new());
-        for end in places.ends(ordinals.start).take(STRETCH_MILESTONES) {
-            if ends.last().is_some_and(|last| last.ordinal >= ordinals.end) {
-                break;
-            }
-            ends.push(end?);
-        }
-        Ok(Some(Stretch { log: self.side.log.durable_part(), name: (space, ty.clone(), tree), ordinals, ends }))
-    }
 }
 
 impl<S: Side> StoreOf<S> {
@@ -151,20 +108,10 @@ impl<S: Side> StoreOf<S> {
         since: &Since,
         max_bytes: usize,
     ) -> Result<Lacking> {
-        let tree = self.tree(space, ty, tree);
-        match since {
-            Since::Heads(held) => {
-                tree.uncovered(tip, held, max_bytes, REACH_FROM_HELD * self.index.folder.long_history())
-            }
-            Since::Changes(ordinals) => tree.stored(tip, ordinals, max_bytes),
-            Since::Guess(guess) => {
-                let unknown = self.missing(space, ty, tree.id, tip, &guess.replaced)?;
-                Ok(Lacking { unknown, ..tree.guessed(tip, guess, max_bytes)? })
-            }
-        }
+        self.seeker(space, ty, tree, tip).changes_since(since, max_bytes)
     }
 
-    /// [`Store::changes_since`], for somebody who asks again with their heads, and so must be given only what they
+    /// [`StoreOf::changes_since`], for somebody who asks again with their heads, and so must be given only what they
     /// lack. It reads all that they hold after the first of that.
     pub fn changes_after(
         &self,
@@ -175,24 +122,69 @@ impl<S: Side> StoreOf<S> {
         held: &Heads,
         max_bytes: usize,
     ) -> Result<Lacking> {
-        self.tree(space, ty, tree).uncovered(tip, held, max_bytes, u64::MAX)
+        self.seeker(space, ty, tree, tip).uncovered(held, max_bytes, u64::MAX)
+    }
+
+    fn seeker<'a>(&'a self, space: SpaceId, ty: &'a TypeName, tree: TreeId, tip: &'a Tip) -> Seeker<'a, Places<'a>> {
+        let tree = self.tree(space, ty, tree);
+        Seeker {
+            history: tree.walk(None),
+            tip,
+            places: Places::of(tree, tip),
+            long_history: self.index.folder.long_history(),
+        }
     }
 }
 
-impl Tree<'_> {
-    fn uncovered(self, tip: &Tip, held: &Heads, max_bytes: usize, reach: u64) -> Result<Lacking> {
-        let places = Places::of(self, tip);
+/// A history, as far as one of its tips, in a store or on another thread.
+pub(crate) struct Seeker<'a, P> {
+    pub history: Walk<'a>,
+    pub tip: &'a Tip,
+    /// `None` if it has no index.
+    pub places: Option<P>,
+    /// The length of the shortest long history.
+    pub long_history: u64,
+}
+
+impl<P: PlaceIndex> Seeker<'_, P> {
+    /// See [`StoreOf::changes_since`].
+    pub fn changes_since(&self, since: &Since, max_bytes: usize) -> Result<Lacking> {
+        match since {
+            Since::Heads(held) => self.uncovered(held, max_bytes, REACH_FROM_HELD * self.long_history),
+            Since::Changes(ordinals) => self.stored(ordinals, max_bytes),
+            Since::Guess(guess) => {
+                Ok(Lacking { unknown: self.unknown(&guess.replaced)?, ..self.guessed(guess, max_bytes)? })
+            }
+        }
+    }
+
+    /// Those of `ids` that are not in the history.
+    fn unknown(&self, ids: &[ChangeId]) -> Result<Vec<ChangeId>> {
+        let mut unknown = Vec::new();
+        for &id in ids.iter().filter(|id| !self.tip.heads.has(id) && **id != self.history.root()) {
+            if self.places.as_ref().map_or(Ok(None), |places| places.find(id))?.is_none() {
+                unknown.push(id);
+            }
+        }
+        if self.places.is_none() {
+            self.history.starting_at(self.tip.last).strike_off(&mut unknown, None)?;
+        }
+        Ok(unknown)
+    }
+
+    fn uncovered(&self, held: &Heads, max_bytes: usize, reach: u64) -> Result<Lacking> {
+        let (tip, places) = (self.tip, self.places.as_ref());
         let near = match places {
             Some(_) if held.is_empty() => 0,
-            Some(_) => REACH_FROM_TIP * self.index.folder.long_history(),
+            Some(_) => REACH_FROM_TIP * self.long_history,
             None => u64::MAX,
         };
-        if let Some(lacking) = self.uncovered_near_tip(tip, held, max_bytes, near)? {
+        if let Some(lacking) = self.uncovered_near_tip(held, max_bytes, near)? {
             return Ok(lacking);
         }
         let places = places.ok_or(Error::Damaged("a history has no end"))?;
         let (mut covered, mut unknown, mut latest) = (BTreeSet::new(), Vec::new(), None);
-        for &id in held.iter().filter(|id| **id != self.id.as_change()) {
+        for &id in held.iter().filter(|id| **id != self.history.root()) {
             let place = places.find(id)?;
             if place.is_some() {
                 _ = covered.insert(id)
@@ -207,20 +199,21 @@ impl Tree<'_> {
             return Ok(Lacking { changes: Vec::new(), is_cut: true, rest, unknown });
         }
         self.read_on(places, latest.map_or(0, |latest| latest.ordinal) + 1..tip.length + 1, &mut part)?;
-        part.load(&self.walk(None), Some(tip.length + 1), unknown)
+        part.load(&self.history, Some(tip.length + 1), unknown)
     }
 
     /// `None` if it takes more than `steps` steps back from the tip.
-    fn uncovered_near_tip(self, tip: &Tip, held: &Heads, max_bytes: usize, mut steps: u64) -> Result<Option<Lacking>> {
+    fn uncovered_near_tip(&self, held: &Heads, max_bytes: usize, mut steps: u64) -> Result<Option<Lacking>> {
         if steps == 0 {
             return Ok(None);
         }
+        let tip = self.tip;
         let mut ordinal = tip.length + 1;
         // Among the changes not yet visited: those that the other side has, and those that it may lack.
         let (mut covered, mut wanted) = (held.clone(), tip.heads.difference(held).collect::<BTreeSet<_>>());
-        let mut unseen: Heads = held.difference(&tip.heads).filter(|id| *id != self.id.as_change()).collect();
-        covered.insert(self.id.as_change());
-        let (mut part, mut walk) = (Part::new(max_bytes), self.walk(tip.last));
+        let mut unseen: Heads = held.difference(&tip.heads).filter(|id| *id != self.history.root()).collect();
+        covered.insert(self.history.root());
+        let (mut part, mut walk) = (Part::new(max_bytes), self.history.starting_at(tip.last));
         while !(wanted.is_empty() && unseen.is_empty())
             && let Some(visited) = walk.next()
         {
@@ -241,26 +234,26 @@ impl Tree<'_> {
             }
         }
         if !wanted.is_empty() {
-            return self.damaged("a history lacks a change");
+            return self.history.damaged("a history lacks a change");
         }
-        part.load(&self.walk(None), tip.edition.map(|_| tip.length + 1), unseen.iter().copied().collect()).map(Some)
+        part.load(&self.history, tip.edition.map(|_| tip.length + 1), unseen.iter().copied().collect()).map(Some)
     }
 
     /// Adds what `covered` does not cover of the changes up to `latest`, and says whether that was all found within
     /// `reach`. If not, `covered` is left with the heads of what is held further back.
     fn uncovered_up_to(
-        self,
-        places: Places<'_>,
+        &self,
+        places: &P,
         latest: Place,
         covered: &mut BTreeSet<ChangeId>,
         reach: u64,
         part: &mut Part,
     ) -> Result<bool> {
-        let (mut walk, mut milestones) = (self.walk(Some(latest.offset)), Vec::new());
+        let (mut walk, mut milestones) = (self.history.starting_at(Some(latest.offset)), Vec::new());
         let mut listed_from = latest.ordinal + 1;
         for ordinal in (latest.ordinal.saturating_sub(reach) + 1..=latest.ordinal).rev() {
             if ordinal < listed_from {
-                listed_from = listed_from.saturating_sub(self.index.folder.long_history());
+                listed_from = listed_from.saturating_sub(self.long_history);
                 let is_later = |found: &Result<Milestone>| found.as_ref().is_ok_and(|it| it.place.ordinal > ordinal);
                 milestones =
                     places.milestones(listed_from).take_while(|found| !is_later(found)).collect::<Result<_>>()?;
@@ -272,7 +265,7 @@ impl Tree<'_> {
             }
             let Some(visited) = walk.next().transpose()? else { break };
             if covered.remove(&visited.link.id) {
-                covered.extend(visited.link.parents.iter().filter(|parent| **parent != self.id.as_change()));
+                covered.extend(visited.link.parents.iter().filter(|parent| **parent != self.history.root()));
             } else {
                 part.add_older(ordinal, visited);
             }
@@ -281,13 +274,13 @@ impl Tree<'_> {
     }
 
     /// Adds the changes with these ordinals, while they fit.
-    fn read_on(self, places: Places<'_>, ordinals: Range<u64>, part: &mut Part) -> Result<()> {
+    fn read_on(&self, places: &P, ordinals: Range<u64>, part: &mut Part) -> Result<()> {
         let (ends, mut before) = (places.ends(ordinals.start), None);
         part.read_on(ordinals, ends, |end, count| {
-            let mut walk = self.walk(Some(end));
+            let mut walk = self.history.starting_at(Some(end));
             let stretch = walk.by_ref().take(count).collect::<Result<_>>()?;
             match before.replace(end) {
-                Some(before) if walk.next != Some(before) => self.damaged("a history does not fit its index"),
+                Some(before) if walk.next != Some(before) => self.history.damaged("a history does not fit its index"),
                 _ => Ok(stretch),
             }
         })
@@ -295,19 +288,19 @@ impl Tree<'_> {
 
     /// It ends at one of the asker's heads, which is how the asker knows that those cover all of it. A history without an
     /// index gives nothing: a short one cannot have so many heads, and a long one gets its index back.
-    fn guessed(self, tip: &Tip, guess: &Guess, max_bytes: usize) -> Result<Lacking> {
-        let Some(places) = Places::of(self, tip) else { return Ok(Lacking::default()) };
+    fn guessed(&self, guess: &Guess, max_bytes: usize) -> Result<Lacking> {
+        let Some(places) = &self.places else { return Ok(Lacking::default()) };
         let lacked = guess.lacked.iter().filter_map(|id| places.find(*id).transpose());
         let lacked = lacked.collect::<Result<BTreeSet<_>>>()?;
         let Some((first, last)) = lacked.first().zip(lacked.last()) else { return Ok(Lacking::default()) };
-        self.stored(tip, &(first.ordinal.min(guess.skipped.saturating_add(1))..last.ordinal + 1), max_bytes)
+        self.stored(&(first.ordinal.min(guess.skipped.saturating_add(1))..last.ordinal + 1), max_bytes)
     }
 
     /// A history that has lost its index meanwhile is not counted any more, so the answer is only that there is more.
-    fn stored(self, tip: &Tip, ordinals: &Range<u64>, max_bytes: usize) -> Result<Lacking> {
-        let Some(places) = Places::of(self, tip) else { return Ok(Lacking { is_cut: true, ..Lacking::default() }) };
-        let (mut part, ordinals) = (Part::new(max_bytes), within(ordinals, tip));
+    fn stored(&self, ordinals: &Range<u64>, max_bytes: usize) -> Result<Lacking> {
+        let Some(places) = &self.places else { return Ok(Lacking { is_cut: true, ..Lacking::default() }) };
+        let (mut part, ordinals) = (Part::new(max_bytes), within(ordinals, self.tip));
         self.read_on(places, ordinals.clone(), &mut part)?;
-        part.load(&self.walk(None), Some(ordinals.end), Vec::new())
+        part.load(&self.history, Some(ordinals.end), Vec::new())
     }
 }

@@ -30,6 +30,7 @@ mod places;
 mod record;
 mod scan;
 mod scrub;
+mod search;
 mod set_apart;
 mod side;
 mod spare;
@@ -58,12 +59,13 @@ pub use index::{
     Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange,
     Summary, TreesAhead, read_unchecked_meta,
 };
-pub use lacking::{Lacking, Stretch};
+pub use lacking::Lacking;
 pub use log::Contents as PackContents;
 pub use node_log::{DurableLog, NodeLog, Store, WARMED_TREES};
 pub use packing::{PACK_JOB, PackSummary, Packed};
 pub use places::Fit;
 pub use record::{Entry, Logged, Record, Ties};
+pub use search::Search;
 pub use set_apart::{Limits, SetApart};
 pub use side::Side;
 pub use store::StoreOf;

@@ -43,6 +43,7 @@ pub(crate) struct Place {
     pub offset: Offset,
 }
 
+#[derive(Debug, Clone)]
 pub(crate) struct Milestone {
     pub place: Place,
     /// The history's heads as of that change, encoded. Where there are many, few milestones have them.
@@ -50,6 +51,10 @@ pub(crate) struct Milestone {
 }
 
 impl Milestone {
+    pub fn without_heads(self) -> Self {
+        Self { heads: Vec::new(), ..self }
+    }
+
     pub fn heads(&self) -> Option<Heads> {
         Heads::decode(&mut Reader::new(&self.heads)).ok()
     }
@@ -107,6 +112,23 @@ impl Index {
     }
 }
 
+/// What a search needs of a long history's index.
+pub(crate) trait PlaceIndex {
+    /// Where a change is. On a device, `None` proves nothing unless [`Index::trusts_places`] afterwards.
+    fn find(&self, id: ChangeId) -> Result<Option<Place>>;
+
+    /// The milestones from the change with this ordinal on.
+    fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>>;
+
+    /// The last change, if the milestones go as far.
+    fn last(&self) -> Option<Place>;
+
+    /// The places from which to read back, for the changes from this ordinal on: the milestones, and then the last.
+    fn ends(&self, from: u64) -> impl Iterator<Item = Result<Place>> {
+        self.milestones(from).map(|milestone| milestone.map(|it| it.place)).chain(self.last().map(Ok))
+    }
+}
+
 /// The index of one long history, as far as one of its tips.
 #[derive(Clone, Copy)]
 pub(crate) struct Places<'a> {
@@ -126,14 +148,13 @@ impl<'a> Places<'a> {
         Some(Self { tree, number, edition, content_start: state.content.start, last })
     }
 
-    /// Where a change is. On a device, `None` proves nothing unless [`Index::trusts_places`] afterwards.
-    pub fn find(&self, id: ChangeId) -> Result<Option<Place>> {
+    /// The first place of a change whose id starts like this one, and whose record `is_its` own. Only that has the whole id.
+    pub fn find_by(&self, id: ChangeId, is_its: impl Fn(Offset) -> Result<bool>) -> Result<Option<Place>> {
         let (table, sought) = (self.tree.index.table(TableId::Changes), key(self.number, self.edition, Some(id), 0));
         let read = |key: &[u8], value: &[u8]| {
             entry(key, value, self.content_start).ok().filter(|_| stem(key) == stem(&sought)).map(|it| it.0)
         };
-        // Only the record has the whole id.
-        let is_it = |place: Place| Ok::<_, Error>(place <= self.last && self.tree.id_at(place.offset)? == id);
+        let is_it = |place: Place| Ok::<_, Error>(place <= self.last && is_its(place.offset)?);
         match table.sole(&sought[..PREFIX_KEY_BYTES], read)? {
             None => return Ok(None),
             Some(Some(place)) if is_it(place)? => return Ok(Some(place)),
@@ -147,14 +168,18 @@ impl<'a> Places<'a> {
         }
         Ok(None)
     }
+}
 
-    /// The places from which to read back, for the changes from this ordinal on: the milestones, and then the last.
-    pub fn ends(&self, from: u64) -> impl Iterator<Item = Result<Place>> + use<'a> {
-        self.milestones(from).map(|milestone| milestone.map(|it| it.place)).chain([Ok(self.last)])
+impl PlaceIndex for Places<'_> {
+    fn find(&self, id: ChangeId) -> Result<Option<Place>> {
+        self.find_by(id, |offset| Ok(self.tree.id_at(offset)? == id))
     }
 
-    /// The milestones from the change with this ordinal on.
-    pub fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>> + use<'a> {
+    fn last(&self) -> Option<Place> {
+        Some(self.last)
+    }
+
+    fn milestones(&self, from: u64) -> impl Iterator<Item = Result<Milestone>> {
         let (first, last) = (key(self.number, self.edition, None, from), self.last);
         let entries = self.tree.index.table(TableId::Changes).scan(stem(&first), &first);
         let content_start = self.content_start;
@@ -182,18 +207,7 @@ impl Tree<'_> {
                 return Ok(false);
             }
         }
-        let (mut walk, mut unmet) = (self.walk(tip.last), sought.iter().copied().collect::<Heads>());
-        while !unmet.is_empty()
-            && let Some(visited) = walk.next()
-        {
-            let id = visited?.link.id;
-            if Some(id) == child {
-                return Ok(true);
-            }
-            unmet.remove(&id);
-        }
-        sought.retain(|id| unmet.has(id) && *id != self.id.as_change());
-        Ok(false)
+        self.walk(tip.last).strike_off(sought, child)
     }
 }
 

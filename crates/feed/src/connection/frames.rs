@@ -8,7 +8,7 @@ use crate::{
     failure::{Failure, Stop},
     origin::Visit,
     port::THIN_FRAME_BYTES,
-    requests::{Desk, Rank, Request, Want, soon},
+    requests::{Asker, Desk, Rank, Read, Request, Subject, Want, soon},
     runs::Runs,
     session::Session,
     space::Spaces,
@@ -55,7 +55,7 @@ impl Connection {
         let streams = due.map(|session| if session.is_live() { Class::Live } else { Class::CatchUp });
         let request = self
             .next_request()
-            .map(|at| if self.requests[at].rank() < Rank::Content { Class::CatchUp } else { Class::Bulk });
+            .map(|at| if self.requests[at].rank < Rank::Content { Class::CatchUp } else { Class::Bulk });
         let trailing = busy().any(Session::has_content_due).then_some(Class::CatchUp);
         streams.chain(request).chain(trailing).min()
     }
@@ -63,8 +63,10 @@ impl Connection {
     /// The place of the first request whose session is flowing, and that need not wait for a job.
     fn next_request(&self) -> Option<usize> {
         self.requests.iter().position(|request| {
-            !(self.is_in_line && request.is_comparison() || self.awaits_part && request.is_ordinary_pull())
-                && self.sessions.get(&request.channel).is_some_and(Session::is_flowing)
+            let is_waiting = request.is_waiting
+                || self.is_in_line && request.is_comparison()
+                || request.is_pull() && self.pulling.contains(&request.rank);
+            !is_waiting && self.sessions.get(&request.channel).is_some_and(Session::is_flowing)
         })
     }
 
@@ -83,10 +85,10 @@ impl Connection {
         } else {
             let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
             let is_put_off =
-                |at: &usize| means.is_crowded && class == Class::CatchUp && self.requests[*at].rank() == Rank::Content;
+                |at: &usize| means.is_crowded && class == Class::CatchUp && self.requests[*at].rank == Rank::Content;
             let request = self.next_request().filter(|at| !is_put_off(at));
             let request = request.map(|at| (self.requests[at].channel, Step::Request(at)));
-            let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank() == Rank::Awaited);
+            let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank == Rank::Awaited);
             let trailing = || self.next_session(Session::has_content_due).map(|channel| (channel, Step::Trailing));
             let other = request.or_else(trailing).filter(|_| class > Class::Live);
             let Some(next) = (if self.round_lead <= 0 && !is_urgent { round.or(other) } else { other.or(round) })
@@ -120,7 +122,7 @@ impl Connection {
         let piece = PayloadMessage::next_of(id, &mut bytes, self.gauge.frame_bytes);
         if !bytes.is_empty() {
             let rest = ToDevice::Payload(PayloadMessage::Part { request: id, bytes });
-            self.add_first(desk, Request { channel, id, want: Want::Answered(Box::new(rest)) });
+            self.add_first(desk, Request::new(channel, id, Want::Answered(Box::new(rest))));
         }
         ToDevice::Payload(piece)
     }
@@ -182,25 +184,28 @@ impl Connection {
             return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
         }
         if self.requests[at].is_page() {
-            self.paged_at = Some(now);
+            return Ok(self.answer_page(at, turn.space, turn.runs, desk, settings.page_bytes, now));
         }
-        if let Some(answer) = self.requests[at].answer_at_hand((desk, settings), space, now) {
+        if let Want::Answered(answer) = &self.requests[at].want {
+            let answer = (**answer).clone();
             self.take_request(desk, at);
             return Ok(Some(answer));
         }
         let origin = visit.origin()?;
-        let request = self.take_request(desk, at).ok_or(End::Unavailable)?;
-        if let Some(part) = request.part(origin, space) {
-            self.awaits_part = true;
-            desk.await_part(self.id, request, part);
-            return Ok(None);
+        match self.take_request(desk, at).ok_or(End::Unavailable)? {
+            Request { id: request, want: Want::Fetch(ty, Fetch::Pull { trees, urgent }), .. }
+                if origin.relays.get(space).is_none() =>
+            {
+                let max_bytes = settings.page_bytes.min(ANSWER_FRAMES * self.gauge.frame_bytes);
+                let subject = Subject::Pull { ty, trees, is_urgent: urgent };
+                self.begin_read(
+                    desk,
+                    Read { asker: Asker::Device(self.id, channel), request, space, subject, max_bytes },
+                );
+                Ok(None)
+            }
+            request => request.answer((self.id, self.device), origin, space),
         }
-        request.answer(
-            (self.id, self.device),
-            origin,
-            (desk, settings),
-            (space, ANSWER_FRAMES * self.gauge.frame_bytes),
-        )
     }
 }
 

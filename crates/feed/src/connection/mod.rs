@@ -5,6 +5,7 @@
 mod comparing;
 mod depth;
 mod frames;
+mod paging;
 mod riding;
 mod scheduler;
 mod sessions;

@@ -15,7 +15,7 @@ use super::{depth::Depth, sessions::Sessions};
 use crate::{
     config::Config,
     port::{Gauge, Port},
-    requests::{Desk, Request},
+    requests::{Desk, Rank, Read, Request, Subject},
     ring::Rings,
     session::Session,
 };
@@ -63,8 +63,10 @@ pub(crate) struct Connection {
     pub answers: Vec<(Channel, u64)>,
     /// Whether its comparisons wait for a job to be free.
     pub is_in_line: bool,
-    /// Whether a job is reading a part of a history for it.
-    pub awaits_part: bool,
+    /// The ranks of the pulls that jobs are reading for it. Further ones of those ranks wait, so that answers keep their order.
+    pub pulling: Vec<Rank>,
+    /// How many look-ups jobs are reading for it.
+    pub look_ups: usize,
     /// Bytes of rounds less bytes of answers, while both wait.
     pub(super) round_lead: isize,
     /// The session that made the last frame, so that they take turns.
@@ -93,7 +95,8 @@ impl Connection {
             next_sounding_at: Now::ZERO,
             answers: Vec::new(),
             is_in_line: false,
-            awaits_part: false,
+            pulling: Vec::new(),
+            look_ups: 0,
             round_lead: 0,
             last_channel: 0,
             queued: [false; 3],
@@ -156,16 +159,16 @@ impl Connection {
     }
 
     pub fn open_requests(&self) -> usize {
-        self.requests.len() + self.answers.len()
+        self.requests.len() + self.answers.len() + self.pulling.len()
     }
 
     pub fn has_request_like(&self, like: &Request) -> bool {
-        self.requests.iter().any(|request| (request.rank(), request.is_payload()) == (like.rank(), like.is_payload()))
+        self.requests.iter().any(|request| (request.rank, request.is_payload()) == (like.rank, like.is_payload()))
     }
 
     pub fn add_request(&mut self, desk: &mut Desk, request: Request) {
         desk.request_bytes += request.bytes();
-        let at = self.requests.partition_point(|other| other.rank() <= request.rank());
+        let at = self.requests.partition_point(|other| other.rank <= request.rank);
         let overtaken = self.requests.range(..at).position(|other| request.overtakes(other));
         self.requests.insert(overtaken.unwrap_or(at), request);
     }
@@ -173,11 +176,27 @@ impl Connection {
     /// Puts a request ahead of the others of its rank.
     pub fn add_first(&mut self, desk: &mut Desk, request: Request) {
         desk.request_bytes += request.bytes();
-        self.requests.insert(self.requests.partition_point(|other| other.rank() < request.rank()), request);
+        self.requests.insert(self.requests.partition_point(|other| other.rank < request.rank), request);
     }
 
     pub fn take_request(&mut self, desk: &mut Desk, at: usize) -> Option<Request> {
         self.requests.remove(at).inspect(|request| desk.request_bytes -= request.bytes())
+    }
+
+    /// Has a job answer one of its pulls or look-ups.
+    pub fn begin_read(&mut self, desk: &mut Desk, read: Read) {
+        match read.subject {
+            Subject::Pull { .. } => self.pulling.push(read.rank()),
+            Subject::LookUp(_) => self.look_ups += 1,
+        }
+        desk.reads.add(read);
+    }
+
+    pub fn end_read(&mut self, read: &Read) {
+        match read.subject {
+            Subject::Pull { .. } => self.pulling.retain(|rank| *rank != read.rank()),
+            Subject::LookUp(_) => self.look_ups -= 1,
+        }
     }
 
     /// Remembers why a stream is ending, if it has started.

@@ -202,19 +202,19 @@ impl Feed {
                 return Err("too many trees in a pull");
             }
             ToNode::Fetch { channel, request, ty, what } if connection.sessions.contains_key(&channel) => {
-                Request { channel, id: request, want: Want::Fetch(ty, what) }
+                Request::new(channel, request, Want::Fetch(ty, what))
             }
             ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
                 let Some(channel) = connection.channel_for(key.space) else {
                     connection.push(&ToDevice::Payload(PayloadMessage::Missing { request }));
                     return Ok(());
                 };
-                Request { channel, id: request, want: Want::Payload(key, part) }
+                Request::new(channel, request, Want::Payload(key, part))
             }
             _ => return Ok(()),
         };
         // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
-        let fits = self.desk.request_bytes + request.bytes() <= self.config.request_bytes
+        let fits = self.desk.memory_bytes() + request.bytes() <= self.config.request_bytes
             || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
         if fits && connection.open_requests() < OPEN_REQUESTS && !is_doubted(connection, request.channel) {
             connection.add_request(&mut self.desk, request);

@@ -41,10 +41,9 @@ impl Feed {
             relayed_spaces: self.relays.relayed_spaces(),
             widening,
             memory_bytes: spaces.memory_bytes
-                + desk.pages.memory_bytes
                 + runs.memory_bytes
                 + runs.stored.memory_bytes()
-                + desk.request_bytes
+                + desk.memory_bytes()
                 + self.ports.held_bytes(),
             disk_cache_bytes: runs.stored.disk_bytes(),
             totals: Totals {

@@ -6,6 +6,7 @@ mod figures;
 mod outcomes;
 mod pooling;
 mod questions;
+mod reading;
 mod riding;
 mod state;
 mod timers;

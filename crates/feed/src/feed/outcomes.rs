@@ -1,14 +1,14 @@
 //! Passing what jobs have made on to the sessions that waited for it.
 
-use instep_wire::{Channel, ConnId, End, Fetch, ToDevice};
+use instep_wire::{Channel, ConnId, End, ToDevice};
 
 use super::{state::Feed, waiting::Waiter};
 use crate::{
     failure::{Failure, Stop},
     jobs::{Awaited, Ended},
     origin::Origin,
-    relay::Asked,
-    requests::{Asker, Stage, Want},
+    requests::Stage,
+    runs::Paged,
     seam::Source,
     session::Session,
 };
@@ -19,6 +19,7 @@ impl Feed {
         let awaited = self.runs.tend(&self.spaces, source, &self.config, self.now);
         self.ask_for_runs();
         self.answer_run_requests(source);
+        self.release_paged();
         if self.runs.made_in_jobs > made {
             self.rings.retry();
         }
@@ -43,37 +44,16 @@ impl Feed {
         });
     }
 
-    /// Puts the requests for pages that have been built back in their connections.
-    pub(crate) fn tend_pages(&mut self, source: &impl Source) {
-        let is_waiting = |asker: &Asker| match asker {
-            Asker::Device(it) => self.connections.get(&it.conn).is_some_and(|c| c.sessions.contains_key(&it.channel)),
-            Asker::Relay(..) => true,
-        };
-        let ended = self.desk.tend_pages(source, is_waiting, self.config.page_bytes, self.now);
-        for ((space, ty, first, last), askers, is_built) in ended {
-            for asker in askers {
-                let (ty, page) = (ty.clone(), Fetch::Page { first, last });
-                match asker {
-                    Asker::Device(request) if is_built => _ = self.take_back(&request, Want::Fetch(ty, page)),
-                    Asker::Device(request) => self.end_session(request.conn, request.channel, End::Unavailable),
-                    Asker::Relay(node, stream, request) if is_built => {
-                        self.ask_for_relay((space, node), stream, request, Asked::Fetch(ty, page));
-                    }
-                    Asker::Relay(node, ..) => self.end_supply((space, node)),
-                }
+    /// Gives the requests whose pages are here their turns.
+    fn release_paged(&mut self) {
+        for Paged { conn, channel, request, has_failed } in std::mem::take(&mut self.runs.paged) {
+            if has_failed {
+                self.end_session(conn, channel, End::Unavailable);
+            } else if let Some(connection) = self.connections.get_mut(&conn) {
+                connection.release_page(channel, request);
+                self.schedule(conn);
             }
         }
-    }
-
-    pub(crate) fn tend_parts(&mut self) {
-        let awaited = self.desk.tend_parts(self.config.page_bytes, self.now);
-        awaited.iter().for_each(|it| _ = self.connections.entry(it.conn).and_modify(|it| it.awaits_part = false));
-        self.pass_on(awaited, |feed, conn, channel, request| {
-            if let Some(connection) = feed.connections.get_mut(&conn).filter(|it| it.sessions.contains_key(&channel)) {
-                connection.add_first(&mut feed.desk, request);
-            }
-            feed.schedule(conn);
-        });
     }
 
     /// Gives sessions their outcomes, and ends those that have none. They would only ask again.

@@ -10,12 +10,16 @@ use crate::{
     connection::{Question, Topic},
     origin::Origin,
     relay::{Asked, Forwarded},
-    requests::look_up,
+    requests::{Asker, Read, Subject},
     seam::{Source, Standing},
 };
 
 /// The least time between two soundings on one connection.
 const SOUNDING_PAUSE: Duration = Duration::from_secs(1);
+/// A device that asks for no more than this gets only a trickle from its node. A busy node that keeps up is still far better,
+/// and takes one such device after each pause, so that no crowd goes round.
+const TRICKLE_SOUNDING_BYTES: u32 = 75_000;
+const TRICKLE_PAUSE: Duration = Duration::from_millis(200);
 /// A connection's further questions are dropped while so many wait.
 const MOST_QUESTIONS: usize = 32;
 
@@ -24,8 +28,11 @@ impl Feed {
     /// cut off, since it passes no barrier.
     pub(super) fn ask_for_sounding(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, bytes: u32) {
         let has_time = self.has_time_for_a_return(space);
+        let beats_a_trickle =
+            bytes <= TRICKLE_SOUNDING_BYTES && self.now >= self.sounded_at + TRICKLE_PAUSE && self.keeps_up(space);
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        if has_time && self.now >= connection.next_sounding_at {
+        if (has_time || beats_a_trickle) && self.now >= connection.next_sounding_at {
+            self.sounded_at = self.now;
             connection.next_sounding_at = self.now + SOUNDING_PAUSE;
             self.ask(source, conn, space, Topic::Sounding(bytes.min(*SOUNDING_BYTES.end())));
         }
@@ -33,7 +40,9 @@ impl Feed {
 
     /// Has a question wait for its barrier.
     pub(super) fn ask(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, topic: Topic) {
-        let Some(connection) = self.connections.get_mut(&conn).filter(|it| it.questions.len() < MOST_QUESTIONS) else {
+        let Some(connection) =
+            self.connections.get_mut(&conn).filter(|it| it.questions.len() + it.look_ups < MOST_QUESTIONS)
+        else {
             return;
         };
         let barrier = Origin { node: source, relays: &mut self.relays }.barrier(space);
@@ -65,10 +74,11 @@ impl Feed {
                 Topic::LookUp { channel, request, what } => {
                     let max_bytes = self.config.page_bytes.min(connection.gauge.frame_bytes);
                     if origin.relays.get(space).is_some() {
-                        let forwarded = Forwarded { conn, channel, request, is_payload: false, page: None };
+                        let forwarded = Forwarded { conn, channel, request, is_payload: false };
                         origin.relays.forward(space, forwarded, Asked::LookUp { what, max_bytes: max_bytes as u32 });
-                    } else if let Ok(store) = origin.node.store(space) {
-                        connection.push(&look_up(store, space, request, &what, max_bytes));
+                    } else {
+                        let (asker, subject) = (Asker::Device(conn, channel), Subject::LookUp(what));
+                        connection.begin_read(&mut self.desk, Read { asker, request, space, subject, max_bytes });
                     }
                 }
             }

@@ -86,6 +86,8 @@ pub struct Feed {
     pub(super) is_flush_due: bool,
     pub(super) is_tidying_due: bool,
     pub(super) tidied_at: Now,
+    /// When it last took a request for a sounding.
+    pub(super) sounded_at: Now,
 }
 
 impl Feed {
@@ -123,6 +125,7 @@ impl Feed {
             is_flush_due,
             is_tidying_due,
             tidied_at,
+            sounded_at: Now::ZERO,
         }
     }
 
@@ -220,7 +223,6 @@ impl Feed {
         for connection in self.connections.values_mut() {
             connection.questions.retain(|question| !spaces.contains_key(&question.space));
         }
-        self.desk.forget(|space| spaces.contains_key(space));
         self.runs.forget(|space, _| spaces.contains_key(&space));
         self.runs.codebooks.forget(|space, _| spaces.contains_key(&space));
         self.placing.forget(|key| spaces.contains_key(&key.0));
@@ -268,7 +270,7 @@ impl Feed {
     pub(crate) fn take_back(&mut self, request: &Forwarded, want: Want) -> bool {
         let (&Forwarded { conn, channel, request: id, .. }, is_open) = (request, self.has_session(request));
         if let Some(connection) = self.connections.get_mut(&conn).filter(|_| is_open) {
-            connection.add_request(&mut self.desk, Request { channel, id, want });
+            connection.add_request(&mut self.desk, Request::new(channel, id, want));
             self.schedule(conn);
         }
         is_open

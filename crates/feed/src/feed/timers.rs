@@ -5,7 +5,7 @@ use std::time::Duration;
 use instep_wire::{End, Now};
 
 use super::state::{Feed, Output};
-use crate::{port::PULSE, requests::Desk, space::FLUSH};
+use crate::{port::PULSE, space::FLUSH};
 
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
@@ -23,9 +23,8 @@ impl Feed {
 
     /// When [`Feed::tick`] is next needed.
     pub fn next_wake(&self) -> Option<Now> {
-        let Self { spaces, runs, desk: Desk { pages, .. }, .. } = self;
-        let needs_tidying =
-            spaces.memory_bytes + pages.memory_bytes + runs.memory_bytes > 0 || runs.stored.needs_tidying();
+        let Self { spaces, runs, .. } = self;
+        let needs_tidying = spaces.memory_bytes + runs.memory_bytes > 0 || runs.stored.needs_tidying();
         let relays = self.relays.next_wake();
         let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
         let pulse = (!self.connections.is_empty()).then(|| self.ports.pulse_at() + PULSE);
@@ -50,11 +49,10 @@ impl Feed {
     pub(super) fn tidy(&mut self) {
         // Their runs go too, since those name types by places that a new start of the history would give out again.
         self.reset(self.spaces.abandoned(self.now).into_iter().map(|space| (space, End::Unavailable)));
-        let Self { config, spaces, runs, desk: Desk { pages, .. }, .. } = self;
+        let Self { config, spaces, runs, .. } = self;
         runs.tidy(config.run_cache_bytes, self.now);
         runs.stored.tidy(config, self.now);
         spaces.tidy(config.history_bytes, self.now);
-        pages.tidy(config.page_cache_bytes, self.now);
     }
 
     /// Lets out what has gathered, for the sessions that are in no ring and then for the rings. Finds when that is next

@@ -62,6 +62,7 @@ impl Feed {
     pub(super) fn keep_time(&mut self, now: Now) {
         self.now = now;
         self.slack.note_time(now);
+        self.runs.stored.pace_pages(self.slack.is_short_of_time(now));
         for scheduler in [&mut self.scheduler, &mut self.visitors] {
             scheduler.rest_widening(self.slack.is_resting(now));
         }
@@ -93,7 +94,9 @@ impl Feed {
         // Deep turns leave room in the budget for bulk.
         let deep = self.ports.held_bytes() < self.config.all_links_bytes / 8 * 3;
         for frame in 0..TURN_FRAMES {
-            if !(if frame == 0 { connection.class(now) == Some(class) } else { connection.goes_on(class, deep, now) }) {
+            // Requests that only go off to wait take no turn each.
+            let is_first = frame == 0 || class == Class::Bulk && bytes == 0;
+            if !(if is_first { connection.class(now) == Some(class) } else { connection.goes_on(class, deep, now) }) {
                 break;
             }
             let means = &mut Means {

@@ -55,8 +55,7 @@ impl Feed {
             self.visitors.charge(class, bytes);
         }
         self.tend_samples(source);
-        self.tend_pages(source);
-        self.tend_parts();
+        self.tend_reads(source);
         self.tend_runs(source);
         self.spaces.tell(source.recorder());
     }

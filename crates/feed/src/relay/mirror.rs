@@ -9,10 +9,8 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{Members, NodeIndex, Selection, SpaceId, TypeName};
-use instep_wire::{
-    Channel, ConnId, End, Fetch, Malformed, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice,
-};
+use instep_model::{Members, NodeIndex, Selection, SpaceId};
+use instep_wire::{Channel, ConnId, End, Malformed, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice};
 
 use super::{
     copy::Copy,
@@ -42,7 +40,7 @@ const HOMING: Duration = Duration::from_secs(30);
 /// It says how much it has read each time that this much has come.
 const UNTOLD_BYTES: u64 = 128 << 10;
 
-/// A device's request that waits for another node, or for a job.
+/// A device's request that waits for the owner.
 #[derive(Debug)]
 pub(crate) struct Forwarded {
     pub conn: ConnId,
@@ -50,8 +48,6 @@ pub(crate) struct Forwarded {
     pub request: RequestId,
     /// A request for a payload outlives its session, and so must be answered even if that has ended.
     pub is_payload: bool,
-    /// What it was, if the answer can be cached.
-    pub page: Option<(TypeName, Fetch)>,
 }
 
 /// What a note from an owner means for the relay's devices.
@@ -447,8 +443,7 @@ impl Mirror {
 
     fn take_answer(&mut self, mut answer: Box<ToDevice>) {
         let is_long = matches!(*answer, ToDevice::Pulled { rest: Some(_), .. });
-        let (ToDevice::Page { request, .. }
-        | ToDevice::Pulled { request, .. }
+        let (ToDevice::Pulled { request, .. }
         | ToDevice::LookedUp { request, .. }
         | ToDevice::Later { request, .. }
         | ToDevice::Payload(PayloadMessage::Part { request, .. } | PayloadMessage::Missing { request })) = &mut *answer

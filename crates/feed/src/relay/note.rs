@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, NodeIndex, Prefix, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, NodeIndex, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
 use instep_wire::{
-    BootId, Cut, Fetch, Finding, LookUp, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState,
+    BootId, Cut, Finding, LookUp, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,8 @@ pub(crate) enum RunKind {
     Content(Option<DeviceId>),
     /// The trees whose ids start with so many bits of this prefix.
     Stubs(Prefix, u32),
+    /// The histories of the trees from one prefix through another.
+    Page(Prefix, Prefix),
 }
 
 /// From a relay to the owner that it follows.
@@ -89,7 +91,7 @@ pub(crate) enum Up {
 /// A device's request that only an owner can answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Asked {
-    Fetch(TypeName, Fetch),
+    Pull { ty: TypeName, trees: Vec<(TreeId, Since)>, is_urgent: bool },
     Payload(PayloadKey, PayloadPart),
     LookUp { what: LookUp, max_bytes: u32 },
 }
@@ -162,7 +164,7 @@ pub(crate) fn widen(carried: &mut Selection, more: &Selection) -> bool {
 /// The size of the content in an answer.
 pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
     match answer {
-        ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => batch.len(),
+        ToDevice::Pulled { batch, .. } => batch.len(),
         ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
         ToDevice::LookedUp { finding: Finding::Tree { records, .. }, .. } => records.len(),
         _ => 0,

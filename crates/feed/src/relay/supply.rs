@@ -7,9 +7,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use instep_model::{Selection, SpaceId};
 use instep_store::Offset;
-use instep_wire::{Cut, End, Now, RequestId};
+use instep_wire::{Cut, End, Now};
 
-use super::note::{Asked, Down, Note, Part, Reached, StreamId};
+use super::{
+    inquiries::{Inquiries, Inquiry},
+    note::{Down, Note, Part, Reached, StreamId},
+};
 use crate::{
     history::{Detail, History, SPARE_ENTRIES, copy_out},
     seam::{Source, Standing},
@@ -24,8 +27,6 @@ const WINDOW_BYTES: u64 = 2 << 20;
 const HEARTBEAT: Duration = Duration::from_millis(150);
 /// A relay that has said nothing for this long is gone.
 const SILENCE: Duration = Duration::from_secs(10);
-/// The most requests that wait.
-const MOST_ASKED: usize = 1 << 14;
 
 #[derive(Debug)]
 pub(crate) struct Supply {
@@ -49,7 +50,7 @@ pub(crate) struct Supply {
     /// The last cut that was reached, and whether the newest is to follow.
     reached: Offset,
     is_due: bool,
-    asked: VecDeque<(RequestId, Asked)>,
+    pub inquiries: Inquiries,
     notes: u64,
     sent_bytes: u64,
     pub read_bytes: u64,
@@ -59,7 +60,7 @@ pub(crate) struct Supply {
 
 impl Supply {
     pub fn new(stream: StreamId, (after, content): (Option<Cut>, Selection), barrier: u64, now: Now) -> Self {
-        let (token, made, cursors, goal, reached, asked, notes, sent_bytes, read_bytes) = Default::default();
+        let (token, made, cursors, goal, reached, inquiries, notes, sent_bytes, read_bytes) = Default::default();
         let (opening, barrier, is_due, sent_at, heard_at) = (Some(after), Some((barrier, 0)), true, now, now);
         Self {
             stream,
@@ -74,7 +75,7 @@ impl Supply {
             goal,
             reached,
             is_due,
-            asked,
+            inquiries,
             notes,
             sent_bytes,
             read_bytes,
@@ -94,17 +95,6 @@ impl Supply {
 
     pub fn await_barrier(&mut self, barrier: u64, token: u64) {
         self.barrier = Some((barrier, token));
-    }
-
-    /// Queues a request, and says whether there was room.
-    pub fn ask(&mut self, request: RequestId, asked: Asked) -> bool {
-        let has_room = self.asked.len() < MOST_ASKED;
-        match asked {
-            _ if !has_room => {}
-            Asked::LookUp { .. } => self.asked.push_front((request, asked)),
-            _ => self.asked.push_back((request, asked)),
-        }
-        has_room
     }
 
     /// Numbers and counts the next note of the stream.
@@ -174,15 +164,15 @@ impl Supply {
         self.is_due || self.goal.is_some() || !self.made.is_empty()
     }
 
-    /// Whether [`Supply::next_entries`] or [`Supply::next_request`] has something.
+    /// Whether [`Supply::next_entries`] or [`Supply::next_inquiry`] has something.
     pub fn has_work(&self) -> bool {
-        if self.has_entries_due() { self.has_room(2) } else { !self.asked.is_empty() && self.has_room(1) }
+        if self.has_entries_due() { self.has_room(2) } else { self.inquiries.has_next() && self.has_room(1) }
     }
 
-    /// The next request to answer. A relay must hear of a revocation before any answer that was made after it.
-    pub fn next_request(&mut self, space: &Space) -> Option<(RequestId, Asked)> {
-        self.is_due |= !self.asked.is_empty() && space.types[MEMBERS].changed > self.reached;
-        self.has_work().then(|| self.asked.pop_front_if(|_| !self.is_due && self.goal.is_none()))?
+    /// The next step for its requests. A relay must hear of a revocation before any answer that was made after it.
+    pub fn next_inquiry(&mut self, space: &Space) -> Option<Inquiry> {
+        self.is_due |= self.inquiries.has_next() && space.types[MEMBERS].changed > self.reached;
+        (self.has_work() && !self.is_due && self.goal.is_none()).then(|| self.inquiries.next())?
     }
 
     /// The next note that is no answer, if one is due.

@@ -2,70 +2,87 @@
 
 use instep_compare::StoredType;
 use instep_model::{Change, Root, Since, TreeId};
-use instep_store::{Result, Stretch};
+use instep_store::{Lacking, Result, Search};
 use instep_wire::{BatchWriter, RequestId, ToDevice};
 
-use super::pages::put_changes;
-use crate::{history::find, stats::Totals};
+use crate::history::find;
 
-/// All that it takes to answer a pull of a part of one long history on another thread.
+/// The least that a change takes in a batch.
+const SIGNATURE_BYTES: u64 = 64;
+
+/// What the index says of the trees in a pull, as far as one answer can go.
 #[derive(Debug)]
-pub(crate) struct PartSource {
-    stretch: Stretch,
-    root: Option<Root>,
-    ambiguous: bool,
+pub(super) struct Pull(Vec<(TreeId, Indexed)>);
+
+#[derive(Debug)]
+enum Indexed {
+    Absent { is_held: bool },
+    Present { search: Box<Search>, root: Option<Root>, ambiguous: bool },
 }
 
-impl PartSource {
-    /// `None` if the pull is for something else, or has to be answered from the store itself.
-    pub fn new(index: StoredType<'_>, trees: &[(TreeId, Since)]) -> Option<Self> {
-        let (StoredType { store, space, ty }, [(tree, Since::Changes(ordinals))]) = (index, trees) else { return None };
-        let (stub, ambiguous) = find(index, *tree).ok()?;
-        let stretch = store.stretch((space, ty, *tree), &stub?.held, ordinals).ok()??;
-        Some(Self { stretch, root: store.root(space, ty, *tree).ok()?, ambiguous })
-    }
-
-    pub fn read(self, request: RequestId, max_bytes: usize) -> Result<ToDevice> {
-        let (mut batch, part) = (BatchWriter::default(), self.stretch.read(max_bytes)?);
-        put_changes(&mut batch, self.root.as_ref(), self.ambiguous, part.changes.iter().map(|stored| &stored.change));
-        let (batch, answered) = (batch.finish(), u32::from(!part.is_cut));
-        Ok(ToDevice::Pulled { request, batch, answered, diverged: Vec::new(), rest: part.rest })
-    }
-}
-
-/// Answers `request` for what `trees` lack, up to about `max_bytes`.
-pub(crate) fn pull(
-    index: StoredType<'_>,
-    request: RequestId,
-    trees: &[(TreeId, Since)],
-    max_bytes: usize,
-    totals: &mut Totals,
-) -> Result<ToDevice> {
-    let StoredType { store, space, ty } = index;
-    let mut batch = BatchWriter::default();
-    let (mut answered, mut diverged, mut rest) = (0, Vec::new(), None);
-    for (tree, since) in trees {
-        if batch.len() >= max_bytes {
-            break;
-        }
-        let (stub, ambiguous) = find(index, *tree)?;
-        match stub.map(|stub| store.changes_since((space, ty, *tree), &stub.held, since, max_bytes - batch.len())) {
-            None => diverged.extend((*since != Since::Heads(Default::default())).then_some(*tree)),
-            // The store has noted the damage, and the tree stays pending on the device until it is mended.
-            Some(Err(error)) => tracing::warn!(%error, %tree, "cannot read a tree's history"),
-            Some(Ok(lacking)) if !lacking.unknown.is_empty() => diverged.push(*tree),
-            Some(Ok(lacking)) => {
-                let changes = lacking.changes.iter().map(|stored| &stored.change);
-                let root = if changes.clone().any(Change::is_first) { store.root(space, ty, *tree)? } else { None };
-                put_changes(&mut batch, root.as_ref(), ambiguous, changes);
-                if lacking.is_cut {
-                    rest = lacking.rest;
-                    break;
-                }
+impl Pull {
+    /// Reads only the index.
+    pub fn new(index: StoredType<'_>, trees: &[(TreeId, Since)], max_bytes: usize) -> Result<Self> {
+        let StoredType { store, space, ty } = index;
+        let (mut indexed, mut least_bytes) = (Vec::new(), 0);
+        for (tree, since) in trees {
+            if least_bytes >= max_bytes as u64 {
+                break;
             }
+            let (Some(stub), ambiguous) = find(index, *tree)? else {
+                indexed.push((*tree, Indexed::Absent { is_held: *since != Since::Heads(Default::default()) }));
+                continue;
+            };
+            let search = Box::new(store.search((space, ty, *tree), stub.held, since)?);
+            least_bytes += search.least_changes() * SIGNATURE_BYTES;
+            indexed.push((*tree, Indexed::Present { search, root: store.root(space, ty, *tree)?, ambiguous }));
         }
-        answered += 1;
+        Ok(Self(indexed))
     }
-    totals.trees_served += u64::from(answered);
-    Ok(ToDevice::Pulled { request, batch: batch.finish(), answered, diverged, rest })
+
+    /// Answers `request` with up to about `max_bytes`. A tree for which `read` gives nothing stays pending on the device.
+    pub fn answer(
+        self,
+        request: RequestId,
+        max_bytes: usize,
+        mut read: impl FnMut(&Search, usize) -> Option<Lacking>,
+    ) -> ToDevice {
+        let mut batch = BatchWriter::default();
+        let (mut answered, mut diverged, mut rest) = (0, Vec::new(), None);
+        for (tree, indexed) in self.0 {
+            match indexed {
+                _ if batch.len() >= max_bytes => break,
+                Indexed::Absent { is_held } => diverged.extend(is_held.then_some(tree)),
+                Indexed::Present { search, root, ambiguous } => match read(&search, max_bytes - batch.len()) {
+                    None => {}
+                    Some(lacking) if !lacking.unknown.is_empty() => diverged.push(tree),
+                    Some(lacking) => {
+                        put_changes(&mut batch, root.as_ref(), ambiguous, lacking.changes.iter().map(|it| &it.change));
+                        if lacking.is_cut {
+                            rest = lacking.rest;
+                            break;
+                        }
+                    }
+                },
+            }
+            answered += 1;
+        }
+        ToDevice::Pulled { request, batch: batch.finish(), answered, diverged, rest }
+    }
+}
+
+/// Adds changes of one tree, parents first.
+pub(crate) fn put_changes<'a>(
+    batch: &mut BatchWriter,
+    root: Option<&Root>,
+    ambiguous: bool,
+    changes: impl Iterator<Item = &'a Change>,
+) {
+    for change in changes {
+        match (change.is_first(), root) {
+            (true, Some(root)) => batch.first_change(&root.nonce, change),
+            (true, None) => return,
+            (false, _) => batch.change(change, ambiguous),
+        }
+    }
 }

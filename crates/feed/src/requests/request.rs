@@ -1,9 +1,10 @@
 //! A device's request, while it waits for its turn.
 
-use instep_model::TypeName;
+use instep_model::{Since, TreeId, TypeName};
+use instep_store::Offset;
 use instep_wire::{Channel, Fetch, PayloadKey, PayloadPart, RequestId, ToDevice};
 
-use crate::relay::answer_bytes;
+use crate::{relay::answer_bytes, space::LogId};
 
 /// A request that waits for its turn.
 #[derive(Debug)]
@@ -11,13 +12,17 @@ pub(crate) struct Request {
     pub channel: Channel,
     pub id: RequestId,
     pub want: Want,
+    pub rank: Rank,
+    /// Whether it is passed over until its page has come, and where in which log that ends.
+    pub is_waiting: bool,
+    pub awaited_edge: Option<(LogId, Offset)>,
 }
 
 #[derive(Debug)]
 pub(crate) enum Want {
     Fetch(TypeName, Fetch),
     Payload(PayloadKey, PayloadPart),
-    /// On a relay, one that the owner has answered.
+    /// One that a job has answered, or on a relay the owner.
     Answered(Box<ToDevice>),
 }
 
@@ -31,21 +36,22 @@ pub(crate) enum Rank {
 }
 
 impl Request {
+    pub fn new(channel: Channel, id: RequestId, want: Want) -> Self {
+        let rank = match &want {
+            Want::Fetch(_, Fetch::Pull { urgent: true, .. }) => Rank::Awaited,
+            Want::Fetch(_, Fetch::Compare(_)) => Rank::Heads,
+            _ => Rank::Content,
+        };
+        Self { channel, id, want, rank, is_waiting: false, awaited_edge: None }
+    }
+
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         256 + match &self.want {
             Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
-            Want::Fetch(_, Fetch::Pull { trees, .. }) => trees.iter().map(|(_, since)| 48 + 32 * since.named()).sum(),
+            Want::Fetch(_, Fetch::Pull { trees, .. }) => pull_bytes(trees),
             Want::Answered(answer) => answer_bytes(answer),
             _ => 0,
-        }
-    }
-
-    pub fn rank(&self) -> Rank {
-        match &self.want {
-            Want::Fetch(_, Fetch::Pull { urgent: true, .. }) => Rank::Awaited,
-            Want::Fetch(_, Fetch::Compare(_)) => Rank::Heads,
-            _ => Rank::Content,
         }
     }
 
@@ -74,9 +80,14 @@ impl Request {
         matches!(self.want, Want::Fetch(_, Fetch::Page { .. }))
     }
 
-    pub fn is_ordinary_pull(&self) -> bool {
-        matches!(self.want, Want::Fetch(_, Fetch::Pull { urgent: false, .. }))
+    pub fn is_pull(&self) -> bool {
+        matches!(self.want, Want::Fetch(_, Fetch::Pull { .. }))
     }
+}
+
+/// About the memory for the `trees` of a pull.
+pub(super) fn pull_bytes(trees: &[(TreeId, Since)]) -> usize {
+    trees.iter().map(|(_, since)| 48 + 32 * since.named()).sum()
 }
 
 /// Tells a device to ask again in a moment, when its relay has changed owners.

@@ -62,6 +62,15 @@ pub(crate) struct Owed {
     pub run: Option<Arc<Run>>,
 }
 
+/// The end of a request's wait for its page.
+#[derive(Debug)]
+pub(crate) struct Paged {
+    pub conn: ConnId,
+    pub channel: Channel,
+    pub request: RequestId,
+    pub has_failed: bool,
+}
+
 /// Sessions that need wait no longer. One whose run is gone asks again.
 type Released = Vec<Awaited<(Key, Weak<Run>)>>;
 
@@ -70,8 +79,14 @@ fn release(released: &mut Released, waiters: Vec<(ConnId, Channel)>, outcome: Op
 }
 
 #[derive(Debug)]
+struct Kept {
+    run: Arc<Run>,
+    used_at: Now,
+}
+
+#[derive(Debug)]
 pub(crate) struct Runs {
-    kept: BTreeMap<Key, Arc<Run>>,
+    kept: BTreeMap<Key, Kept>,
     /// The keys of each of the [`LIVES`], in order of making.
     ages: [VecDeque<(Now, Key)>; 2],
     pub memory_bytes: usize,
@@ -81,6 +96,7 @@ pub(crate) struct Runs {
     merging: Merging,
     pub stored: Stored,
     pub owed: VecDeque<Owed>,
+    pub paged: Vec<Paged>,
 }
 
 impl Runs {
@@ -95,6 +111,7 @@ impl Runs {
             merging: Merging::default(),
             stored: Stored::new(disk, config),
             owed: VecDeque::new(),
+            paged: Vec::new(),
         }
     }
 
@@ -118,9 +135,21 @@ impl Runs {
     /// Takes a relay's request for a stored run. Its answer turns up in `owed`.
     pub fn want_for_relay(&mut self, key: Key, relay: NodeIndex, request: RequestId) {
         match self.kept.get(&key) {
-            Some(run) => self.owed.push_back(Owed { relay, request, run: Some(run.clone()), key }),
+            Some(Kept { run, .. }) => self.owed.push_back(Owed { relay, request, run: Some(run.clone()), key }),
             None => self.stored.want(key, Some(Asker::Relay(relay, request))),
         }
+    }
+
+    /// The run for `key`, if it is in memory.
+    pub fn at_hand(&mut self, key: &Key, now: Now) -> Option<Arc<Run>> {
+        let kept = self.kept.get_mut(key)?;
+        kept.used_at = now;
+        Some(kept.run.clone())
+    }
+
+    /// Has a device's `request` wait for a page that is not at hand. The end of that turns up in `paged`.
+    pub fn await_page(&mut self, key: Key, conn: ConnId, channel: Channel, request: RequestId) {
+        self.stored.want(key, Some(Asker::Request(conn, channel, request)));
     }
 
     /// Whether [`Runs::tend`] has something to do, although no job has ended.
@@ -136,8 +165,8 @@ impl Runs {
         visit: &mut Visit<'_>,
         (config, now): (&Config, Now),
     ) -> Result<Option<Arc<Run>>, Failure> {
-        if let Some(run) = self.kept.get(key) {
-            return Ok(Some(run.clone()));
+        if let Some(run) = self.at_hand(key, now) {
+            return Ok(Some(run));
         }
         if key.form.log().is_some() || key.stubs().is_some() {
             return Ok(None);
@@ -171,19 +200,24 @@ impl Runs {
         let kept = self.kept.entry(key.clone()).or_insert_with(|| {
             self.memory_bytes += run.memory_bytes();
             self.ages[made as usize].push_back((now, key));
-            run
+            Kept { run, used_at: now }
         });
-        kept.clone()
+        kept.run.clone()
     }
 
-    /// Drops the runs that are too old, and the oldest others until all fit.
+    /// Drops the runs that are old and out of use, and the oldest others until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
         self.codebooks.tidy(now);
         for (ages, life) in self.ages.iter_mut().zip(LIVES).rev() {
             while let Some((_, key)) =
                 ages.pop_front_if(|(made, _)| self.memory_bytes > budget_bytes || now >= *made + life)
             {
-                self.memory_bytes -= self.kept.remove(&key).map_or(0, |run| run.memory_bytes());
+                let is_in_use = self.kept.get(&key).is_some_and(|kept| now < kept.used_at + life / 2);
+                if is_in_use && self.memory_bytes <= budget_bytes {
+                    ages.push_back((now, key));
+                } else {
+                    self.memory_bytes -= self.kept.remove(&key).map_or(0, |kept| kept.run.memory_bytes());
+                }
             }
         }
     }
@@ -192,14 +226,18 @@ impl Runs {
     pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) {
         let has_key = |key: &Key| is_chosen(key.space, key.place);
         self.merging.forget(has_key);
-        self.stored.forget(&is_chosen);
+        for asker in self.stored.forget(&is_chosen) {
+            if let Asker::Request(conn, channel, request) = asker {
+                self.paged.push(Paged { conn, channel, request, has_failed: false });
+            }
+        }
         self.owed.retain(|owed| !has_key(&owed.key));
         self.jobs.forget(has_key);
         for ages in &mut self.ages {
             ages.retain(|(_, key)| !has_key(key));
         }
         let dropped = self.kept.extract_if(.., |key, _| has_key(key));
-        self.memory_bytes -= dropped.map(|(_, run)| run.memory_bytes()).sum::<usize>();
+        self.memory_bytes -= dropped.map(|(_, kept)| kept.run.memory_bytes()).sum::<usize>();
     }
 }
 
@@ -223,7 +261,7 @@ pub(crate) fn plan(
             Form::Heads(slice) => heads::encode(None, &entries, slice, state, key.piece_bytes),
             Form::Content(_) => content::encode(entries.iter(), &key, (effort, codebook), read),
             Form::Codebook => Run { codebook: Some(content::learn(&entries, read).into()), ..Run::default() },
-            Form::Merged(..) | Form::Stubs(..) | Form::Stored(..) => {
+            Form::Merged(..) | Form::Stubs(..) | Form::Stored(..) | Form::Page(..) => {
                 unreachable!("these are not made from a history alone")
             }
         }
@@ -275,6 +313,7 @@ impl Runs {
         for asker in askers {
             match asker {
                 Asker::Session(conn, channel) => sessions.push((conn, channel)),
+                Asker::Request(conn, channel, request) => self.paged.push(Paged { conn, channel, request, has_failed }),
                 Asker::Relay(relay, request) => {
                     self.owed.push_back(Owed { relay, request, key: key.clone(), run: run.clone() });
                 }
@@ -289,7 +328,7 @@ impl Runs {
             // If its entries have been trimmed away while it was in line, its sessions choose another run.
             let gone = Some((key.clone(), Weak::new()));
             if let Some(stubs_key) = key.stubs() {
-                let Some(stubs) = self.merging.stubs_for(&key).or_else(|| self.kept.get(&stubs_key).cloned()) else {
+                let Some(stubs) = self.merging.stubs_for(&key).or_else(|| self.at_hand(&stubs_key, now)) else {
                     self.stored.want(stubs_key.clone(), None);
                     self.merging.wait(stubs_key, key, waiters);
                     continue;

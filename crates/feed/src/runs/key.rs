@@ -36,6 +36,8 @@ pub(crate) enum Form {
     Stubs(LogId, Slice),
     /// Stored: as `Content`, but only the next block of the changes up to `to`. Its last piece says how far that goes.
     Stored(LogId, Option<DeviceId>),
+    /// Stored: the histories up to `to` of the trees from one prefix through another, in order of id.
+    Page(LogId, Prefix, Prefix),
 }
 
 /// What tells one run of stubs from another of its type.
@@ -61,24 +63,28 @@ impl Key {
             Form::Stubs(log, slice) => Form::Stubs(log, slice.next()?),
             Form::Merged(slice, stubs) if slice.last() < stubs.slice.last() => Form::Merged(slice.next()?, stubs),
             Form::Merged(slice, stubs) => Form::Merged(slice.next()?, Stubs { slice: stubs.slice.next()?, ..stubs }),
-            Form::Content(_) | Form::Codebook | Form::Stored(..) => return None,
+            Form::Content(_) | Form::Codebook | Form::Stored(..) | Form::Page(..) => return None,
         };
         Some(Self { form, ..*self })
     }
 }
 
 impl Form {
+    pub fn is_page(self) -> bool {
+        matches!(self, Self::Page(..))
+    }
+
     pub fn detail(self) -> Detail {
         match self {
             Self::Heads(_) | Self::Merged(..) | Self::Stubs(..) => Detail::Heads,
-            Self::Content(_) | Self::Codebook | Self::Stored(..) => Detail::Content,
+            Self::Content(_) | Self::Codebook | Self::Stored(..) | Self::Page(..) => Detail::Content,
         }
     }
 
     /// The log that it is made from, if it is stored.
     pub fn log(self) -> Option<LogId> {
         match self {
-            Self::Stubs(log, _) | Self::Stored(log, _) => Some(log),
+            Self::Stubs(log, _) | Self::Stored(log, _) | Self::Page(log, ..) => Some(log),
             Self::Heads(_) | Self::Merged(..) | Self::Content(_) | Self::Codebook => None,
         }
     }

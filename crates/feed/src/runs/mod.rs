@@ -16,7 +16,7 @@ mod stubs;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use cache::{Owed, Runs};
+pub(crate) use cache::{Owed, Paged, Runs};
 pub(crate) use grid::{merged_heads, shared_goal};
 pub(crate) use key::{Form, Key, Slice};
 pub(crate) use run::{Piece, Run};

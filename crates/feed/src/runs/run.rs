@@ -15,7 +15,7 @@ const RUN_OVERHEAD_BYTES: usize = 512;
 #[derive(Debug)]
 pub(crate) struct Piece {
     pub batch: Bytes,
-    /// How far it goes: for heads the last prefix, and otherwise the offset.
+    /// How far it goes: for heads and pages the last prefix, and otherwise the offset.
     pub through: u64,
     /// The cursor for that offset, once a session has needed it.
     pub cut: OnceLock<Cut>,
@@ -36,6 +36,8 @@ pub(crate) struct Run {
     pub codebook: Option<Arc<Codebook>>,
     /// Of stored content: the cursors at which the next few runs start.
     pub following: Vec<Offset>,
+    /// Of a page: how many trees it has.
+    pub trees: u64,
 }
 
 impl Run {

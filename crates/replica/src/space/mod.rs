@@ -189,7 +189,7 @@ impl Space {
         while let Some(notice) = self.stream.next_notice() {
             match notice {
                 Notice::Subscribed { token } => {
-                    self.syncs.note_subscribed(token);
+                    self.syncs.note_subscribed(token, core.clock.now);
                     self.local.expect_fetched();
                 }
                 Notice::Reconnected => self.restart_offers(),

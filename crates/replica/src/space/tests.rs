@@ -26,7 +26,7 @@ fn a_sync_whose_end_is_in_a_failed_commit_ends_in_a_later_one() {
         Joined { selection: Selection::from_iter([]), index_complete: false, on_demand: [].into() },
     );
     let token = space.sync(core).unwrap();
-    space.syncs.note_subscribed(1);
+    space.syncs.note_subscribed(1, Now::ZERO);
     space.syncs.deny();
     let is_end = |event: &Event| matches!(event, Event::SyncDenied { token: ended, .. } if *ended == token);
 

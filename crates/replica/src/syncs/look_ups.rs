@@ -1,4 +1,4 @@
-//! Asking the node at once for the objects that the app names, while the stream is behind.
+//! Asking the node at once for the objects that the app names or has pinned, while the stream is behind.
 //!
 //! The call's own barrier runs beside this. So a look-up can be dropped at any point, which costs only time.
 
@@ -16,6 +16,7 @@ use crate::{
     core::{Core, Level},
     outbox::{Fetched, Local, Uptake},
     stream::{PREPARE_JOB, Stream, channel_of},
+    trees::Trees,
 };
 
 /// The most objects that wait for their turn, and that are remembered to have passed.
@@ -33,6 +34,11 @@ const PATIENCE_LAGS: u32 = 4;
 const REPEATS: u32 = 2;
 /// The pause between two tries to store an answer.
 const RETRY: Duration = Duration::from_millis(50);
+/// A return that takes longer than this, and a few round trips, has the pinned objects looked up.
+const SHORT_RETURN: Duration = Duration::from_millis(100);
+/// At most so many, which cost a node about as much as a minute's absence. A thin link has room for few beside its heads.
+const RETURN_PINS: usize = 256;
+const THIN_RETURN_PINS: usize = 8;
 
 /// Numbers the app's calls.
 pub(super) type Call = u64;
@@ -43,6 +49,8 @@ pub(super) struct LookUps {
     /// Objects for which nothing has been asked since their last call.
     fetched: VecDeque<TreeId>,
     pinned: VecDeque<TreeId>,
+    /// When the last subscription was made, until the pins have been queued for it.
+    subscribed_at: Option<Now>,
     under_way: BTreeMap<TreeId, UnderWay>,
     /// For each object, the last call before which it has all that was saved.
     passed: BTreeMap<TreeId, Call>,
@@ -109,11 +117,18 @@ impl LookUps {
     }
 
     pub fn note_pin(&mut self, tree: TreeId) {
-        enqueue(&mut self.pinned, tree);
+        // It goes ahead of the older pins.
+        self.pinned.retain(|other| *other != tree);
+        self.pinned.push_front(tree);
+        self.pinned.truncate(REMEMBERED);
+    }
+
+    pub fn note_subscribed(&mut self, now: Now) {
+        self.subscribed_at = Some(now);
     }
 
     pub fn is_idle(&self) -> bool {
-        self.fetched.is_empty() && self.pinned.is_empty() && self.under_way.is_empty()
+        self.fetched.is_empty() && self.pinned.is_empty() && self.under_way.is_empty() && self.subscribed_at.is_none()
     }
 
     pub fn has_passed(&self, tree: TreeId, call: Call) -> bool {
@@ -138,6 +153,7 @@ impl LookUps {
     pub fn clear(&mut self, core: &mut Core, local: &mut Local) {
         self.fetched.clear();
         self.pinned.clear();
+        self.subscribed_at = None;
         while let Some((&tree, _)) = self.under_way.first_key_value() {
             self.end(core, local, tree, Step::Dropped);
         }
@@ -150,12 +166,26 @@ impl LookUps {
             let step = self.store(core, local, stream, tree)?;
             self.end(core, local, tree, step);
         }
+        self.queue_pins(core, local.trees());
         self.begin_next(core, local);
         for tree in Vec::from_iter(self.under_way.keys().copied()) {
             let step = self.ask(core, stream, channel, tree);
             self.end(core, local, tree, step);
         }
         Ok(())
+    }
+
+    /// Queues the pinned objects once a return has turned out long. Those of skipped types go first, since the feed brings them last.
+    fn queue_pins(&mut self, core: &mut Core, trees: &Trees) {
+        let short = SHORT_RETURN + PATIENCE_LAGS * core.links.round_trip();
+        if self.subscribed_at.take_if(|at| trees.pins().len() == 0 || core.clock.due(*at + short)).is_none() {
+            return;
+        }
+        let pins = |is_selected| trees.pins().of_app().filter(move |(_, pin)| trees.selects(&pin.ty) == is_selected);
+        let most = if core.links.is_thin() { THIN_RETURN_PINS } else { RETURN_PINS };
+        for (tree, _) in pins(false).chain(pins(true)).take(most) {
+            enqueue(&mut self.pinned, *tree);
+        }
     }
 
     fn begin_next(&mut self, core: &Core, local: &Local) {

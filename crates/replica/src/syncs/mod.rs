@@ -175,9 +175,10 @@ impl Syncs {
     }
 
     /// Takes in a subscription, whose own barrier serves all that waits. Saved changes are offered again, and so come back here.
-    pub fn note_subscribed(&mut self, token: u64) {
+    pub fn note_subscribed(&mut self, token: u64, now: Now) {
         assert!(token > self.opening_token, "each subscription has a barrier of its own");
         self.opening_token = token;
+        self.look_ups.note_subscribed(now);
         for waiter in self.waiters.values_mut() {
             waiter.barrier.get_or_insert(token);
             waiter.denied = false;

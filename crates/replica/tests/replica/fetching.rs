@@ -119,7 +119,7 @@ fn a_crowd_shares_the_pages_that_a_node_has_built() {
     crowd.iter().for_each(|tablet| _ = world.sync(*tablet));
     let totals = world.owners(space).map(|node| world.node(node).feed_stats().totals);
     let pages_each = totals.iter().map(|totals| totals.pages).sum::<u64>() / 12;
-    assert!(pages_each >= 4 && totals.iter().all(|totals| totals.pages_built <= pages_each), "{totals:?}");
+    assert!(pages_each >= 4 && totals.iter().all(|totals| totals.stored.pages_made <= pages_each), "{totals:?}");
 }
 
 #[test]

@@ -161,6 +161,24 @@ fn a_pin_asks_the_node_at_once_too() {
 }
 
 #[test]
+fn a_return_brings_the_pinned_objects_first() {
+    let mut story = Behind::catching_up();
+    let (tablet, objects) = (story.tablet, [story.order, story.photo]);
+    for object in objects {
+        story.fetch(object);
+    }
+    story.world.sync(tablet);
+    story.world.crash(tablet, Crash::Kill);
+    fill(&mut story.world, story.office, "order", 600, Some(10_000));
+    let edits = objects.map(|object| (object, story.edit(object)));
+    story.world.start(tablet);
+    story.world.wait_until("they are current", secs(1), |world| {
+        edits.iter().all(|(object, edit)| world.heads(tablet, *object).has(edit))
+    });
+    story.watch_to_the_end();
+}
+
+#[test]
 fn what_is_fetched_ahead_outlasts_a_kill_and_the_older_heads_of_the_round() {
     let mut story = Behind::catching_up();
     let edits = [story.order, story.photo].map(|object| (object, story.edit(object)));

@@ -120,6 +120,17 @@ fn a_device_stays_if_the_other_nodes_are_busy_too() {
 }
 
 #[test]
+fn a_node_that_only_trickles_is_left_even_for_one_on_a_busy_machine() {
+    let cost = cost_of(|world, _, node| {
+        world.set_link(node, link(0.8, 1));
+        for other in world.nodes().to_vec() {
+            world.set_busy_percent(other, 90);
+        }
+    });
+    assert!(cost < secs(4), "{cost:?}");
+}
+
+#[test]
 fn a_link_that_becomes_thin_in_a_catch_up_keeps_its_node() {
     for megabits in [9.0, 5.0, 3.0, 1.5, 0.2] {
         let (mut world, reader, node) = returning(20.0, 60);

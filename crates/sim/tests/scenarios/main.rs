@@ -27,6 +27,7 @@ mod orphans;
 mod paces;
 mod payloads;
 mod persisting;
+mod reading;
 mod recovery;
 mod refusals;
 mod relays;

@@ -92,7 +92,7 @@ fn ten_times_more_widening_than_the_nodes_have_room_for_slows_only_the_widening(
     const BUDGET_BYTES: usize = 1 << 20;
     let feed = instep_node::FeedConfig {
         all_links_bytes: BUDGET_BYTES,
-        page_cache_bytes: BUDGET_BYTES,
+        run_cache_bytes: BUDGET_BYTES,
         request_bytes: 8 << 10,
         ..Default::default()
     };

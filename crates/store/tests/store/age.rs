@@ -76,6 +76,30 @@ fn whether_a_change_is_held_takes_a_few_reads_even_right_after_a_start() {
     check::<NodeLog>();
 }
 
+/// What a job finds to be lacking.
+fn read_apart(store: &instep_store::Store, root: &Root, since: &Since) -> instep_store::Lacking {
+    let search = store.search((SPACE, &root.ty, root.id()), stub(store, root).held, since).unwrap();
+    search.read(&store.durable_log(), 64 << 10).unwrap()
+}
+
+#[test]
+fn a_job_answers_a_guess_as_the_store_does() {
+    let (disk, root, changes) = long::<NodeLog>(8000);
+    let (store, stranger) = (open::<NodeLog>(&disk), change(root.id(), &[changes[7].id()], "stranger").id());
+    for (skipped, lacked) in [(0, 7999), (5000, 5100), (7000, 30), (9000, 7999)] {
+        let (lacked, replaced) = ([changes[lacked].id(), stranger], [changes[3].id(), stranger]);
+        let guess = instep_model::Guess {
+            skipped,
+            lacked: lacked.into_iter().collect(),
+            replaced: replaced.into_iter().collect(),
+        };
+        let since = Since::Guess(guess.into());
+        let part =
+            store.changes_since((SPACE, &root.ty, root.id()), &stub(&store, &root).held, &since, 64 << 10).unwrap();
+        assert!(!part.changes.is_empty() && part.unknown == [stranger] && read_apart(&store, &root, &since) == part);
+    }
+}
+
 #[test]
 fn each_part_of_a_pull_reads_little_more_than_it_brings() {
     let (disk, root, mut changes) = long::<NodeLog>(8000);
@@ -92,10 +116,7 @@ fn each_part_of_a_pull_reads_little_more_than_it_brings() {
             let (part, reads) =
                 reads(&disk, || store.changes_since((SPACE, &root.ty, root.id()), &tip, &since, 64 << 10));
             let (part, search) = (part.unwrap(), if pulled.is_empty() { 320 } else { 0 });
-            if let Since::Changes(ordinals) = &since {
-                let stretch = store.stretch((SPACE, &root.ty, root.id()), &tip, ordinals).unwrap().unwrap();
-                assert!(stretch.read(64 << 10).unwrap() == part);
-            }
+            assert!(read_apart(&store, &root, &since) == part);
             assert!(reads < part.changes.len() as u64 + 100 + search, "{reads} reads, with {held} changes held");
             pulled.extend(part.changes.into_iter().map(|stored| stored.change));
             next = part.rest;
@@ -116,6 +137,7 @@ fn somebody_who_holds_much_that_was_stored_after_what_they_lack_is_served_in_bou
         let (part, reads) =
             reads(&disk, || store.changes_since((SPACE, &root.ty, root.id()), &tip, &since, 64 << 10).unwrap());
         assert!(reads < 1800, "{reads} reads");
+        assert!(read_apart(&store, &root, &since) == part);
         pulled.extend(part.changes.into_iter().map(|stored| stored.change));
         next = part.rest;
     }

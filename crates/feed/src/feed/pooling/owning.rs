@@ -1,15 +1,14 @@
 //! An owner's part in the feed: starting its relays' streams, giving them their turns, and answering their requests.
 
-use instep_compare::StoredType;
 use instep_model::{NodeIndex, SpaceId};
 use instep_store::Offset;
-use instep_wire::{End, Fetch, PayloadMessage, RequestId, ToDevice};
+use instep_wire::{End, PayloadMessage, RequestId, ToDevice};
 
 use super::relaying::is_closed;
 use crate::{
     feed::Feed,
-    relay::{Asked, Down, Note, StreamId, Supply, Up},
-    requests::{Asker, look_up},
+    relay::{Asked, Down, Inquiry, Note, StreamId, Supply, Up},
+    requests::{Asker, Read, Subject},
     seam::Source,
 };
 
@@ -37,17 +36,21 @@ impl Feed {
             (Up::Carry(content), Some(supply)) => supply.content = content,
             (Up::Barrier(token), Some(supply)) => supply.await_barrier(source.barrier(space), token),
             (Up::Read(bytes), Some(supply)) => supply.read_bytes = bytes,
-            (Up::Ask(request, asked), Some(_)) => self.ask_for_relay(key, stream, request, asked),
+            (Up::Ask(request, asked), Some(supply)) => {
+                let refusal = refusal(request, &asked);
+                if !supply.inquiries.ask(request, asked) {
+                    self.send_down(key, Down::Answer(refusal.into()));
+                }
+            }
         }
         self.relays.supplies.entry(key).and_modify(|supply| supply.heard_at = self.now);
     }
 
-    /// Queues a relay's request, if its stream is still open.
-    pub(crate) fn ask_for_relay(&mut self, key: Key, stream: StreamId, request: RequestId, asked: Asked) {
-        let refusal = refusal(request, &asked);
-        let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
-        if supply.is_some_and(|supply| !supply.ask(request, asked)) {
-            self.send_down(key, Down::Answer(refusal.into()));
+    /// Takes what a job has read for a relay. With no `answer`, the relay is better off with another owner.
+    pub(crate) fn answer_relay(&mut self, key: Key, request: RequestId, answer: Option<ToDevice>) {
+        match self.relays.supplies.get_mut(&key).zip(answer) {
+            Some((supply, answer)) => supply.inquiries.answer(request, answer),
+            None => self.end_supply(key),
         }
     }
 
@@ -109,42 +112,33 @@ impl Feed {
 
     fn next_down(&mut self, source: &mut impl Source, key @ (id, _): Key) -> Result<Option<Down>, End> {
         let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
-        let Some((request, asked)) = supply.next_request(space) else {
-            return supply.next_entries(source, space, self.now);
+        let (request, asked) = match supply.next_inquiry(space) {
+            None => return supply.next_entries(source, space, self.now),
+            Some(Inquiry::Send(answer)) => return Ok(Some(Down::Answer(answer.into()))),
+            Some(Inquiry::Begin(request, asked)) => (request, asked),
         };
-        let now = self.now;
-        let (stream, Self { desk, config, .. }) = (supply.stream, self);
-        let answer = match asked {
+        let (subject, max_bytes) = match asked {
             Asked::Payload(payload, part) if payload.space == id => {
                 let found = source.payload_part(&payload, part).map(|bytes| PayloadMessage::Part { request, bytes });
-                ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }))
+                supply
+                    .inquiries
+                    .answer(request, ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request })));
+                return Ok(None);
             }
-            Asked::Fetch(ty, Fetch::Pull { trees, .. }) => {
-                let index = StoredType { store: source.store(id)?, space: id, ty: &ty };
-                let pulled = desk.pull(index, request, &trees, config.page_bytes);
-                pulled.map_err(|_| End::Unavailable)?
-            }
-            Asked::Fetch(ty, page @ Fetch::Page { first, last }) => {
-                let asker = Asker::Relay(key.1, stream, request);
-                let cached = desk.cached_page((id, &ty), &page, request, config, now);
-                let Some(answer) = cached.or_else(|| desk.await_page((id, ty, first, last), asker, request)) else {
-                    return Ok(None);
-                };
-                answer
-            }
-            Asked::LookUp { what, max_bytes } => {
-                look_up(source.store(id)?, id, request, &what, config.page_bytes.min(max_bytes as usize))
-            }
-            Asked::Payload(..) | Asked::Fetch(_, Fetch::Compare(_)) => return Err(End::Unavailable),
+            Asked::Payload(..) => return Err(End::Unavailable),
+            Asked::Pull { ty, trees, is_urgent } => (Subject::Pull { ty, trees, is_urgent }, usize::MAX),
+            Asked::LookUp { what, max_bytes } => (Subject::LookUp(what), max_bytes as usize),
         };
-        Ok(Some(Down::Answer(answer.into())))
+        let (asker, max_bytes) = (Asker::Relay(key.1, supply.stream), max_bytes.min(self.config.page_bytes));
+        self.desk.reads.add(Read { asker, request, space: id, subject, max_bytes });
+        Ok(None)
     }
 }
 
 /// What has a device ask again.
 fn refusal(request: RequestId, asked: &Asked) -> ToDevice {
     match asked {
-        Asked::Fetch(..) | Asked::LookUp { .. } => ToDevice::Later { request, after_ms: 1000 },
+        Asked::Pull { .. } | Asked::LookUp { .. } => ToDevice::Later { request, after_ms: 1000 },
         Asked::Payload(..) => ToDevice::Payload(PayloadMessage::Missing { request }),
     }
 }

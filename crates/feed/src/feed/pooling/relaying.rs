@@ -121,10 +121,7 @@ impl Feed {
             Event::Answered(forwarded, answer) if matches!(*answer, ToDevice::LookedUp { .. }) => {
                 self.pass_on_finding(space, forwarded.conn, &answer);
             }
-            Event::Answered(mut forwarded, answer) => {
-                if let Some((ty, fetch)) = forwarded.page.take() {
-                    self.desk.pages.keep(space, ty, &fetch, &answer, self.now);
-                }
+            Event::Answered(forwarded, answer) => {
                 // The device will soon try the owners, of which another may have it. They must not send it back here.
                 if let ToDevice::Payload(PayloadMessage::Missing { .. }) = *answer
                     && let Some(device) = self.connections.get(&forwarded.conn).map(|connection| connection.device)

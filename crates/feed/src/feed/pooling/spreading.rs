@@ -55,10 +55,19 @@ impl Feed {
         own.bytes_per_s > self.config.serve_bytes_per_s || own.busy_percent >= SWAMPED_PERCENT
     }
 
+    fn has_line(&self, space: SpaceId) -> bool {
+        self.relays.pools.get(&space).is_some_and(|pool| !pool.line.waiters.is_empty())
+    }
+
+    /// Whether no devices wait for this node, however busy its machine is.
+    pub(crate) fn keeps_up(&self, space: SpaceId) -> bool {
+        !self.is_crowded() && !self.has_line(space)
+    }
+
     /// Whether a device that came here would catch up at the speed of its link, on this node or on the relay that it named.
     pub(crate) fn has_time_for_a_return(&self, space: SpaceId) -> bool {
         let pool = self.relays.pools.get(&space);
-        let is_overrun = self.is_swamped(space) || pool.is_some_and(|pool| !pool.line.waiters.is_empty());
+        let is_overrun = self.is_swamped(space) || self.has_line(space);
         let has_time_itself =
             has_time(self.relays.strain.percent(), self.relays.starvation.percent()) && !self.is_crowded();
         !is_overrun && pool.and_then(Pool::have_relays_time).unwrap_or(has_time_itself)

@@ -9,13 +9,14 @@ use crate::{
     relay::{Note, RunKind, RunName},
     runs::{self, Form, Key, Owed, Slice},
     seam::Source,
-    space::{LogId, Space},
+    space::{LogId, MEMBERS, Space},
 };
 
 fn name_of(key: &Key, space: &Space) -> Option<RunName> {
     let (log, kind) = match key.form {
         Form::Stored(log, reader) => (log, RunKind::Content(reader)),
         Form::Stubs(log, slice) => (log, RunKind::Stubs(slice.first, slice.depth)),
+        Form::Page(log, first, last) => (log, RunKind::Page(first, last)),
         _ => return None,
     };
     let ty = space.types.get(key.place)?.ty.clone();
@@ -32,6 +33,7 @@ fn key_of(name: RunName, space: &Space, source: &impl Source) -> Option<Key> {
     let form = match kind {
         RunKind::Content(reader) => (piece_bytes > 0).then_some(Form::Stored(log, reader))?,
         RunKind::Stubs(first, depth) => Form::Stubs(log, Slice::new(first, depth)?),
+        RunKind::Page(first, last) => Form::Page(log, first, last),
     };
     Some(Key { space: space.id, place: space.place(&ty)?, form, from, to, piece_bytes: piece_bytes as usize })
 }
@@ -58,8 +60,16 @@ impl Feed {
         if !self.relays.supplies.contains_key(&(space, relay)) {
             return;
         }
-        match self.spaces.peek(space).and_then(|space| key_of(name, space, source)) {
-            Some(key) => self.runs.want_for_relay(key, relay, request),
+        match self.spaces.peek(space).and_then(|space| Some((key_of(name, space, source)?, space))) {
+            Some((mut key, space)) => {
+                if key.form.is_page() {
+                    // Relays share the owner's pages, unless those follow a revocation that they may not have heard of.
+                    let newest = space.cuts.newest().filter(|_| space.types[MEMBERS].changed <= key.to);
+                    let limit = newest.map_or(key.to, |newest| newest.offset);
+                    key.to = self.runs.stored.page_edge(space, key.place, limit, self.now);
+                }
+                self.runs.want_for_relay(key, relay, request);
+            }
             None => self.relays.outbox.push_back((relay, space, Note::Run(request, None))),
         }
     }

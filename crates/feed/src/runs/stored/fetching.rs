@@ -14,8 +14,14 @@ use crate::runs::Key;
 /// only some of those, since its runs may all be waiting for one walk.
 const OPEN_FOR_SPACE: usize = 16;
 const OPEN_FOR_TYPE: usize = 6;
+/// The pages of all types share one line, so that they leave room for the runs of returns.
+const PAGES: usize = usize::MAX;
 /// An owner says so if it cannot make a run. This only bounds a wait that nothing else has ended.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+fn line_of(key: &Key) -> usize {
+    if key.form.is_page() { PAGES } else { key.place }
+}
 
 #[derive(Debug)]
 struct Open {
@@ -37,10 +43,11 @@ impl Requests {
         if self.open.len() >= OPEN_FOR_SPACE {
             return None;
         }
-        let has_room = |place: &usize| self.open.values().filter(|it| it.key.place == *place).count() < OPEN_FOR_TYPE;
+        let has_room =
+            |place: &usize| self.open.values().filter(|it| line_of(&it.key) == *place).count() < OPEN_FOR_TYPE;
         let in_turn = self.lines.range(self.next_place..).chain(self.lines.range(..self.next_place));
         let place = in_turn.map(|(place, _)| *place).find(has_room)?;
-        self.next_place = place + 1;
+        self.next_place = place.wrapping_add(1);
         let line = self.lines.get_mut(&place)?;
         let key = line.pop_front();
         if line.is_empty() {
@@ -58,7 +65,7 @@ pub(super) struct Fetching {
 
 impl Fetching {
     pub fn want(&mut self, key: Key) {
-        self.spaces.entry(key.space).or_default().lines.entry(key.place).or_default().push_back(key);
+        self.spaces.entry(key.space).or_default().lines.entry(line_of(&key)).or_default().push_back(key);
     }
 
     /// The next run to ask its log's owner for.

@@ -19,6 +19,7 @@ struct Parcel {
     /// An empty batch that brings the codebook, if there is one.
     codebook: Bytes,
     following: Vec<Offset>,
+    trees: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,19 +36,20 @@ pub(crate) fn pack(run: &Run) -> Bytes {
         writers: run.writers.clone(),
         codebook: run.codebook.as_ref().map(|codebook| codebook.send_with(&[])).unwrap_or_default(),
         following: run.following.clone(),
+        trees: run.trees,
     })
 }
 
 pub(crate) fn unpack(bytes: &[u8]) -> Result<Run, Malformed> {
     let parcel = instep_wire::read::<Parcel>(bytes)?.filter(|parcel| !parcel.pieces.is_empty());
-    let Parcel { pieces, writers, codebook, following } = parcel.ok_or(Malformed("a run has no pieces"))?;
+    let Parcel { pieces, writers, codebook, following, trees } = parcel.ok_or(Malformed("a run has no pieces"))?;
     let piece = |PackedPiece { batch, through, cut }| Piece {
         batch,
         through,
         cut: cut.map(OnceLock::from).unwrap_or_default(),
     };
     let codebook = Codebook::brought_by(&codebook).map(Arc::new);
-    Ok(Run { pieces: pieces.into_iter().map(piece).collect(), writers, codebook, following })
+    Ok(Run { pieces: pieces.into_iter().map(piece).collect(), writers, codebook, following, trees })
 }
 
 #[test]

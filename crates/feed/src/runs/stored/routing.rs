@@ -8,22 +8,28 @@ use std::{
 
 use instep_disk::{Disk, Job};
 use instep_model::{NodeIndex, SpaceId};
+use instep_store::Offset;
 use instep_wire::{Channel, ConnId, Now, RequestId};
 
-use super::{directory::Directories, disk_cache::DiskCache, fetching::Fetching};
+use super::{directory::Directories, disk_cache::DiskCache, fetching::Fetching, paging::Paging};
 use crate::{
     config::Config,
     jobs::{Ended, Jobs, Work},
     runs::{Form, Key, Piece, Run, key::Stubs, stubs},
     seam::Source,
-    space::Spaces,
+    space::{Space, Spaces},
     stats::StoredRuns,
 };
+
+/// No further page is taken on while so many runs are wanted.
+const MOST_WANTED: usize = 4096;
 
 /// Who waits for a stored run.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Asker {
     Session(ConnId, Channel),
+    /// A device's request for a page.
+    Request(ConnId, Channel, RequestId),
     Relay(NodeIndex, RequestId),
 }
 
@@ -75,6 +81,7 @@ pub(crate) struct Stored {
     uncached: Vec<Key>,
     reading: Jobs<Reading>,
     making: Jobs<Making>,
+    paging: Paging,
     directories: Directories,
     fetching: Fetching,
     done: Vec<Done>,
@@ -90,6 +97,7 @@ impl Stored {
             uncached: Vec::new(),
             reading: Jobs::default(),
             making: Jobs::default(),
+            paging: Paging::default(),
             directories: Directories::default(),
             fetching: Fetching::default(),
             done: Vec::new(),
@@ -112,18 +120,34 @@ impl Stored {
         wanted.or_default().extend(asker);
     }
 
+    /// Whether a run that is not wanted yet would wait behind too many others.
+    pub fn is_crowded(&self) -> bool {
+        self.wanted.len() >= MOST_WANTED
+    }
+
+    /// The edge for pages of a type that may go as far as the cut at `limit`.
+    pub fn page_edge(&mut self, space: &Space, place: usize, limit: Offset, now: Now) -> Offset {
+        self.paging.edges.choose(space, place, limit, now)
+    }
+
+    /// Pages get one job at a time while the node `is_short_of_time`.
+    pub fn pace_pages(&mut self, is_short_of_time: bool) {
+        self.paging.jobs.throttle(is_short_of_time);
+    }
+
     /// Whether [`Stored::tend`] has something to do, although no job has ended.
     pub fn has_work(&self) -> bool {
         !self.uncached.is_empty()
             || !self.done.is_empty()
             || self.reading.can_begin()
             || self.making.can_begin()
+            || self.paging.jobs.can_begin()
             || self.directories.has_work()
             || self.cache.has_work()
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
-        let runs = [&mut self.reading.unstarted, &mut self.making.unstarted];
+        let runs = [&mut self.reading.unstarted, &mut self.making.unstarted, &mut self.paging.jobs.unstarted];
         let job = runs.into_iter().find_map(VecDeque::pop_front);
         job.or_else(|| self.directories.next_job()).or_else(|| self.cache_job.take())
     }
@@ -134,6 +158,7 @@ impl Stored {
         for key in std::mem::take(&mut self.uncached) {
             match spaces.peek(key.space).and_then(|space| space.types.get(key.place)) {
                 Some(history) if history.is_copy => self.fetching.want(key),
+                _ if key.form.is_page() => _ = self.paging.jobs.want(key),
                 _ => _ = self.making.want(key),
             }
         }
@@ -141,6 +166,7 @@ impl Stored {
             self.finish(key, Outcome::Failed);
         }
         self.tend_making(spaces, source, config, now);
+        self.tend_paging(spaces, source, now);
         if let Some(job) = self.cache.tend(now) {
             self.cache_job = Some(job);
         }
@@ -177,16 +203,32 @@ impl Stored {
         }
     }
 
+    fn take_made(&mut self, key: Key, outcome: Option<instep_store::Result<Run>>, now: Now) {
+        let warn = |error: &_| tracing::warn!(%error, "cannot read the store for a run of the feed");
+        match outcome.and_then(|run| run.inspect_err(warn).ok()) {
+            Some(run) => {
+                self.totals.made += 1;
+                self.totals.pages_made += u64::from(key.form.is_page());
+                self.cache_and_finish(key, run, now);
+            }
+            None => self.finish(key, Outcome::Failed),
+        }
+    }
+
+    fn tend_paging(&mut self, spaces: &Spaces, source: &dyn Source, now: Now) {
+        while let Some(Ended { key, outcome, .. }) = self.paging.jobs.take_ended(now) {
+            self.take_made(key, outcome, now);
+        }
+        while let Some((key, _)) = self.paging.jobs.next_in_line() {
+            if self.paging.begin(&key, spaces, source, &mut self.cache, now).is_none() {
+                self.finish(key, Outcome::Failed);
+            }
+        }
+    }
+
     fn tend_making(&mut self, spaces: &Spaces, source: &dyn Source, config: &Config, now: Now) {
         while let Some(Ended { key, outcome, .. }) = self.making.take_ended(now) {
-            let warn = |error: &_| tracing::warn!(%error, "cannot read the store for a run of the feed");
-            match outcome.and_then(|run| run.inspect_err(warn).ok()) {
-                Some(run) => {
-                    self.totals.made += 1;
-                    self.cache_and_finish(key, run, now);
-                }
-                None => self.finish(key, Outcome::Failed),
-            }
+            self.take_made(key, outcome, now);
         }
         let walked = self.directories.tend(spaces, source, config, now);
         for key in walked.failed {
@@ -279,17 +321,19 @@ impl Stored {
         StoredRuns { walks: self.directories.walks_begun, ..self.totals }
     }
 
-    /// Drops all that it has of the chosen types, which are named by space and place, and whatever comes of jobs for them. The
-    /// caller ends the sessions and streams that wait.
-    pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) {
+    /// Drops all that it has of the chosen types, which are named by space and place, and whatever comes of jobs for them. Gives
+    /// those who waited, for the caller to see to.
+    pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) -> Vec<Asker> {
         let has_key = |key: &Key| is_chosen(key.space, key.place);
-        self.wanted.retain(|key, _| !has_key(key));
+        let askers = self.wanted.extract_if(.., |key, _| has_key(key)).flat_map(|(_, askers)| askers).collect();
         self.uncached.retain(|key| !has_key(key));
         self.done.retain(|done| !has_key(&done.key));
         self.reading.forget(has_key);
         self.making.forget(has_key);
+        self.paging.forget(&is_chosen);
         self.fetching.give_up(has_key);
         self.cache.forget(has_key);
         self.directories.forget(is_chosen);
+        askers
     }
 }

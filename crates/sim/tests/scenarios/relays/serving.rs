@@ -7,7 +7,7 @@ use std::{
 
 use instep_model::Role;
 use instep_node::FeedConfig;
-use instep_sim::{Crash, World, secs};
+use instep_sim::{Crash, Tablet, World, ms, secs};
 use instep_wire::ToDevice;
 
 use super::HotSpace;
@@ -179,4 +179,89 @@ fn a_device_goes_to_its_relays_owner_if_a_comparison_has_ended_its_stream_before
     world.wait_until("it has compared and asked", secs(5), |_| ends.borrow().len() >= 2);
     let ends = ends.take();
     assert!(matches!(ends[0], instep_wire::End::Redirect(_)) && ends[1] == ends[0], "{ends:?}");
+}
+
+impl HotSpace {
+    /// Gives the space a type that takes eight pages, and gives its objects.
+    fn add_parts(&mut self) -> Vec<instep_model::TreeId> {
+        self.world.select(self.writer, &["order", "photo", "part"]);
+        let parts = crate::fill(&mut self.world, self.writer, "part", 2100, Some(20));
+        self.write_for(3);
+        parts
+    }
+
+    fn widen_by_parts(&mut self, readers: &[Tablet]) {
+        for reader in readers {
+            self.world.select(*reader, &["order", "part"]);
+        }
+        for reader in readers {
+            self.world.sync(*reader);
+            self.world.check_content(*reader);
+        }
+    }
+
+    fn sum_of_runs(&self, count: impl Fn(instep_node::StoredRuns) -> u64) -> u64 {
+        self.world.nodes().iter().map(|node| count(self.world.node(*node).feed_stats().totals.stored)).sum()
+    }
+
+    /// Those of the relay that has most.
+    fn readers_of_one_relay(&self) -> Vec<Tablet> {
+        let (spread, relayed) = (self.spread(), self.relayed());
+        let fullest = relayed.iter().map(|(_, node)| *node).max_by_key(|node| spread[node]).unwrap();
+        relayed.into_iter().filter(|(_, node)| *node == fullest).map(|(reader, _)| reader).collect()
+    }
+}
+
+#[test]
+fn a_relay_fetches_the_pages_of_a_quiet_type_once_for_all_who_widen_together_or_later() {
+    let mut hot = HotSpace::new();
+    hot.add_parts();
+    hot.write_for(35);
+    let readers = hot.readers_of_one_relay();
+    assert!(readers.len() >= 3);
+    let fetched = hot.sum_of_runs(|runs| runs.fetched);
+    hot.widen_by_parts(&readers[1..]);
+    hot.write_for(40);
+    hot.widen_by_parts(&readers[..1]);
+    assert_eq!((hot.sum_of_runs(|runs| runs.pages_made), hot.sum_of_runs(|runs| runs.fetched) - fetched), (8, 8));
+}
+
+#[test]
+fn a_widening_pulls_what_has_changed_since_its_pages_and_a_damaged_cache_costs_it_only_time() {
+    let mut hot = HotSpace::new();
+    let parts = hot.add_parts();
+    for (reader, edited) in hot.readers_of_one_relay().into_iter().zip(parts.chunks(50)) {
+        for part in edited {
+            hot.world.edit(hot.writer, *part);
+        }
+        hot.write_for(20);
+        for node in hot.world.nodes().to_vec() {
+            hot.world.spoil_cache(node);
+        }
+        hot.widen_by_parts(&[reader]);
+    }
+    assert!(hot.readers.iter().any(|reader| hot.world.traffic(*reader).pulls > 0));
+    hot.world.settle();
+}
+
+#[test]
+fn a_relay_hears_of_a_revocation_before_an_answer_that_was_read_across_it() {
+    let mut hot = HotSpace::new();
+    let ((revoked, _), photo, owners) = (hot.relayed()[0], hot.objects[1], hot.world.owners(hot.space));
+    for owner in owners {
+        hot.world.hold_jobs(owner, Some(crate::reading::READ));
+    }
+    hot.world.call(revoked, |replica, now| replica.pin(revoked.space, photo, true, now)).unwrap();
+    hot.world.run_for(ms(200));
+    let owner = owners.into_iter().find(|owner| hot.world.held_jobs(*owner) > 0).expect("a job is to read it");
+    hot.world.intercept(revoked, |message| assert!(!matches!(message, ToDevice::Pulled { .. })));
+    let digest = |world: &World| world.node(owner).store().space_digest(revoked.space);
+    // The owner has just flushed, so the revocation waits for the next flush.
+    let edit = hot.world.edit(hot.writer, hot.objects[0]);
+    hot.world.wait_until("it is flushed", secs(1), |world| world.heads(revoked, hot.objects[0]).has(&edit));
+    let before = digest(&hot.world);
+    hot.world.grant(&[revoked], None::<Role>);
+    hot.world.wait_until("the owner has it", secs(1), |world| digest(world) != before);
+    hot.world.run_held_jobs(owner);
+    hot.write_for(1);
 }

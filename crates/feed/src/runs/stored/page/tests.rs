@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use instep_disk::{Disk, SimDisk};
-use instep_model::{Body, DeviceId, Heads, Kind, Signature};
+use instep_model::{Body, DeviceId, Heads, Kind, Root, Signature};
 use instep_store::{Config, Packed};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -55,29 +55,50 @@ impl Orders {
         }
     }
 
-    fn page(&self, (first, last): (Prefix, Prefix), stale: Option<Page>, max_bytes: usize) -> Page {
-        PageSource::new(&self.store, (SPACE, order(), first, last), stale).build(max_bytes).unwrap()
+    fn end(&self) -> Offset {
+        self.store.summary(SPACE, &order()).changed
     }
+
+    fn page(&self, edge: Offset, stale: Option<Stale>, max_bytes: usize) -> Stale {
+        let plan = Plan::new(&self.store, SPACE, &order(), (Prefix::MIN, Prefix::MAX), edge);
+        Stale { page: plan.make(stale, max_bytes).unwrap(), edge }
+    }
+}
+
+fn contents(Stale { page, .. }: &Stale) -> (&[u8], u64, u64) {
+    (&page.pieces[0].batch, page.pieces[0].through, page.trees)
 }
 
 #[test]
 fn a_page_that_is_built_from_a_stale_one_is_the_same_and_reads_only_what_is_new() {
-    let (disk, all) = (SimDisk::new(0), (Prefix::MIN, Prefix::MAX));
+    let disk = SimDisk::new(0);
     let mut orders = Orders::new(disk.shared(), 100_000);
     orders.write(1000, 50);
     orders.pack();
     // The second size cuts the page short.
     for max_bytes in [1 << 20, 100_000] {
-        let mut page = orders.page(all, None, max_bytes);
+        let mut page = orders.page(orders.end(), None, max_bytes);
         // Nothing; edits; new trees; one tree that grows too long for a page; an edit beside that.
         for (changes, trees) in [(0, 50), (20, 50), (20, 1000), (70, 1), (1, 50)] {
             orders.write(changes, trees);
             let at_first = disk.reads();
-            page = orders.page(all, Some(page), max_bytes);
+            page = orders.page(orders.end(), Some(page), max_bytes);
             let between = disk.reads();
-            let afresh = orders.page(all, None, max_bytes);
-            assert!(page.batch == afresh.batch && (page.rest, page.trees) == (afresh.rest, afresh.trees));
+            assert!(contents(&page) == contents(&orders.page(orders.end(), None, max_bytes)));
             assert!(between - at_first <= changes as u64 && disk.reads() - between > 150);
         }
+    }
+}
+
+#[test]
+fn a_page_has_nothing_from_beyond_its_edge() {
+    let mut orders = Orders::new(SimDisk::new(0).shared(), 100_000);
+    orders.write(100, 30);
+    let stale = orders.page(orders.end(), None, 1 << 20);
+    orders.write(20, 40);
+    let page = orders.page(orders.end(), None, 1 << 20);
+    orders.write(100, 60);
+    for stale in [None, Some(stale)] {
+        assert!(contents(&page) == contents(&orders.page(page.edge, stale, 1 << 20)));
     }
 }
