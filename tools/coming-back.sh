@@ -13,9 +13,10 @@ case $row in
   burst) file=targets/headline-burst edit='s/^duration_s = 290/duration_s = 90/' ;;
   slow-relays) file=slow-relays edit=$tenth ;;
   cut-off-zone) file=targets/cut-off-zone edit=$tenth ;;
-  # Full size. The missed changes are written at twice their rate.
+  # Full size. The missed changes are written at twice their rate, and fewer of the tablets are real, to spare the disk.
   tunnel) file=tunnel edit='s/^changes_per_s = 5000/changes_per_s = 10000/; s/^duration_s = 720/duration_s = 360/
-    s/for_s = 300/for_s = 150/; s/for_s = 600/for_s = 302/
+    s/for_s = 300/for_s = 150/; s/for_s = 600/for_s = 302/; s/^count = 1$/count = 2/; s/^count = 12/count = 3/; s/^count = 24/count = 8/
+    s/^light = 488/light = 497/; s/^light = 976/light = 992/
     $a [[event]]\nat_s = 305\ndo = "rate"\nspace = "north"\nchanges_per_s = 5000' ;;
   # Half of the objects, the absences and the nodes' history, at the full rate.
   tunnel-half) file=tunnel edit='s/objects = 3000000/objects = 1500000/; s/^nodes = 6/&\nhistory_kib = 262144/

@@ -20,6 +20,12 @@ const PHASES: u32 = 4;
 /// A session that is before the histories asks for the first runs of this many types at a time.
 const TYPES_AHEAD: usize = 32;
 
+/// The longer a round is, the further its goal may move to one that others share: by a slot for each so many times the shortest
+/// long round. At the highest rates that adds about a hundredth to its bytes.
+const LONG_ROUNDS_PER_SLOT: u64 = 16;
+/// A join's goal has settled before its index begins.
+const MOST_SLOTS: u64 = 32;
+
 pub(super) type Framed = Result<Option<ToDevice>, Failure>;
 
 impl Session {
@@ -124,10 +130,14 @@ impl Session {
     }
 
     pub(super) fn new_round(&self, space: &Space, token: u64, goal: Arc<Mark>, now: Now) -> Round {
-        let is_long = self.changes_to(space, &goal) >= self.long_round_changes;
+        let changes = self.changes_to(space, &goal);
+        let is_long = changes >= self.long_round_changes;
         let mut round = Round::new(token, goal, now);
         (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind);
-        (round.is_long, round.is_to_share) = (is_long, is_long);
+        round.is_long = is_long;
+        round.is_to_share = is_long;
+        let slots = changes / LONG_ROUNDS_PER_SLOT / self.long_round_changes.max(1);
+        round.shared_slots = slots.min(MOST_SLOTS).next_power_of_two() as u32;
         round
     }
 
@@ -139,7 +149,7 @@ impl Session {
     fn advance(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
         loop {
             if round.is_to_share
-                && let Ok(shared) = turn.space.cuts.shared(&round.walk.goal, turn.now)
+                && let Ok(shared) = turn.space.cuts.shared(&round.walk.goal, round.shared_slots, turn.now)
             {
                 round.aim_at(shared, Aim::Content);
                 round.is_to_share = false;
@@ -174,8 +184,12 @@ impl Session {
             }
             self.content_owed_since = None;
             let goal = round.walk.goal.clone();
-            if round.is_to_share {
-                round.resumes_at = turn.space.cuts.shared(&goal, turn.now).err().unwrap_or_default();
+            if round.is_to_share && round.shared_slots > 1 {
+                // The link stands still for one slot at most.
+                round.shared_slots /= 2;
+                continue;
+            } else if round.is_to_share {
+                round.resumes_at = turn.space.cuts.shared(&goal, 1, turn.now).err().unwrap_or_default();
                 return Ok(None);
             }
             round.aim_at(goal, Aim::Heads);

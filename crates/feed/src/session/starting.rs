@@ -206,6 +206,8 @@ impl Session {
         self.tracks.iter().zip(&space.types).skip(MEMBERS + 1).all(fits).then(|| {
             let mut round = self.new_round(space, goal.token, mark.clone(), now);
             round.is_resumed = true;
+            // Or each change of node would move its goal far.
+            round.shared_slots = 1;
             round
         })
     }

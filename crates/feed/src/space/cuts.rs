@@ -55,9 +55,10 @@ impl Cuts {
         self.0.iter().rev().map(|(mark, _)| mark).take_while(|mark| mark.cut.reaches(goal)).last()
     }
 
-    /// The cut that a crowd shares in place of `mark`, or else the time at which that is known.
-    pub fn shared(&self, mark: &Arc<Mark>, now: Now) -> Result<Arc<Mark>, Now> {
-        let end = SLOT * (mark.taken_at.as_nanos() / SLOT.as_nanos() + 1) as u32;
+    /// The cut that a crowd shares in place of `mark`, within so many `slots`, or else the time at which that is known.
+    pub fn shared(&self, mark: &Arc<Mark>, slots: u32, now: Now) -> Result<Arc<Mark>, Now> {
+        let span = SLOT * slots;
+        let end = span * (mark.taken_at.as_nanos() / span.as_nanos() + 1) as u32;
         if now < end {
             return Err(end);
         }

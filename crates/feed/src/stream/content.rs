@@ -16,6 +16,9 @@ use crate::{
     space::Mark,
 };
 
+/// The runs of so many chunks of the history are asked for ahead.
+const CHUNKS_AHEAD: usize = 3;
+
 impl Track {
     /// The next piece of content, and the offset of the state that goes with it. Sets the run that is its `source`.
     pub(super) fn content(
@@ -39,7 +42,8 @@ impl Track {
         let mut key =
             begun.cloned().unwrap_or(Key { space, place, form, from: history.least(from), to: end, piece_bytes });
         // The link would run dry while a job made the next chunk's.
-        if let Some((from, to)) = history.next_chunk(key.to, to).filter(|_| begun.is_none()) {
+        let next = history.next_chunk(key.to, to).filter(|_| begun.is_none());
+        for (from, to) in std::iter::successors(next, |(_, end)| history.next_chunk(*end, to)).take(CHUNKS_AHEAD) {
             turn.runs.foresee(Key { from, to, form, ..key });
         }
         let mut run = self.run(turn, &key)?;

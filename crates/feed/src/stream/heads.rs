@@ -20,8 +20,9 @@ use crate::{
     space::Mark,
 };
 
-/// Stubs are asked for this many slices ahead, since a relay has to fetch them.
-const STUBS_AHEAD: usize = 3;
+/// Runs are asked for this many slices ahead. Their stubs are asked for sooner, since a relay has to fetch them.
+const SLICES_AHEAD: usize = 3;
+const STUBS_AHEAD: usize = 6;
 
 /// Heads on their way.
 #[derive(Debug, Clone)]
@@ -114,7 +115,7 @@ impl Track {
 
 /// Asks for what follows the run for `key`. The link would run dry while jobs made it.
 fn foresee(turn: &mut Turn<'_, '_>, key: &Key) {
-    if let Some(next) = key.next_slice() {
+    for next in std::iter::successors(key.next_slice(), Key::next_slice).take(SLICES_AHEAD) {
         turn.runs.foresee(next);
     }
     for stubs in std::iter::successors(key.stubs(), Key::next_slice).skip(1).take(STUBS_AHEAD) {

@@ -88,6 +88,8 @@ pub(crate) struct Round {
     pub is_renewed: bool,
     /// Whether it is long, and has yet to move its goal to one that a crowd shares.
     pub is_to_share: bool,
+    /// Over how many slots of time that crowd may have come. A power of two.
+    pub shared_slots: u32,
     /// If it has sent all its content before that goal is known, when it will be.
     pub resumes_at: Now,
     /// Whether the device has yet to be told the goal.
@@ -113,6 +115,7 @@ impl Round {
             sent_bytes: 0,
             is_renewed: false,
             is_to_share,
+            shared_slots: 1,
             resumes_at,
             is_untold,
             overtaking: Overtaking::default(),
