@@ -1,9 +1,9 @@
-//! Making and querying a table of work orders, at 1,000 and at 300,000 objects.
+//! Reading, writing and querying work orders from Rust, at 1,000 and at 300,000 objects.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use instep_device::{Content, Device, Role, Selection, Write};
+use instep_device::{ChangedQuery, Content, Device, Pace, Query, Role, Write, types};
 use instep_server::testing::TestCluster;
 use instep_sql::{Sql, Table};
 use serde_json::json;
@@ -28,7 +28,8 @@ fn main() -> Result<()> {
         let (cluster, folder) = (TestCluster::start(3), tempfile::tempdir()?);
         let id = cluster.create_space("north");
         cluster.grant(id, &[Device::init(&folder, cluster.folder().cluster_file())?], Role::Writer);
-        let space = Device::open(&folder)?.join(id, Selection::All)?;
+        let device = Device::open(&folder)?;
+        let space = device.join_with_on_demand(id, types(["work_order"])?, &["photo"])?;
         let (crews, ty) = (count / PER_CREW, "work_order".parse::<instep_device::TypeName>()?);
         let order = |n: usize| {
             let title = format!("Replace rail clip c{n} at km {}", n % 977);
@@ -49,10 +50,54 @@ fn main() -> Result<()> {
             ensure!(space.query("SELECT id FROM work_order_search(?)", &[format!("c{n}").into()])?.rows.len() == 1);
             Ok(())
         })?;
-        time("conflicts", 10, |_| Ok(space.query("SELECT id FROM work_order WHERE conflicted", &[]).map(drop)?))?;
+        time("conflicts by SQL", 10, |_| {
+            Ok(space.query("SELECT id FROM work_order WHERE conflicted", &[]).map(drop)?)
+        })?;
         time("an edit and one crew's orders", 200, |n| {
             space.change(written[n].id, Content::json(&json!({"due": n})))?;
             mine(n)
+        })?;
+        time("get", 1000, |n| Ok(space.get(written[n].id).map(drop)?))?;
+        time("status", 1000, |_| Ok(space.status().map(drop)?))?;
+        time("listing all", 3, |_| {
+            ensure!(space.list(&Query { limit: count, ..Query::default() })?.items.len() == count);
+            Ok(())
+        })?;
+        let mut query = ChangedQuery { with_values: true, limit: 10_000, ..ChangedQuery::default() };
+        time("all spaces' objects with values", 1, |_| {
+            let mut listed = 0;
+            loop {
+                let page = device.changed(&query)?;
+                listed += page.objects.len();
+                query.after = Some(page.next);
+                if !page.more {
+                    ensure!(listed >= count);
+                    return Ok(());
+                }
+            }
+        })?;
+        time("asking what has changed since", 1000, |_| {
+            query.after = Some(device.changed(&query)?.next);
+            Ok(())
+        })?;
+        time("taking a photo of 1 MB", 20, |n| {
+            Ok(space.create("photo", Content::bytes(vec![n as u8; 1_000_000])).map(drop)?)
+        })?;
+        time("setting the pace", 20, |n| Ok(device.set_pace([Pace::Thrifty, Pace::Live][n % 2])?))?;
+        for percent in [5, 20, 33] {
+            for some in written[..count * percent / 100].chunks(1000) {
+                let edit = json!({"due": percent, "title": format!("Done {percent}")});
+                space.batch(some.iter().map(|order| Write::change(order.id, Content::json(&edit))))?;
+            }
+            space.sync(Duration::from_secs(600))?;
+            time(&format!("the first query after {percent}% have changed"), 1, mine)?;
+        }
+        let fork = Content::json(&json!({"title": "Put off"}));
+        space.write(Write::change_from(written[0].id, instep_device::Heads::one(written[0].change), fork))?;
+        space.sync(Duration::from_secs(600))?;
+        time("listing conflicts", 3, |_| {
+            ensure!(space.conflicted(None, None, 1000)?.items.len() == 1);
+            Ok(())
         })?;
     }
     Ok(())
