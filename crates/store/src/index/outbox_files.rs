@@ -112,6 +112,8 @@ pub struct OutboxFiles {
     lost: Mutex<BTreeMap<Vec<u8>, Reference>>,
     /// Whether a record has been mended since the scrub last began with the first. Such damage seldom comes alone.
     has_mended: AtomicBool,
+    /// The keys of the mended records. No fsync covers a mend in place, so the scrub stores them again.
+    mended: Mutex<BTreeSet<Vec<u8>>>,
     is_checking_all: bool,
     /// The key at which the scrub goes on.
     next_key: Vec<u8>,
@@ -132,6 +134,7 @@ impl OutboxFiles {
             undo: Vec::new(),
             lost: Mutex::default(),
             has_mended: AtomicBool::new(false),
+            mended: Mutex::default(),
             is_checking_all: false,
             next_key: Vec::new(),
         }
@@ -406,6 +409,9 @@ impl Index {
         };
         for copy in unsound {
             let is_mended = self.folder.write_forgivingly([copy], offset, &bytes).is_ok() && copy.has(offset, &bytes);
+            if is_mended {
+                locked(&outbox.mended).insert(key.to_vec());
+            }
             if is_mended && !outbox.has_mended.swap(true, Ordering::Relaxed) {
                 self.folder.mends.note(DIR);
             }
@@ -446,7 +452,7 @@ impl Index {
     }
 
     /// Checks both copies of the next records, up to `most`, and says whether those were the last. If it `may_move`
-    /// records, it stores those again that are all that keeps a file.
+    /// records, it stores those again that were mended, or are all that keeps a file.
     pub fn check_outbox_records(&mut self, most: usize, may_move: bool) -> Result<bool> {
         let outbox = &mut self.outbox;
         if !outbox.is_checking_all && std::mem::take(outbox.has_mended.get_mut()) {
@@ -457,6 +463,7 @@ impl Index {
         let (from, was_checking_all) =
             (std::mem::take(&mut outbox.next_key), std::mem::take(&mut outbox.is_checking_all));
         if outbox.live.is_empty() {
+            locked(&outbox.mended).clear();
             return Ok(true);
         }
         let mut references = self.references(&from).take(most + 1).collect::<Result<Vec<_>>>()?;
@@ -466,9 +473,9 @@ impl Index {
             let OutboxFiles { files, file_bytes, end, .. } = &self.outbox;
             let is_sparse = files.get(&reference.file()).is_some_and(|bytes| SPARSE_RATIO * bytes < *file_bytes);
             let is_closed = reference.file() < end / STRIDE_BYTES;
+            let was_mended = locked(&self.outbox.mended).remove(&key);
             if may_move
-                && is_sparse
-                && is_closed
+                && (was_mended || is_sparse && is_closed)
                 && self.folder.disk.room().free_bytes > 4 * file_bytes
                 && let Some(stored) = self.table(TableId::Meta).get(&key, <[u8]>::to_vec)?
                 && let Some(value) = self.outbox_record(&key, stored)?

@@ -187,3 +187,20 @@ fn writes_go_on_beside_a_bad_sector_in_each_copy_and_give_up_only_one() {
     assert!(write().is_err() && write().is_ok());
     assert!(matches!(store.meta(&key(b'o', 0)), Err(instep_store::Error::Io(_))), "the disk may yet recover");
 }
+
+#[test]
+fn a_mended_record_stays_sound_through_a_power_cut() {
+    let before = with_records(0..20);
+    let (path, _) = before.files().into_iter().find(|(path, _)| path.contains("/outbox/")).unwrap();
+    before.flip_byte(&path, 500);
+    for seed in 0..8 {
+        let disk = SimDisk::new(seed);
+        disk.rewind(&before.snapshot());
+        let mut store = device(&disk, OVERLAY_BYTES);
+        scrub_all(&mut store);
+        flush(&mut store).unwrap();
+        disk.power_loss();
+        drop(store);
+        assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
+    }
+}
