@@ -67,6 +67,14 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
     same(tablet.get(order.id).json, """{"sim":89490200001234567890,"x":1234567890123456.78}""")
     tablet.delete(order.id)
     fails<InstepException.Deleted> { tablet.change(order.id, Content.Json("{}")) }
+
+    tablet.select(listOf("work_order"), onDemand = listOf("photo"))
+    tabletDevice.setPace(Pace.THRIFTY)
+    val before = officeDevice.changed(typeName = "photo").next
+    val taken = tablet.create("photo", Content.Bytes(pixels))
+    tablet.sync(WAIT)
+    same(tablet.entry(taken.id).state, State.SKIPPED)
+    same(officeDevice.changed(before, "photo", timeout = WAIT).items.map { it.space to it.id }, listOf(north to taken.id))
     listOf(officeDevice, tabletDevice).forEach { it.shutdown() }
     same(verifyDevice(folder), emptyList<String>())
 }

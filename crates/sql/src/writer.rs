@@ -27,7 +27,7 @@ use crate::{
 /// The objects that are read at a time.
 const PAGE: usize = 8192;
 /// A table is made afresh once more than one in so many of its rows have changed, which is then quicker,
-const REMAKE_SHARE: u64 = 4;
+const REMAKE_SHARE: u64 = 5;
 /// unless they are fewer than this.
 const REMAKE_ROWS: u64 = 256;
 /// Steps of SQLite's machine between two looks at whether to stop.
