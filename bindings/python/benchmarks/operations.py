@@ -1,6 +1,6 @@
 """Times an app's operations through Python, HTTP and the command line, on three node processes, and checks the answers.
 
-Usage: benchmark.py [OBJECTS]...    It needs `instep` on PATH. `cargo bench -p instep-sql` has the same from Rust.
+Usage: operations.py [OBJECTS]...    It needs `instep` on PATH. `cargo bench -p instep-sql` has the same from Rust.
 """
 
 import http.client
@@ -37,7 +37,8 @@ def run(*arguments: str, given: bytes = b"") -> str:
 @contextmanager
 def started(ready: str, *arguments: str) -> Iterator[str]:
     """Runs a service, and gives its first line that begins with `ready`."""
-    with subprocess.Popen(["instep", *arguments, "--log=error"], stdout=subprocess.PIPE, text=True) as process:
+    command = ["instep", *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
         try:
             assert process.stdout
             yield next(line.strip() for line in process.stdout if line.startswith(ready))

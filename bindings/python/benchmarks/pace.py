@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Counts the bytes on the wire of a live and a thrifty tablet, side by side in one space on three node processes.
 
-Usage: cost-of-a-pace.py CHANGES_PER_SECOND OBJECTS SKEW [SECONDS]
+Usage: pace.py CHANGES_PER_SECOND OBJECTS SKEW [SECONDS]
 
 The object of rank n is edited in proportion to n to the power -SKEW. The tablets select one object in twelve.
 It needs `instep` on PATH, and the Python package.
@@ -39,12 +38,12 @@ def wire_bytes(space: instep.Space) -> int:
 
 def measure(rate: int, objects: int, skew: float, seconds: int) -> None:
     subprocess.run(["instep", "space", "create", "north", *ADMIN], check=True, capture_output=True)
-    devices, (office, *tablets) = zip(
+    joined = [
         join("office", None, instep.Pace.LIVE),
         join("live", ["order"], instep.Pace.LIVE),
         join("thrifty", ["order"], instep.Pace.THRIFTY),
-        strict=True,
-    )
+    ]
+    office, *tablets = [space for _, space in joined]
     types = ("order" if rank % 12 == 5 else "log" for rank in range(objects))
     ids = [it.id for it in office.batch([instep.Write.CREATE(name, instep.patch({})) for name in types])]
     for space in (office, *tablets):
@@ -63,7 +62,7 @@ def measure(rate: int, objects: int, skew: float, seconds: int) -> None:
     live, thrifty = (wire_bytes(tablet) - start for tablet, start in zip(tablets, before, strict=True))
     print(f"{rate * seconds} changes in {ended - began:.0f} s: live {live:,} bytes, thrifty {thrifty:,}", end="")
     print(f" ({thrifty / live:.0%}); the digests agreed {time.monotonic() - ended:.0f} s later")
-    for device in devices:
+    for device, _ in joined:
         device.shutdown()
 
 
@@ -73,10 +72,11 @@ def main() -> None:
     rate, objects, skew, seconds = [*sys.argv[1:], "120"][:4]
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
-        up = ["instep", "cluster", "up", "cluster", "--log=error"]
-        with subprocess.Popen(up, stdout=subprocess.PIPE, text=True) as nodes:
+        up = ["instep", "cluster", "up", "cluster"]
+        with subprocess.Popen(up, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as nodes:
             try:
-                assert nodes.stdout and any(line.startswith("ready") for line in nodes.stdout)
+                assert nodes.stdout
+                assert any(line.startswith("ready") for line in nodes.stdout)
                 measure(int(rate), int(objects), float(skew), int(seconds))
             finally:
                 nodes.terminate()
