@@ -77,7 +77,11 @@ fn get_in_step(world: &mut World, tablet: Tablet) {
 
 /// Leaves a stopped device with no more of a reserve than 0.7.0 had.
 fn drop_backlogs_reserve(world: &World, tablet: Tablet) {
-    world.disk(tablet).shared().open("reserve").unwrap().truncate(RESERVE_BYTES).unwrap();
+    let disk = world.disk(tablet).shared();
+    disk.open("reserve").unwrap().truncate(RESERVE_BYTES).unwrap();
+    for path in ["reserve-1", "reserve-2"] {
+        disk.remove(path).unwrap();
+    }
 }
 
 /// The length of all files whose paths have `part` in them.
@@ -322,7 +326,8 @@ fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
         alone.select(&["photo"]);
         alone.write((0..100).map(|_| alone.photo(&[1; 16_000])).collect()).unwrap();
         alone.run();
-        let holds_room = alone.disk.files().iter().any(|(path, len)| path == "reserve" && *len > RESERVE_BYTES);
+        let files = alone.disk.files().into_iter().filter(|(path, _)| path.starts_with("reserve"));
+        let holds_room = files.map(|(_, len)| len).sum::<u64>() > RESERVE_BYTES;
         assert_eq!(holds_room, reserve_bytes > 0);
     }
 }
@@ -486,7 +491,7 @@ fn narrowing_works_after_one_that_has_freed_next_to_nothing() {
             world.set_free_bytes(tablet, Some(0));
         }
         let disk = world.disk(tablet);
-        let reserve = disk.files().into_iter().find(|(path, _)| path == "reserve").map_or(0, |(_, len)| len);
+        let reserve = file_bytes(&world, tablet, "reserve");
         // Whether a commit fits in crumbs is luck. The flush after the first narrowing takes its share.
         assert!(disk.shared().room().free_bytes + reserve >= 128 << 10, "writes have taken the last of the reserve");
         world.select(tablet, types);

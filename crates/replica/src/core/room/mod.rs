@@ -86,6 +86,7 @@ impl DiskRoom {
     pub fn new(reserve: Reserve, ordinary_bytes: u64, overlay_bytes: usize) -> Self {
         if ordinary_bytes > 0 {
             reserve.absorb(crate::upgrade::BACKLOG_RESERVE_PATH);
+            reserve.split();
         }
         let room = Self {
             reserve,

@@ -1,4 +1,4 @@
-//! The *reserve*: disk space that the device holds in a file, and that only its store can get at.
+//! The *reserve*: disk space that the device holds in files, and that only its store can get at.
 //!
 //! None of it is ever set free in advance, where another program or a download could take it. A write of the store that finds
 //! the disk full *draws* just what it lacks, and tries again. That needs no figure for the free space, so it works under a quota too.
@@ -12,7 +12,11 @@ use instep_disk::{Disk, File, Lock, PAGE_BYTES, Room};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 const PATH: &str = "reserve";
-/// The file grows by this much at a time.
+/// The files, each with its greatest length. The last is drawn first. A quota can refuse to truncate a file, and then all of
+/// it has to go. So one ends at each floor, and no write can take what is kept for a more urgent one.
+const FILES: [(&str, u64); 3] = [("reserve-1", 128 << 10), ("reserve-2", 384 << 10), (PATH, u64::MAX)];
+const LAST: usize = FILES.len() - 1;
+/// A file grows by this much at a time.
 const PIECE_BYTES: u64 = 64 << 10;
 
 /// The disk as the store sees it.
@@ -24,11 +28,18 @@ pub(crate) struct Reserve {
 
 #[derive(Debug)]
 struct State {
-    bytes: u64,
+    /// Of the [`FILES`].
+    lens: [u64; FILES.len()],
     /// What has been drawn and not yet put back.
     owed_bytes: u64,
     /// No write draws it below this.
     floor_bytes: u64,
+}
+
+impl State {
+    fn bytes(&self) -> u64 {
+        self.lens.iter().sum()
+    }
 }
 
 fn is_full<T>(outcome: &io::Result<T>) -> bool {
@@ -38,8 +49,8 @@ fn is_full<T>(outcome: &io::Result<T>) -> bool {
 impl Reserve {
     /// Takes what an earlier opening has left. Nothing is drawn before [`Self::set_floor`].
     pub fn open(disk: Arc<dyn Disk>) -> Self {
-        let bytes = disk.open(PATH).and_then(|file| file.len()).unwrap_or(0);
-        Self { disk, state: Arc::new(State { bytes, owed_bytes: 0, floor_bytes: u64::MAX }.into()) }
+        let lens = FILES.map(|(path, _)| disk.open(path).and_then(|file| file.len()).unwrap_or(0));
+        Self { disk, state: Arc::new(State { lens, owed_bytes: 0, floor_bytes: u64::MAX }.into()) }
     }
 
     /// The disk for all that has no claim to the reserve.
@@ -51,10 +62,20 @@ impl Reserve {
     pub fn absorb(&self, path: &str) {
         let Ok(bytes) = self.disk.open(path).and_then(|file| file.len()) else { return };
         let mut state = self.state();
-        let freed = if bytes > state.bytes { self.disk.rename(path, PATH) } else { self.disk.remove(path) };
+        let freed = if bytes > state.lens[LAST] { self.disk.rename(path, PATH) } else { self.disk.remove(path) };
         if freed.is_ok() {
-            state.owed_bytes += bytes.min(state.bytes);
-            state.bytes = bytes.max(state.bytes);
+            state.owed_bytes += bytes.min(state.lens[LAST]);
+            state.lens[LAST] = bytes.max(state.lens[LAST]);
+        }
+    }
+
+    /// Fills the first files, if an earlier release has left all in the last. What is then too much goes with [`Self::limit_to`].
+    pub fn split(&self) {
+        let mut state = self.state();
+        let lacking: u64 = FILES[..LAST].iter().zip(state.lens).map(|((_, most), len)| most.saturating_sub(len)).sum();
+        if state.lens[LAST] > 0 {
+            let bytes = state.bytes() + lacking;
+            self.grow(&mut state, bytes).ok();
         }
     }
 
@@ -63,7 +84,7 @@ impl Reserve {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.state().bytes
+        self.state().bytes()
     }
 
     pub fn owed_bytes(&self) -> u64 {
@@ -83,43 +104,51 @@ impl Reserve {
     pub fn limit_to(&self, bytes: u64) {
         let mut state = self.state();
         self.shrink(&mut state, bytes);
-        state.owed_bytes = state.owed_bytes.min(bytes.saturating_sub(state.bytes));
+        state.owed_bytes = state.owed_bytes.min(bytes.saturating_sub(state.bytes()));
     }
 
-    /// The file is noise, which takes its full length on a disk that compresses too.
+    /// Fills the first files up to so many `bytes` in all. They are noise, which takes its full length on a disk that compresses too.
     fn grow(&self, state: &mut State, bytes: u64) -> io::Result<()> {
-        let file = self.disk.open_or_create(PATH)?;
-        while state.bytes < bytes {
-            let mut noise = vec![0; (bytes - state.bytes).min(PIECE_BYTES) as usize];
-            StdRng::seed_from_u64(state.bytes).fill_bytes(&mut noise);
-            let written = file.write_at(state.bytes, &noise);
-            let end = if written.is_ok() { state.bytes + noise.len() as u64 } else { file.len()? };
-            state.owed_bytes = state.owed_bytes.saturating_sub(end.saturating_sub(state.bytes));
-            state.bytes = end;
-            written?;
+        for (part, (path, most)) in FILES.into_iter().enumerate() {
+            let wanted = (state.lens[part] + bytes.saturating_sub(state.bytes())).min(most);
+            if state.lens[part] >= wanted {
+                continue;
+            }
+            let file = self.disk.open_or_create(path)?;
+            while state.lens[part] < wanted {
+                let len = state.lens[part];
+                let mut noise = vec![0; (wanted - len).min(PIECE_BYTES) as usize];
+                StdRng::seed_from_u64(state.bytes()).fill_bytes(&mut noise);
+                let written = file.write_at(len, &noise);
+                state.lens[part] = if written.is_ok() { len + noise.len() as u64 } else { file.len()? };
+                state.owed_bytes = state.owed_bytes.saturating_sub(state.lens[part].saturating_sub(len));
+                written?;
+            }
         }
         Ok(())
     }
 
     fn shrink(&self, state: &mut State, bytes: u64) {
-        if bytes >= state.bytes {
-            return;
-        }
-        if self.disk.open(PATH).and_then(|file| file.truncate(bytes)).is_ok() {
-            state.bytes = bytes;
-        } else if self.disk.remove(PATH).is_ok() {
-            // A quota can refuse to truncate a file, and still let it be removed.
-            state.bytes = 0;
-            state.owed_bytes += bytes;
+        for (part, (path, _)) in FILES.into_iter().enumerate().rev() {
+            let left = state.lens[part].saturating_sub(state.bytes().saturating_sub(bytes));
+            if left == state.lens[part] {
+                continue;
+            }
+            if self.disk.open(path).and_then(|file| file.truncate(left)).is_ok() {
+                state.lens[part] = left;
+            } else if self.disk.remove(path).is_ok() {
+                state.lens[part] = 0;
+                state.owed_bytes += left;
+            }
         }
     }
 
     /// Frees up to so many `bytes`, and says whether it has freed any.
     fn draw(&self, bytes: u64) -> bool {
         let mut state = self.state();
-        let (before, left) = (state.bytes, state.bytes.saturating_sub(bytes).max(state.floor_bytes));
+        let (before, left) = (state.bytes(), state.bytes().saturating_sub(bytes).max(state.floor_bytes));
         self.shrink(&mut state, left);
-        let has_drawn = state.bytes < before;
+        let has_drawn = state.bytes() < before;
         if has_drawn {
             state.owed_bytes += before - left;
         }

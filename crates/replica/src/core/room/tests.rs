@@ -102,6 +102,16 @@ fn the_reserve_is_drawn_on_a_disk_that_refuses_to_truncate() {
 }
 
 #[test]
+fn a_disk_that_refuses_to_truncate_still_leaves_each_purpose_its_share() {
+    let (disk, mut core) = device(0);
+    disk.refuse_truncation(true);
+    for purpose in [Purpose::Call, Purpose::Clearing, Purpose::Freeing] {
+        store(&mut core, purpose, 10_000).unwrap_or_else(|error| panic!("{purpose:?}: {error}"));
+        while store(&mut core, purpose, 10_000).is_ok() {}
+    }
+}
+
+#[test]
 fn a_disk_that_refuses_writes_is_tried_ever_less_often() {
     let (_, Core { mut room, .. }) = device(20 * MIB);
     let pauses = [(); 6].map(|()| {
