@@ -124,7 +124,10 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
     });
     let (noted_extents, deletions, index, marked, mut has_repairs, reset) = match trusted {
         Err(error @ Error::Damaged(_)) => {
-            tracing::warn!(%error, "starting the index afresh, to be built from the log");
+            // A log that has just been set apart has taken its index with it.
+            if stored_end > 0 || has_lost_its_end {
+                tracing::warn!(%error, "starting the index afresh, to be built from the log");
+            }
             (0, DeletionList::default(), Index::create(folder, 0)?, 0, false, true)
         }
         other => other?,
