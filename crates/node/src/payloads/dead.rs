@@ -47,8 +47,22 @@ impl Payloads {
         self.removal.again_at = Some(Now::ZERO);
     }
 
+    /// A fetch that a deletion has overtaken may never end, since its source removes the payload too. It can still leave a part.
+    fn give_up_dead_fetches(&mut self, log: &Log, now: Now) {
+        for key in self.fetcher.wanted().filter(|key| log.store.is_tree_dead(key.space, &key.ty, key.tree)) {
+            self.holds.remove(key);
+            self.put_aside.push(key.clone());
+            self.removal.again_at.get_or_insert(now + PAUSE);
+        }
+    }
+
     /// Takes the next step, on a beat.
     pub(super) fn remove_dead(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
+        self.remove_dead_files(log, ledger, ready, now);
+        self.give_up_dead_fetches(log, now);
+    }
+
+    fn remove_dead_files(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
         let removal = &mut self.removal;
         if let Some(job) = &removal.job {
             let Some(outcome) = job.take() else { return };

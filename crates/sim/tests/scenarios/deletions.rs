@@ -319,3 +319,20 @@ fn changes_of_several_types_that_are_saved_just_after_the_deletion_do_not_stop_t
         assert!(owners.iter().all(|node| has_deleted(&world, *node, space) && world.node(*node).status().ready));
     }
 }
+
+#[test]
+fn an_upload_leaves_nothing_whenever_the_deletion_overtakes_it() {
+    for delay_ms in (0..1200).step_by(50) {
+        let (mut world, space, owners) = cluster(Options::small(delay_ms));
+        let tablet = world.join(space, &["photo"]);
+        world.sync(tablet);
+        for node in owners {
+            world.set_link(node, crate::link(5.0, 100));
+        }
+        world.try_create(tablet, "photo", Some(200_000)).unwrap();
+        world.run_for(instep_sim::ms(delay_ms));
+        world.delete_space(space);
+        world.run_for(secs(5));
+        world.wait_until_freed(&owners, space);
+    }
+}
