@@ -192,10 +192,10 @@ Six failed. Four were the product's: [undecided writes](bugs/undecided-writes-ar
 
 ## Seeds with backups, deletions and the cache
 
-Of 1,700 new seeds, four failed in these ways. The last two are open.
+Of 1,700 new seeds, four failed in these ways.
 
 | failure | seeds | what the trace shows |
 |---|---|---|
 | dead bytes in a file of the cache | 2 | The simulator had spoilt that very file before the deletion. One of its ways is to copy in the next file, which can be another space's. The check now passes over what the simulator has copied, and both seeds pass |
-| a backup lacks `spare-catalog` | 1 | Not traced. A first run that is killed between the catalog's two copies would leave that, and `verify` then calls the backup damaged |
-| a deleted space's large payload stays on a node (seed 9102) | 1 | Not traced. Erasure depends on it |
+| a backup lacks `spare-catalog` | 1 | [Two runs in a row were killed](bugs/backup-lacks-its-spare-catalog.md) between the two copies |
+| a deleted space's large payload stays on a node (seed 9102) | 1 | [The deletion overtook a fetch](bugs/part-of-a-payload-outlasts-its-space.md) |

@@ -1,6 +1,6 @@
 //! The revocations, deletions and rules of retention that were made from a cluster's folder. A backup may be too old to have them, so a restore signs them afresh.
 //!
-//! An entry keeps the intent, since the signed edits may have lost their parents. Each is a file, so commands need no lock.
+//! An entry keeps the intent, since the signed edits may have lost their parents. Each command writes a file of its own, so none needs a lock.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,13 +10,13 @@ use std::{
 };
 
 use instep_disk::durable;
-use instep_model::{ChangeId, DeviceId, Members, Role, SpaceId, TypeName};
+use instep_model::{ChangeId, DeviceId, Grant, Members, Role, SpaceId, TypeName, TypeRights};
 use serde::{Deserialize, Serialize};
 
 /// In the cluster's folder.
 const FOLDER: &str = "journal";
 
-/// One command.
+/// What one command has done in one space.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// The space.
@@ -41,6 +41,9 @@ pub enum Intent {
         devices: Vec<DeviceId>,
         /// `None` for a revocation.
         role: Option<Role>,
+        /// The only types that a writer has.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rights: Option<TypeRights>,
     },
     /// The space is deleted.
     DeleteSpace,
@@ -93,8 +96,8 @@ fn numbers(folder: &Path) -> io::Result<BTreeSet<u64>> {
 fn entries(folder: &Path) -> io::Result<Vec<(PathBuf, Entry)>> {
     let mut entries = Vec::new();
     for path in numbers(folder)?.into_iter().map(|number| path(folder, number)) {
-        match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
-            Ok(entry) => entries.push((path, entry)),
+        match read_file(&path) {
+            Ok(read) => entries.extend(read.into_iter().map(|entry| (path.clone(), entry))),
             // Another command has pruned it.
             Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {}
             Err(error) => return Err(io::Error::new(error.kind(), format!("{}: {error}", path.display()))),
@@ -103,23 +106,46 @@ fn entries(folder: &Path) -> io::Result<Vec<(PathBuf, Entry)>> {
     Ok(entries)
 }
 
-impl Entry {
-    /// Adds it to the journal in a cluster's `folder`, durably.
-    pub fn record(&self, folder: &Path) -> io::Result<()> {
+fn read_file(path: &Path) -> io::Result<Vec<Entry>> {
+    let entries: Vec<Entry> =
+        serde_json::Deserializer::from_slice(&fs::read(path)?).into_iter().collect::<Result<_, _>>()?;
+    if entries.is_empty() { Err(io::Error::new(ErrorKind::UnexpectedEof, "it is empty")) } else { Ok(entries) }
+}
+
+impl Intent {
+    /// These devices have at most this grant, or none.
+    pub fn limit(devices: Vec<DeviceId>, grant: Option<&Grant>) -> Self {
+        Self::Limit { devices, role: grant.map(Grant::role), rights: grant.and_then(Grant::types).cloned() }
+    }
+
+    /// The grant in an [`Intent::Limit`].
+    pub fn grant(&self) -> Option<Grant> {
+        let Self::Limit { role, rights, .. } = self else { return None };
+        role.map(|role| rights.clone().map_or(Grant::Role(role), Grant::Types))
+    }
+}
+
+impl Journal {
+    /// Adds `entries` to the journal in a cluster's `folder`, durably: one file, with a line for each.
+    pub fn record(folder: &Path, entries: &[Entry]) -> io::Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let has_cutoff = entries.iter().any(|entry| matches!(entry.intent, Intent::CutOff { .. }));
+        assert!(entries.len() == 1 || !has_cutoff, "a cutoff is pruned with its whole file");
+        let lines = entries.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?.join("\n");
         durable::make_folder(&folder.join(FOLDER))?;
         loop {
             let path = path(folder, numbers(folder)?.last().map_or(1, |last| last + 1));
             let draft = durable::draft_of(&path)?;
-            fs::write(&draft, serde_json::to_vec(self)?)?;
+            fs::write(&draft, &lines)?;
             match durable::keep_new(draft, &path) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
                 kept => return kept,
             }
         }
     }
-}
 
-impl Journal {
     /// Reads the journal in a cluster's `folder`. An entry that cannot be read may be a revocation, so that is an error.
     pub fn read(folder: &Path) -> io::Result<Self> {
         let mut journal = Self::default();
@@ -177,23 +203,26 @@ impl Journal {
         for Entry { intent, changes, .. } in self.0.get(&space).into_iter().flatten() {
             match intent {
                 // Where the cluster has the edits, it also has whatever has outranked them.
-                Intent::Limit { devices, role } => {
+                Intent::Limit { devices, .. } => {
                     let is_lost = !changes.iter().all(|change| edits.contains(change));
-                    limits.extend(devices.iter().map(|device| (*device, is_lost.then_some(*role))));
+                    limits.extend(devices.iter().map(|device| (*device, is_lost.then(|| intent.grant()))));
                 }
                 Intent::DeleteSpace => is_deleted = true,
                 Intent::KeepSpace => is_deleted = false,
                 Intent::Retain { .. } | Intent::CutOff { .. } | Intent::KeepPeriods { .. } => {}
             }
         }
-        let mut by_role = BTreeMap::<_, Vec<_>>::new();
+        let mut by_grant = BTreeMap::<_, Vec<_>>::new();
         for (device, lost) in limits {
-            // A revocation is due even for a stranger, since a device may bring back its grant.
-            if let Some(role) = lost.filter(|role| role.is_none() || members.role(&device) > *role) {
-                by_role.entry(role).or_default().push(device);
-            }
+            let due = match (lost, members.grant(&device)) {
+                // A revocation is due even for a stranger, since a device may bring back its grant.
+                (Some(None), _) => None,
+                (Some(Some(limit)), Some(grant)) if grant.within(&limit) != grant => Some(grant.within(&limit)),
+                _ => continue,
+            };
+            by_grant.entry(due).or_default().push(device);
         }
-        let limits = by_role.into_iter().map(|(role, devices)| Intent::Limit { devices, role });
+        let limits = by_grant.into_iter().map(|(grant, devices)| Intent::limit(devices, grant.as_ref()));
         let is_lost = |Entry { intent, changes, .. }: &&Entry| match intent {
             Intent::CutOff { ty, end_ms } => !members.has_expired(&ty.in_period(*end_ms)),
             _ => !changes.iter().all(|change| edits.contains(change)),

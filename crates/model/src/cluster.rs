@@ -98,6 +98,9 @@ pub struct ClusterMap {
     /// The exceptions to that, in the same order.
     #[serde(rename = "pin", default, skip_serializing_if = "Vec::is_empty")]
     pub pins: Vec<SpacePin>,
+    /// The nodes of lost clusters that this one has been rebuilt in place of, newest first. They leave when they hear of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded: Vec<NodeInfo>,
     /// What later releases have added, in the order of its tags.
     #[serde(rename = "section", default, skip_serializing_if = "Vec::is_empty")]
     pub sections: Vec<Section>,
@@ -111,8 +114,9 @@ impl ClusterMap {
 
     /// A first map without a table, as clusters up to 0.8.0 began with.
     pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        let (previous, signature, groups, ranges, pins, sections) = Default::default();
-        Self { admin: admin.id(), version: 1, previous, signature, nodes, groups, ranges, pins, sections }.signed(admin)
+        let (previous, signature, groups, ranges, pins, superseded, sections) = Default::default();
+        Self { admin: admin.id(), version: 1, previous, signature, nodes, groups, ranges, pins, superseded, sections }
+            .signed(admin)
     }
 
     /// The map that follows this one. If that has groups, they are fitted to the new `nodes`, so that little moves.
@@ -163,6 +167,20 @@ impl ClusterMap {
         Self { version, previous: self.hash(), ..self.clone() }.signed(admin)
     }
 
+    /// The same map, for a cluster that takes the place of a `lost` one.
+    pub fn superseding(self, admin: &SecretKey, lost: &Self) -> Result<Self, MapError> {
+        let superseded = lost.nodes.iter().chain(&lost.superseded).take(limits::NODES).cloned().collect();
+        Self { superseded, ..self }.signed(admin)
+    }
+
+    /// Whether the admin has put this map's cluster in the place of the `earlier` one's. A later era alone does not say so,
+    /// since a second cluster may have been made from a copy of the first.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        self.version > earlier.version
+            && self.superseded.iter().any(|node| earlier.node_with_id(&node.id).is_some())
+            && self.is_signed_by(&earlier.admin)
+    }
+
     /// Which era it is of: 0 until the cluster has been restored.
     pub fn era(&self) -> u64 {
         self.version / ERA_VERSIONS
@@ -199,7 +217,9 @@ impl ClusterMap {
 
     fn check(&self) -> Result<(), MapError> {
         self.check_nodes()?;
-        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag) || self.sections.iter().any(|it| it.tag == form::TABLE) {
+        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag)
+            || self.sections.iter().any(|it| it.tag <= form::SUPERSEDED)
+        {
             return Err(MapError::SectionOrder);
         }
         Ok(self.check_table()?)

@@ -3,12 +3,15 @@
 //! Releases up to 0.8.0 could not store that kind, so no stored change gains a meaning when a variant is added here.
 //!
 //! The first byte says what a version does with a payload that it cannot parse. It ignores an *optional* one, such as a
-//! label would be. A *critical* one may take rights away or delete data, so a node that has one
+//! label. A *critical* one may take rights away or delete data, so a node that has one
 //! [serves the space no more](crate::Members::needs_upgrade). The rest is an [`Extension`] in postcard's encoding.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Kind, Payload, RetentionRule, Root, TypeName, members::EditTag};
+use crate::{
+    Body, DeviceId, Kind, Payload, RetentionRule, Root, TypeName, TypeRights,
+    members::{EditTag, Seen},
+};
 
 const CRITICAL: u8 = 0;
 const OPTIONAL: u8 = 1;
@@ -38,6 +41,15 @@ pub enum Extension {
     },
     /// Deletes all of the space but its membership tree. It counts only if the cluster's admin has signed it.
     DeleteSpace,
+    /// Makes devices writers of some types. [`Members::edits_by_type`](crate::Members::edits_by_type) makes it.
+    Grant {
+        /// What they may write.
+        rights: TypeRights,
+        /// As in [`MemberEdit::Replace`](crate::MemberEdit::Replace).
+        groups: Vec<(Seen, Vec<DeviceId>)>,
+    },
+    /// Gives devices names for people. It is optional.
+    Label(Vec<(DeviceId, String)>),
 }
 
 /// An extension that this version cannot parse.
@@ -50,7 +62,8 @@ pub struct UnknownExtension {
 impl Extension {
     /// The extension as the payload of a change.
     pub fn payload(&self) -> Payload {
-        let bytes = postcard::to_extend(self, vec![CRITICAL]).expect("an extension has no part that fails to encode");
+        let first = if matches!(self, Self::Label(_)) { OPTIONAL } else { CRITICAL };
+        let bytes = postcard::to_extend(self, vec![first]).expect("an extension has no part that fails to encode");
         Payload::Inline(bytes.into())
     }
 

@@ -4,6 +4,8 @@
 pub const TYPE_NAME_BYTES: usize = 64;
 /// The longest name of an object, in bytes.
 pub const NAME_BYTES: usize = 256;
+/// The longest label of a device, in bytes.
+pub const LABEL_BYTES: usize = 200;
 /// The most parents that one change names. A tree may have more heads than this.
 pub const PARENTS: usize = 256;
 /// Payloads up to this size travel and are stored inside their change.

@@ -11,8 +11,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, Change, Deletion, DeviceId, Extension, Kind, Payload, Retention, Root, SpaceId, TreeId, TypeName,
-    codec::Reader, limits::INLINE_PAYLOAD_BYTES,
+    Body, Change, Deletion, DeviceId, Extension, Grant, Kind, Payload, Retention, Right, Role, Root, SpaceId, TreeId,
+    TypeName, TypeRights, codec::Reader, limits::INLINE_PAYLOAD_BYTES,
 };
 
 /// The room for an edit's groups, so that it stays inline.
@@ -25,7 +25,7 @@ pub(crate) type EditTag = [u8; 8];
 /// The generation and the role of a [`MemberEdit::Set`].
 type SetRole = (u64, Option<Role>);
 /// What an edit has seen of one device: the edits that stood, and the [`MemberEdit::Set`] that ranked highest.
-type Seen = (Vec<EditTag>, SetRole);
+pub(crate) type Seen = (Vec<EditTag>, SetRole);
 
 fn tag_of(change: &Change) -> EditTag {
     change.id().0.as_chunks().0[0]
@@ -33,25 +33,6 @@ fn tag_of(change: &Change) -> EditTag {
 
 fn rank((generation, role): &SetRole) -> impl Ord + use<> {
     (*generation, Reverse(*role))
-}
-
-/// What a member may do. Each role includes those before it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// Receives the space.
-    Reader,
-    /// Also writes objects.
-    Writer,
-    /// Also grants and revokes.
-    Admin,
-}
-
-impl Role {
-    /// The role that a change to a tree of `ty` needs.
-    pub fn to_write(ty: &TypeName) -> Self {
-        if ty.is_members() { Self::Admin } else { Self::Writer }
-    }
 }
 
 /// The payload of a change to a membership tree, whose kind is [`Kind::Opaque`].
@@ -113,7 +94,10 @@ struct Member {
     /// The [`MemberEdit::Set`] that ranks highest, and the highest that a later kind of edit replaces.
     set: SetRole,
     replaced_set: SetRole,
+    /// In all types, so a grant by type counts as a reader's.
     highest_ever: Option<Role>,
+    /// The grants by type that it has ever had.
+    by_type: BTreeSet<EditTag>,
 }
 
 impl Member {
@@ -140,6 +124,10 @@ pub struct Members {
     name: Option<String>,
     created_ms: Option<u64>,
     members: BTreeMap<DeviceId, Member>,
+    /// What each grant by type allows.
+    type_rights: BTreeMap<EditTag, TypeRights>,
+    /// Each after the time of its edit. The latest counts.
+    labels: BTreeMap<DeviceId, (u64, String)>,
     /// By the types' plain names.
     retention: BTreeMap<TypeName, Retention>,
     is_deleted: bool,
@@ -159,6 +147,8 @@ impl Members {
             name: None,
             created_ms: None,
             members: BTreeMap::new(),
+            type_rights: BTreeMap::new(),
+            labels: BTreeMap::new(),
             retention: BTreeMap::new(),
             is_deleted: false,
             needs_upgrade: false,
@@ -190,6 +180,13 @@ impl Members {
 
     fn apply_extension(&mut self, change: &Change, extension: Extension) {
         match extension {
+            Extension::Grant { rights, groups } => self.grant_types(tag_of(change), rights, groups),
+            Extension::Label(labels) => {
+                for (device, label) in labels {
+                    let latest = self.labels.entry(device).or_default();
+                    *latest = std::mem::take(latest).max((change.time_ms, label));
+                }
+            }
             Extension::Retain { ty, rule, replaces } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().set_rule(tag_of(change), rule, replaces);
             }
@@ -234,6 +231,17 @@ impl Members {
         }
     }
 
+    fn grant_types(&mut self, tag: EditTag, rights: TypeRights, groups: Vec<(Seen, Vec<DeviceId>)>) {
+        self.type_rights.insert(tag, rights);
+        for (seen, devices) in groups {
+            for device in devices {
+                let member = self.name_member(device, Some(Role::Reader));
+                member.by_type.insert(tag);
+                member.assign(tag, Some(Role::Writer), &seen);
+            }
+        }
+    }
+
     fn name_member(&mut self, device: DeviceId, role: Option<Role>) -> &mut Member {
         let member = self.members.entry(device).or_default();
         member.highest_ever = member.highest_ever.max(role);
@@ -242,6 +250,17 @@ impl Members {
 
     /// The edits that give `devices` a role, or revoke them with `None`, in place of all edits seen here.
     pub fn edits(&self, devices: &[DeviceId], role: Option<Role>) -> Vec<MemberEdit> {
+        self.groups(devices, GROUPS_BYTES).into_iter().map(|groups| MemberEdit::Replace { role, groups }).collect()
+    }
+
+    /// [`Members::edits`] for writers with these `rights`, which must [fit](TypeRights::fits).
+    pub fn edits_by_type(&self, devices: &[DeviceId], rights: &TypeRights) -> Vec<Extension> {
+        let edits = self.groups(devices, GROUPS_BYTES - TypeRights::BYTES).into_iter();
+        edits.map(|groups| Extension::Grant { rights: rights.clone(), groups }).collect()
+    }
+
+    /// The groups of as many edits as it takes, with at most so many `bytes` in each.
+    fn groups(&self, devices: &[DeviceId], bytes: usize) -> Vec<Vec<(Seen, Vec<DeviceId>)>> {
         let seen = |member: &Member| (member.standing.iter().map(|(tag, _)| *tag).take(REPLACED).collect(), member.set);
         let seen = |device| -> Seen { self.members.get(device).map(seen).unwrap_or_default() };
         let (mut edits, mut room) = (Vec::<Vec<(Seen, Vec<DeviceId>)>>::new(), 0);
@@ -253,7 +272,7 @@ impl Members {
                 _ => {
                     if room < group_bytes + device_bytes {
                         edits.push(Vec::new());
-                        room = GROUPS_BYTES;
+                        room = bytes;
                     }
                     edits.last_mut().into_iter().for_each(|groups| groups.push((seen.clone(), vec![device])));
                     room -= group_bytes;
@@ -261,15 +280,22 @@ impl Members {
             }
             room -= device_bytes;
         }
-        edits.into_iter().map(|groups| MemberEdit::Replace { role, groups }).collect()
+        edits
     }
 
     /// The state of retention and of these devices alone, which is enough to grant or revoke them, but takes no more changes.
     pub fn excerpt(&self, devices: &[DeviceId]) -> Self {
-        let brief = |it: &Member| Member { standing: it.standing.clone(), replaced: BTreeSet::new(), ..*it };
-        let members = devices.iter().filter_map(|device| Some((*device, brief(self.members.get(device)?)))).collect();
+        let brief = |it: &Member| Member {
+            standing: it.standing.clone(),
+            replaced: BTreeSet::new(),
+            by_type: it.standing.iter().map(|(tag, _)| *tag).filter(|tag| it.by_type.contains(tag)).collect(),
+            ..*it
+        };
+        let members = BTreeMap::from_iter(devices.iter().filter_map(|it| Some((*it, brief(self.members.get(it)?)))));
+        let tags = BTreeSet::from_iter(members.values().flat_map(|member| &member.by_type));
+        let type_rights = tags.into_iter().filter_map(|tag| Some((*tag, self.type_rights.get(tag)?.clone()))).collect();
         let (name, retention) = (self.name.clone(), self.retention.clone());
-        Self { name, created_ms: self.created_ms, members, retention, ..Self::new(self.space, self.admin) }
+        Self { name, created_ms: self.created_ms, members, type_rights, retention, ..Self::new(self.space, self.admin) }
     }
 
     /// Adds an excerpt that is no older than this state.
@@ -278,6 +304,7 @@ impl Members {
         self.created_ms = excerpt.created_ms;
         self.retention = excerpt.retention;
         self.members.extend(excerpt.members);
+        self.type_rights.extend(excerpt.type_rights);
     }
 
     /// How many devices any grant or revocation has named.
@@ -342,14 +369,45 @@ impl Members {
         self.members.get(device).is_some_and(|member| member.highest_ever.is_some())
     }
 
-    /// Whether `author` may now write a change to a tree of `ty`.
-    pub fn may_write(&self, author: &DeviceId, ty: &TypeName) -> bool {
-        self.role(author) >= Some(Role::to_write(ty))
+    /// The grants by type that stand for `device`. All of them limit it.
+    fn limits_of(&self, device: &DeviceId) -> impl Iterator<Item = &TypeRights> {
+        let member = self.members.get(device).filter(|_| *device != self.admin);
+        member.into_iter().flat_map(|member| &member.standing).filter_map(|(tag, _)| self.type_rights.get(tag))
     }
 
-    /// Whether `author` was ever allowed to. This only grows, so it can decide whether a saved change is valid.
+    /// The role that `device` has now, with its limits.
+    pub fn grant(&self, device: &DeviceId) -> Option<Grant> {
+        let unlimited = Grant::Role(self.role(device)?);
+        Some(self.limits_of(device).fold(unlimited, |grant, rights| grant.within(&Grant::Types(rights.clone()))))
+    }
+
+    /// What people call `device`.
+    pub fn label(&self, device: &DeviceId) -> Option<&str> {
+        self.labels.get(device).map(|(_, label)| label.as_str())
+    }
+
+    /// Which changes to trees of `ty` the `author` may write now.
+    pub fn right(&self, author: &DeviceId, ty: &TypeName) -> Right {
+        let by_role = self.role(author).map_or(Right::None, |role| role.right(ty));
+        if self.type_rights.is_empty() {
+            return by_role;
+        }
+        self.limits_of(author).map(|rights| rights.right(ty)).fold(by_role, Right::min)
+    }
+
+    /// Whether `author` may now write any change to a tree of `ty`.
+    pub fn may_write(&self, author: &DeviceId, ty: &TypeName) -> bool {
+        self.right(author, ty) == Right::Write
+    }
+
+    /// Whether `author` was ever allowed to write some. This only grows, so it can decide whether a saved change is valid.
     pub fn ever_allowed(&self, author: &DeviceId, ty: &TypeName) -> bool {
-        *author == self.admin || self.members.get(author).is_some_and(|m| m.highest_ever >= Some(Role::to_write(ty)))
+        let was_allowed = |member: &Member| {
+            let mut by_type = member.by_type.iter().filter_map(|tag| self.type_rights.get(tag));
+            member.highest_ever.is_some_and(|role| role.right(ty) == Right::Write)
+                || by_type.any(|rights| rights.right(ty) > Right::None)
+        };
+        *author == self.admin || self.members.get(author).is_some_and(was_allowed)
     }
 
     /// Whether the author of a change to a tree of `ty` was ever allowed to make it. An extension takes an admin.

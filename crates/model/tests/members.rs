@@ -1,6 +1,8 @@
 //! Which role counts when a membership's edits have not seen each other.
 
-use instep_model::{Change, DeviceId, Heads, Kind, MemberEdit, Members, Role, SecretKey, SpaceId};
+use instep_model::{
+    Change, DeviceId, Grant, Heads, Kind, MemberEdit, Members, Right, Role, SecretKey, SpaceId, TypeName, TypeRights,
+};
 use proptest::prelude::*;
 
 const TABLET: DeviceId = DeviceId([7; 32]);
@@ -80,4 +82,46 @@ fn a_revocation_by_0_6_0_outranks_a_grant_that_has_not_seen_it() {
 fn a_grant_by_0_7_0_still_undoes_a_revocation_by_0_6_0() {
     let grant = MemberEdit::Assign { role: Some(Role::Reader), groups: vec![(Vec::new(), vec![TABLET])] };
     assert_eq!(after(&[set(2, None), sign(&grant, 1)]).role(&TABLET), Some(Role::Reader));
+}
+
+fn rights(types: &[&str], create_only: &[&str]) -> TypeRights {
+    let [types, create_only] = [types, create_only].map(|names| names.iter().map(|it| it.parse().unwrap()).collect());
+    TypeRights { types, create_only }
+}
+
+fn grant_types(seen: &[Change], devices: &[DeviceId], rights: &TypeRights) -> Vec<Change> {
+    let tree = after([]).tree();
+    let sign =
+        |payload| Change::sign(&admin(), tree, Heads::one(tree.as_change()), 0, Kind::Extension, payload).unwrap();
+    after(seen).edits_by_type(devices, rights).iter().map(|edit| sign(edit.payload())).collect()
+}
+
+#[test]
+fn grants_by_type_that_have_not_seen_each_other_leave_what_both_allow_and_all_stays_valid() {
+    let types = ["order", "signoff", "photo", "price"].map(|name| TypeName::new(name).unwrap().in_period(1000));
+    let mut history = grant_types(&[], &[TABLET], &rights(&["order", "signoff"], &["photo"]));
+    history.extend(grant_types(&[], &[TABLET], &rights(&["order"], &["signoff"])));
+    for members in [after(&history), after(history.iter().rev()), after(&history).excerpt(&[TABLET])] {
+        assert_eq!(members.grant(&TABLET), Some(Grant::Types(rights(&["order"], &["signoff"]))));
+        assert_eq!(
+            types.each_ref().map(|ty| members.right(&TABLET, ty)),
+            [Right::Write, Right::Create, Right::None, Right::None]
+        );
+    }
+    assign(&mut history, 0, &[TABLET], None);
+    let revoked = after(&history);
+    assert_eq!((revoked.grant(&TABLET), revoked.right(&TABLET, &types[0])), (None, Right::None));
+    assert_eq!(types.each_ref().map(|ty| revoked.ever_allowed(&TABLET, ty)), [true, true, true, false]);
+    assert!(!revoked.ever_allowed(&TABLET, &TypeName::members()));
+    assign(&mut history, 3, &[TABLET], Some(Role::Writer));
+    assert!(after(&history).may_write(&TABLET, &types[3]));
+}
+
+#[test]
+fn the_longest_grant_by_type_stays_inline_for_many_devices() {
+    let devices = Vec::from_iter((0..1500u16).map(|n| DeviceId(std::array::from_fn(|at| n.to_be_bytes()[at % 2]))));
+    let types = (0..TypeRights::BYTES / 4).map(|number| format!("{number:03}").parse().unwrap()).collect();
+    let rights = TypeRights { types, ..TypeRights::default() };
+    assert!(rights.fits());
+    assert_eq!(after(&grant_types(&[], &devices, &rights)).iter().count(), devices.len());
 }

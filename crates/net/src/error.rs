@@ -8,9 +8,17 @@ pub enum LinkError {
     /// No stream could be opened.
     #[error("cannot connect: {0}")]
     Dial(io::Error),
-    /// The other end does not speak this protocol, or does not hold the expected key.
+    /// The other end does not speak this protocol.
     #[error("TLS handshake failed: {0}")]
     Handshake(io::Error),
+    /// The address has another key than expected.
+    #[error("TLS handshake failed: {mismatch}")]
+    OtherKey {
+        /// What it was called in.
+        protocol: instep_wire::Protocol,
+        /// Both keys, in words.
+        mismatch: String,
+    },
     /// The address has another key than expected, which this map gives to a node. Whoever has the same admin and an older map
     /// should go by this one.
     #[error("it holds the key of another node, of map version {}", .0.version)]

@@ -115,16 +115,25 @@ impl Endpoint {
         peer: DeviceId,
         is_answered: &AtomicBool,
     ) -> Result<Connection, LinkError> {
-        let outcome = self.connect_with(&self.connector, dialer, address, peer, is_answered).await;
-        let Err(LinkError::Version(mismatch)) = outcome else { return in_time(self.say_hello(outcome?)).await };
-        // Any TLS server may have sent that alert. Only a node takes some version, and has the key.
-        let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols = hello::names_of_any_release();
-        Err(match self.connect_with(&Arc::new(config).into(), dialer, address, peer, is_answered).await {
-            Ok(_) => LinkError::Version(mismatch),
-            Err(LinkError::Version(_)) => hello::stranger(),
-            Err(error) => error,
-        })
+        let again_offering = async |names| {
+            let mut config = ClientConfig::clone(self.connector.config());
+            config.alpn_protocols = names;
+            self.connect_with(&Arc::new(config).into(), dialer, address, peer, is_answered).await
+        };
+        match self.connect_with(&self.connector, dialer, address, peer, is_answered).await {
+            Ok(connection) => in_time(self.say_hello(connection)).await,
+            // Any TLS server may have sent that alert. Only a node takes some version, and has the key.
+            Err(LinkError::Version(mismatch)) => Err(match again_offering(hello::names_of_any_release()).await {
+                Ok(_) => LinkError::Version(mismatch),
+                Err(LinkError::Version(_)) => hello::stranger(),
+                Err(error) => error,
+            }),
+            // A node shows its map only to those who call as devices.
+            Err(error @ LinkError::OtherKey { protocol: Protocol::Node, .. }) => {
+                Err(again_offering(hello::names(Protocol::Device)).await.err().unwrap_or(error))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     async fn connect_with(
@@ -144,13 +153,14 @@ impl Endpoint {
             let connection = established(stream.map_err(hello::explain)?.into())?;
             if connection.peer != peer {
                 let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);
+                let protocol = connection.protocol;
                 let patience = MAP_PATIENCE + 2 * began.elapsed();
-                if connection.protocol == Protocol::Device
+                if protocol == Protocol::Device
                     && let Ok(Some(map)) = tokio::time::timeout(patience, self.map_of(connection)).await
                 {
                     other_node.get_or_init(|| map);
                 }
-                return Err(LinkError::Handshake(io::Error::other(mismatch)));
+                return Err(LinkError::OtherKey { protocol, mismatch });
             }
             Ok(connection)
         };

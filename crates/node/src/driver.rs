@@ -131,6 +131,11 @@ impl DialId {
     pub fn purpose(self) -> Self {
         Dial::of(self).map_or(self, |dial| dial.id(0))
     }
+
+    /// Whether it goes to a node of this cluster. Any other is expected to be gone.
+    pub fn is_to_peer(self) -> bool {
+        !matches!(Dial::of(self), Some(Dial::Superseded(_)))
+    }
 }
 
 /// Something for the driver to do.
@@ -203,22 +208,27 @@ pub(crate) enum Dial {
     Copy(u64),
     /// For the feed's notes to this node.
     Relay(NodeIndex),
+    /// To tell this node of a lost cluster about the rebuilt one.
+    Superseded(NodeIndex),
 }
 
 impl Dial {
     const RELAY: usize = u8::MAX as usize;
+    const SUPERSEDED: usize = Self::RELAY - 1;
 
     pub fn id(self, serial: u64) -> DialId {
         DialId(match self {
             Self::Stream((peer, lane)) => serial << 24 | u64::from(peer) << 8 | lane as u64,
             Self::Copy(number) => number << 8 | LANES.len() as u64,
             Self::Relay(node) => serial << 24 | u64::from(node) << 8 | Self::RELAY as u64,
+            Self::Superseded(node) => serial << 24 | u64::from(node) << 8 | Self::SUPERSEDED as u64,
         })
     }
 
     pub fn of(DialId(id): DialId) -> Option<Self> {
         match usize::from(id as u8) {
             Self::RELAY => Some(Self::Relay((id >> 8) as NodeIndex)),
+            Self::SUPERSEDED => Some(Self::Superseded((id >> 8) as NodeIndex)),
             kind if kind == LANES.len() => Some(Self::Copy(id >> 8)),
             kind => Some(Self::Stream(((id >> 8) as NodeIndex, *LANES.get(kind)?))),
         }

@@ -17,7 +17,7 @@
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
 //! | `payloads`, `intake`, `sessions`, `relay_links` | Work for devices. |
-//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `transition` | Work in the background. |
+//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `superseded`, `transition` | Work in the background. |
 //! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
 //! | `verify`, `sent_facts` | Checks from outside. |
 
@@ -47,6 +47,7 @@ mod sent_facts;
 mod sessions;
 mod share;
 mod status;
+mod superseded;
 mod transition;
 mod verify;
 

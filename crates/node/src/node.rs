@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use instep_disk::Disk;
 use instep_feed::{Action, Feed, Switchboard};
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_store::Store;
 use instep_wire::{ConnId, Now};
 
@@ -40,6 +40,11 @@ impl Node {
     /// [`Saver::dial_failed`].
     pub fn dial_failed(&mut self, dial: DialId, now: Now) {
         self.saver.dial_failed(dial, now);
+    }
+
+    /// [`Saver::learn_map`].
+    pub fn learn_map(&mut self, map: ClusterMap, now: Now) {
+        self.saver.learn_map(map, now);
     }
 
     /// A frame has arrived. Those of one connection must come in order.

@@ -20,6 +20,12 @@ pub enum Error {
     /// The membership that the device holds does not let it write.
     #[error("this device is not permitted to write in the space")]
     NotPermitted,
+    /// Its grant is for other types.
+    #[error("this device is not permitted to write objects of the type {0:?}")]
+    TypeNotPermitted(TypeName),
+    /// Its grant lets it only create objects of the type, and this one exists.
+    #[error("this device may only create objects of the type {0:?}, and not change, replace or delete one that exists")]
+    CreateOnly(TypeName),
     /// A write to a space that the cluster's admin has deleted.
     #[error("the space has been deleted: what this device holds can still be read, until it leaves the space")]
     SpaceDeleted,
@@ -74,7 +80,9 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::TypeNotSelected(_) => "type_not_selected",
-            Self::NotPermitted | Self::SpaceDeleted => "not_permitted",
+            Self::NotPermitted | Self::TypeNotPermitted(_) | Self::CreateOnly(_) | Self::SpaceDeleted => {
+                "not_permitted"
+            }
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
             Self::Deleted(_) => "deleted",

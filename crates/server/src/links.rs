@@ -140,15 +140,15 @@ impl Links {
         self.for_peers.get(number / PEERS_PER_THREAD % self.for_peers.len())
     }
 
-    /// Starts to connect to a node, which counts as a peer from now on.
+    /// Starts to connect to a node, and notes its key if it is a peer.
     pub(crate) fn dial(self: &Arc<Self>, dial: DialId, node: NodeInfo) {
-        {
+        if dial.is_to_peer() {
             let mut peers = self.peers.write().unwrap_or_else(PoisonError::into_inner);
             let next = peers.len();
             peers.entry(node.id).or_insert(next);
         }
         let attempt = self.dials.lock().unwrap_or_else(PoisonError::into_inner).begin(dial.purpose(), Instant::now());
-        if let Some((runtime, attempt)) = self.runtime_for(&node.id).zip(attempt) {
+        if let Some((runtime, attempt)) = self.runtime_for(&node.id).or(self.for_peers.first()).zip(attempt) {
             runtime.spawn(self.clone().connect(dial, node, attempt).in_current_span());
         }
     }
@@ -168,10 +168,14 @@ impl Links {
                 let refused = matches!(&error, LinkError::Dial(cause) if cause.kind() == ErrorKind::ConnectionRefused);
                 let kind = discriminant(&error);
                 if !refused
+                    && dial.is_to_peer()
                     && self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).insert(node.id, kind)
                         != Some(kind)
                 {
                     warn!(peer = node.index, address = node.address, %error, "cannot reach a peer; trying again");
+                }
+                if let LinkError::OtherNode(map) = error {
+                    self.inboxes.saving.post(Lane::Peers, saving::Input::OtherMap(map));
                 }
                 self.inboxes.saving.post(Lane::Peers, saving::Input::DialFailed(dial));
             }

@@ -29,6 +29,8 @@ pub(crate) enum Input {
         link: SharedLink,
     },
     DialFailed(DialId),
+    /// An unknown key at a peer's address has shown this map.
+    OtherMap(Box<instep_model::ClusterMap>),
     Hello(ConnId, Hello),
     Received(ConnId, Incoming, Room),
     Closed(ConnId),
@@ -180,6 +182,7 @@ impl Saving {
                 self.open.insert(conn, link);
                 saver.connected(conn, peer, dial, now);
             }
+            Input::OtherMap(map) => saver.learn_map(*map, now),
             Input::DialFailed(dial) => saver.dial_failed(dial, now),
             Input::Received(conn, incoming, _room) if self.open.contains_key(&conn) => {
                 saver.received(conn, incoming, now);

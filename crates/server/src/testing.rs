@@ -84,7 +84,8 @@ impl TestCluster {
 
     /// Gives devices a role, and returns once it is saved.
     pub fn grant(&self, space: SpaceId, devices: &[DeviceId], role: Role) {
-        block_on(self.client().reinstate(space, devices, role)).expect("the grant is saved");
+        block_on(self.client().reinstate(space, devices, &instep_model::Grant::Role(role)))
+            .expect("the grant is saved");
     }
 
     /// Revokes devices, and returns once it is saved.

@@ -86,7 +86,12 @@ impl World {
 
     /// Loses every node, and starts so many new ones under a new era's map. They have the old ones' addresses.
     pub fn rebuild(&mut self, count: usize) -> Vec<Host> {
-        let lost = self.nodes.clone();
+        self.rebuild_beside(count, &[])
+    }
+
+    /// [`World::rebuild`] by an operator who has overlooked some `survivors`. Those are left as they are, at their own addresses.
+    pub fn rebuild_beside(&mut self, count: usize, survivors: &[Host]) -> Vec<Host> {
+        let lost = Vec::from_iter(self.nodes.iter().copied().filter(|node| !survivors.contains(node)));
         for node in &lost {
             self.crash(*node, Crash::PowerLoss);
             self.machines[node.0].retired = true;
@@ -96,9 +101,10 @@ impl World {
         let nodes = (0..count).map(|_| self.add_node_machine()).collect();
         let known = self.maps.iter().map(|map| map.version).max().unwrap_or(0);
         let map = ClusterMap::grouped(&self.admin, nodes).and_then(|first| first.begin_era(&self.admin, known, 0));
+        let map = map.and_then(|map| map.superseding(&self.admin, self.map()));
         self.trace(OPERATOR, format_args!("REBUILD with {count} nodes"));
         self.maps.push(map.expect("a map of at least three nodes"));
-        let new = self.nodes[lost.len()..].to_vec();
+        let new = self.nodes[self.nodes.len() - count..].to_vec();
         self.network.successors.extend(lost.into_iter().zip(new.iter().copied().cycle()));
         for node in &new {
             self.start(*node);

@@ -74,7 +74,13 @@ impl<'a> Command<'a> {
         world.machines[host.0].key = world.admin.clone();
         world.start(host);
         // As the real command does, it goes by the map that the nodes have in force.
-        let maps = world.nodes.iter().filter_map(|node| Some(world.try_node(*node)?.status()));
+        let is_superseded =
+            |node: &Host| world.map().superseded.iter().any(|it| world.nodes[usize::from(it.index)] == *node);
+        let maps = world
+            .nodes
+            .iter()
+            .filter(|node| !is_superseded(node))
+            .filter_map(|node| Some(world.try_node(*node)?.status()));
         let in_force = maps.max_by_key(|status| (status.confirmed, status.map.version)).map(|status| status.map);
         let (map, now) = (in_force.unwrap_or_else(|| world.map().clone()), world.now);
         Self { stage, host, map, now, heartbeat_at: now, dials: 0, connections: BTreeMap::new() }
@@ -94,7 +100,7 @@ impl<'a> Command<'a> {
             | Input::Arriving(conn, _)
             | Input::Closed(conn) => conn,
             Input::DialFailed(dial) => ConnId(dial),
-            Input::Sent(..) | Input::Tick => return None,
+            Input::Sent(..) | Input::OtherMap(_) | Input::Tick => return None,
         };
         let (&node, connection) = self.connections.iter_mut().find(|(_, it)| it.conn == conn)?;
         connection.heard = self.now;

@@ -130,12 +130,9 @@ impl World {
             return self.schedule(self.now + ms(500), Event::Handshake { from, life, dial, to, deadline });
         }
         self.machines[from.0].dials.remove(&dial);
-        if !silent
-            && self.try_replica(from).is_some()
-            && let Some(successor) = self.network.successors.get(&to).and_then(|node| self.try_node(*node))
-        {
+        if !silent && let Some(successor) = self.network.successors.get(&to).and_then(|node| self.try_node(*node)) {
             let map = successor.status().map;
-            self.call(from, |replica, _| replica.learn_map(map));
+            self.input(from, Input::OtherMap(map.into()));
         }
         if silent || self.machines[to.0].process.is_none() {
             return self.input(from, Input::DialFailed(dial));

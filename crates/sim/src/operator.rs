@@ -189,12 +189,32 @@ impl World {
     pub fn grant_as(&mut self, author: impl Into<Host>, tablets: &[Tablet], role: Option<Role>) -> ChangeId {
         let author = author.into();
         let devices = Vec::from_iter(tablets.iter().map(|tablet| self.machines[tablet.host.0].key.id()));
-        let (space, mut members) = (tablets[0].space, Members::new(tablets[0].space, self.admin.id()));
-        self.member_edits(space).for_each(|change| members.apply(change));
+        let (space, members) = (tablets[0].space, self.edited_members(tablets[0].space));
         let changes = members.edits(&devices, role).into_iter().map(|edit| self.edit_members_as(author, space, edit));
         let change = changes.reduce(|_, later| later).expect("an edit");
         tablets.iter().for_each(|tablet| self.record.roles.entry(*tablet).or_default().push((change, role)));
         change
+    }
+
+    /// Starts to make a tablet a writer of some `types`, and of others that it may `create_only`. Returns the membership change.
+    pub fn grant_types(&mut self, tablet: Tablet, types: &[&str], create_only: &[&str]) -> ChangeId {
+        let [types, create_only] =
+            [types, create_only].map(|names| names.iter().map(|it| crate::app::type_name(it)).collect());
+        let (device, rights) = (self.machines[tablet.host.0].key.id(), instep_model::TypeRights { types, create_only });
+        let edits = self.edited_members(tablet.space).edits_by_type(&[device], &rights);
+        let change = self.change_members(OPERATOR, tablet.space, Kind::Extension, edits[0].payload());
+        self.trace(OPERATOR, format_args!("GRANT {change:?} to {tablet:?}: {rights:?}"));
+        self.record.roles.entry(tablet).or_default().push((change, Some(Role::Writer)));
+        self.record.limited.insert(tablet);
+        change
+    }
+
+    fn edited_members(&self, space: SpaceId) -> Members {
+        let mut members = Members::new(space, self.admin.id());
+        for change in self.member_edits(space) {
+            members.apply(change);
+        }
+        members
     }
 
     /// Starts to let devices into a restored cluster, which waits until all its nodes have recovered.

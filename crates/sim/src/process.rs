@@ -31,8 +31,14 @@ pub(crate) enum Action {
 /// What a machine tells its process.
 #[derive(Debug)]
 pub(crate) enum Input {
-    Connected { conn: ConnId, peer: DeviceId, dial: Option<u64> },
+    Connected {
+        conn: ConnId,
+        peer: DeviceId,
+        dial: Option<u64>,
+    },
     DialFailed(u64),
+    /// An unknown key at a node's address has shown this map.
+    OtherMap(Box<instep_model::ClusterMap>),
     Received(ConnId, Bytes),
     Arriving(ConnId, usize),
     Sent(ConnId, usize),
@@ -49,6 +55,7 @@ impl Process {
         match self {
             Self::Node(node) => match input {
                 Input::Connected { conn, peer, dial } => node.connected(conn, peer, dial.map(DialId), now),
+                Input::OtherMap(map) => node.learn_map(*map, now),
                 Input::DialFailed(dial) => node.dial_failed(DialId(dial), now),
                 Input::Received(conn, frame) => node.received(conn, decoded(frame), now),
                 Input::Arriving(conn, _) => node.received(conn, decoded(Bytes::new()), now),
@@ -58,6 +65,7 @@ impl Process {
             },
             Self::Device(replica) => match input {
                 Input::Connected { conn, .. } => replica.connected(conn, now),
+                Input::OtherMap(map) => replica.learn_map(*map),
                 Input::DialFailed(dial) => replica.closed(ConnId(dial), now),
                 Input::Received(conn, frame) => replica.received(conn, frame, now),
                 Input::Arriving(conn, bytes) => replica.arriving(conn, bytes, now),

@@ -48,6 +48,7 @@ impl World {
             && self.pace_of(tablet.host) == Pace::Live
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)
+            && !self.record.limited.contains(&tablet)
             && pairs.into_iter().any(serves)
     }
 

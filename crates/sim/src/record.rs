@@ -57,6 +57,8 @@ pub(crate) struct Record {
     pub(crate) saved: Vec<ChangeId>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
+    /// The tablets that have had a grant by type.
+    pub(crate) limited: BTreeSet<Tablet>,
     /// The changes with which the operator has deleted spaces.
     pub(crate) deletions: BTreeMap<SpaceId, ChangeId>,
     /// The first value that any device showed for these held heads.
@@ -161,6 +163,7 @@ impl Record {
     pub(crate) fn was_always_allowed(&self, change: &Written) -> bool {
         let roles = self.roles_of(change.author);
         roles.iter().all(|(_, role)| *role >= Some(Role::Writer))
+            && !self.limited.contains(&change.author)
             && roles.first().and_then(|(id, _)| self.changes[id].saved).is_some_and(|place| place < change.saved_before)
     }
 

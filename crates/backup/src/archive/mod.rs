@@ -1,6 +1,7 @@
 //! The folder of a backup: packs of changes, large payloads as a node keeps them, and the catalog that makes them count.
 
 pub(crate) mod catalog;
+mod eras;
 mod pack;
 mod pruning;
 
@@ -19,6 +20,9 @@ use crate::{Error, Result};
 
 /// What an empty folder may have, as the root of a file system or after a first run that was killed at once.
 const NO_CONTENT: [&str; 3] = [LOCK_FILE, "lost+found", "catalog.new"];
+
+const BEYOND_REPAIR: &str = "is missing or damaged, and no run can replace it: it is from before a restore, and the cluster may \
+                             lack its changes. Back up to a new folder, and keep this one for what is left of that time";
 
 /// A backup's folder, locked.
 pub struct Archive {
@@ -55,7 +59,18 @@ impl Archive {
             catalog.store(disk)?;
             Ok(catalog)
         })?;
-        if archive.catalog.admin == admin { Ok(archive) } else { Err(Error::OtherCluster) }
+        if archive.catalog.admin != admin {
+            return Err(Error::OtherCluster);
+        }
+        // Otherwise runs that are killed between the two copies could leave packs that only one of them names.
+        if archive.unsound_catalogs().next().is_some() {
+            archive.catalog.store(&*archive.disk)?;
+        }
+        Ok(archive)
+    }
+
+    fn unsound_catalogs(&self) -> impl Iterator<Item = &'static str> {
+        catalog::COPIES.into_iter().filter(|path| !matches!(Catalog::load_copy(&*self.disk, path), Ok(Some(_))))
     }
 
     fn open_or(disk: Arc<dyn Disk>, create: impl FnOnce(&dyn Disk) -> Result<Catalog>) -> Result<Self> {
@@ -104,10 +119,12 @@ impl Archive {
             Ok(())
         };
         let mut damaged = self.read(|_, _| true, check)?;
-        let is_unsound = |path: &&str| !matches!(Catalog::load_copy(&*self.disk, path), Ok(Some(_)));
+        for pack in self.catalog.packs.iter().filter(|pack| pack.run.era != self.catalog.run.era) {
+            problems.extend(damaged.take(&pack::path(pack.number)).map(|path| format!("{path} {BEYOND_REPAIR}")));
+        }
         // A first run may have been killed between the two copies.
         if self.catalog.run.number > 0 {
-            damaged.extend(catalog::COPIES.into_iter().filter(is_unsound).map(String::from));
+            damaged.extend(self.unsound_catalogs().map(String::from));
         }
         problems.extend(damaged.into_iter().map(|path| format!("{path} is missing or damaged")));
         Ok(problems)

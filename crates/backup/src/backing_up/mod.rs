@@ -146,6 +146,8 @@ impl Backup<'_> {
             }
         }
         self.payloads.finish(self.archive, &mut self.outcome)?;
+        self.archive.commit()?;
+        self.archive.adopt_packs_of_other_eras()?;
         self.archive.forget_packs_taken_again();
         self.archive.commit()?;
         self.archive.remove_unlisted_packs()?;

@@ -1,12 +1,13 @@
 //! The devices that a grant or a revocation names. All members see their ids, so no secret may pass for one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
 use instep_api::as_utf8;
-use instep_model::{ClusterMap, DeviceId, Members, SECRET_MARK, SecretKey};
+use instep_model::{ClusterMap, DeviceId, Members, SECRET_MARK, SecretKey, limits::LABEL_BYTES};
 
 use crate::exit::bad_input;
 use crate::transfer::{is_secret_input, open_input};
@@ -16,12 +17,47 @@ const NOT_AN_ID: &str = "is a secret, not a device's id; `instep device id DIR` 
 const LINE_ENDS: [char; 7] = ['\n', '\r', '\x0b', '\x0c', '\u{85}', '\u{2028}', '\u{2029}'];
 /// Room for a million devices. It keeps a wrong path from filling memory.
 const LIST_BYTES: usize = 128 << 20;
+const DEVICES_NAMED: usize = 10;
 
-/// The distinct devices of the arguments and of the list file.
-pub fn read(arguments: &[String], list: Option<&Path>) -> Result<Vec<DeviceId>> {
-    let mut devices = BTreeSet::new();
+#[derive(Args)]
+pub struct Devices {
+    /// Device ids, as `instep device init` prints them
+    #[arg(value_name = "DEVICE", required_unless_present = "from")]
+    devices: Vec<String>,
+    /// Read device ids from a file, one on each line, perhaps with a label after it (`#` starts a comment); `-` is standard input
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+}
+
+pub struct DeviceList {
+    /// In order, and each once.
+    pub devices: Vec<DeviceId>,
+    pub labels: Vec<(DeviceId, String)>,
+}
+
+impl Devices {
+    pub fn read(&self, map: &ClusterMap) -> Result<DeviceList> {
+        let named = read(&self.devices, self.from.as_deref());
+        let named = named.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
+        ensure!(!named.contains_key(&map.admin), bad_input("the cluster's admin key always has every right"));
+        let devices = named.keys().copied().collect();
+        Ok(DeviceList { devices, labels: named.into_iter().filter(|(_, label)| !label.is_empty()).collect() })
+    }
+}
+
+pub fn name_some(devices: &[DeviceId]) -> String {
+    let mut named = Vec::from_iter(devices.iter().take(DEVICES_NAMED).map(ToString::to_string)).join(", ");
+    if devices.len() > DEVICES_NAMED {
+        named += &format!(" and {} more", devices.len() - DEVICES_NAMED);
+    }
+    named
+}
+
+/// The devices of the arguments and of the list file, each with its label or an empty one.
+fn read(arguments: &[String], list: Option<&Path>) -> Result<BTreeMap<DeviceId, String>> {
+    let mut devices = BTreeMap::new();
     for (number, argument) in (1..).zip(arguments) {
-        devices.insert(parse_id(argument, "").map_err(|why| anyhow!("DEVICE {number} {why}"))?);
+        devices.insert(parse_id(argument, "").map_err(|why| anyhow!("DEVICE {number} {why}"))?, String::new());
     }
     if let Some(path) = list {
         ensure!(!is_secret_input(path), "{} {NOT_AN_ID}", path.display());
@@ -30,7 +66,7 @@ pub fn read(arguments: &[String], list: Option<&Path>) -> Result<Vec<DeviceId>> 
         as_utf8(open_input(path)?).take(LIST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         devices.extend(parse_list(&bytes).with_context(|| path.display().to_string())?);
     }
-    Ok(devices.into_iter().collect())
+    Ok(devices)
 }
 
 /// The devices of which [`ensure_public`] has to know.
@@ -48,7 +84,7 @@ pub fn ensure_public(devices: &[DeviceId], map: &ClusterMap, members: &Members) 
     Ok(())
 }
 
-fn parse_list(bytes: &[u8]) -> Result<Vec<DeviceId>> {
+fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
     ensure!(bytes.len() <= LIST_BYTES, "it is too long for a list of ids");
     // A note may be in any encoding. Anywhere else, a byte that is not UTF-8 spoils its line.
     let text = String::from_utf8_lossy(bytes).replace("\r\n", "\n");
@@ -60,7 +96,18 @@ fn parse_list(bytes: &[u8]) -> Result<Vec<DeviceId>> {
         let entry = line.split('#').next().unwrap_or_default().trim_matches(padding);
         if !entry.is_empty() {
             let advice = " (put `#` before titles and notes; `cut` takes one column of a table)";
-            devices.push(parse_id(entry, advice).map_err(|why| anyhow!("line {number} {why}"))?);
+            let (id, label) = entry.split_once(padding).unwrap_or((entry, ""));
+            let label = label.trim_matches(padding);
+            // Labels are public too, and a second id would be passed over.
+            let has_key = label.split(|c: char| !c.is_ascii_hexdigit()).any(|digits| digits.len() >= 64);
+            let id = if has_key || label.contains(SECRET_MARK) { entry } else { id };
+            let id = parse_id(id, advice).map_err(|why| anyhow!("line {number} {why}"))?;
+            ensure!(
+                label.len() <= LABEL_BYTES
+                    && !label.contains(|c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER),
+                "line {number} has no fit label: that is UTF-8 text of up to {LABEL_BYTES} bytes, with no tab"
+            );
+            devices.push((id, label.into()));
         }
     }
     ensure!(!devices.is_empty(), "it names no device");
@@ -82,8 +129,19 @@ fn a_note_ends_with_its_line_however_lines_end() {
     let devices = [1, 2, 3].map(|byte| DeviceId([byte; 32]));
     for end in ["\n", "\r", "\r\n", "\r\r\n", "\x0b", "\x0c", "\u{85}", "\u{2028}", "\u{2029}"] {
         let text = format!("# lost{end}{}", devices.map(|id| format!("{id} # van")).join(end));
-        assert_eq!(parse_list(text.as_bytes()).unwrap(), devices, "{end:?}");
+        assert_eq!(parse_list(text.as_bytes()).unwrap(), devices.map(|id| (id, String::new())), "{end:?}");
     }
     let cause = parse_list(format!("{} # van\rben\r", devices[0]).as_bytes()).unwrap_err().to_string();
     assert!(cause.starts_with("line 2 is not one device id"), "{cause}");
+}
+
+#[test]
+fn a_label_follows_its_id_and_is_never_a_key() {
+    let id = DeviceId([1; 32]);
+    for line in [format!("{id} Van 3, Åsa"), format!("\"{id}\",\"Van 3, Åsa\""), format!("{id}\tVan 3, Åsa # new")] {
+        assert_eq!(parse_list(line.as_bytes()).unwrap(), [(id, "Van 3, Åsa".into())]);
+    }
+    for label in [id.to_string(), format!("van {SECRET_MARK}1"), "a\x1b[2J".into(), "x".repeat(LABEL_BYTES + 1)] {
+        assert!(parse_list(format!("{id} {label}").as_bytes()).is_err(), "{label}");
+    }
 }

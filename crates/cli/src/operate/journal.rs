@@ -41,11 +41,14 @@ impl JournalFolder {
 
     /// Call it once the `changes` are saved, and before reporting success.
     pub fn record(&self, space: SpaceId, name: &str, intent: Intent, changes: Vec<ChangeId>) -> Result<()> {
-        let entry = Entry { space, name: name.into(), time_ms: clock_ms(), intent, changes };
+        self.record_all(&[Entry { space, name: name.into(), time_ms: clock_ms(), intent, changes }])
+    }
+
+    pub fn record_all(&self, entries: &[Entry]) -> Result<()> {
         let why = match self {
             Self::NotNeeded => return Ok(()),
             Self::Unknown => "the admin key is not in the cluster's folder".into(),
-            Self::At(folder) => match entry.record(folder) {
+            Self::At(folder) => match Journal::record(folder, entries) {
                 Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
                     format!("{} is read-only", folder.display())
                 }
@@ -104,10 +107,10 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
     }
     for intent in lacking {
         let (changes, what) = match &intent {
-            Intent::Limit { devices, role } => {
+            Intent::Limit { devices, role, .. } => {
                 let verb = if role.is_some() { "lowered the role of" } else { "revoked" };
                 let what = format!("{verb} {} in", count(devices.len() as u64, "device"));
-                (client.set_role(space, devices, *role).await?.changes, what)
+                (client.set_grant(space, devices, intent.grant().as_ref()).await?.changes, what)
             }
             Intent::DeleteSpace => (vec![client.delete_space(space).await?], "deleted".into()),
             Intent::Retain { ty, keep_ms, even_if_edited } => {

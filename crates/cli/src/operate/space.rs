@@ -9,12 +9,12 @@ use clap::{Args, Subcommand, ValueEnum};
 use indicatif::HumanBytes;
 use instep_api::Code;
 use instep_backup::Intent;
-use instep_model::{DeviceId, Members, NodeIndex, OWNERS, Role, SECRET_MARK, SpaceId};
+use instep_model::{DeviceId, Grant, Members, NodeIndex, OWNERS, Role, SECRET_MARK, SpaceId, TypeName, TypeRights};
 use instep_net::{Client, ClientError, Edited, read_cluster, read_key};
 use serde_json::json;
 
 use super::cluster::space_move;
-use super::device_list;
+use super::device_list::{self, DeviceList, Devices, name_some};
 use super::journal::JournalFolder;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
@@ -22,7 +22,6 @@ use crate::exit::{bad_input, failure};
 use crate::output::{Format, count, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
-const DEVICES_NAMED: usize = 10;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -47,6 +46,12 @@ pub enum Command {
         /// What they may do; it replaces any role that they had
         #[arg(long)]
         role: RoleName,
+        /// Let a writer write only these types, and those of --create-only. It still receives all
+        #[arg(long, value_name = "TYPE,...", value_delimiter = ',')]
+        types: Vec<TypeName>,
+        /// Let a writer create objects of these types, but not change or delete any, not even its own
+        #[arg(long, value_name = "TYPE,...", value_delimiter = ',')]
+        create_only: Vec<TypeName>,
         /// Also let in those that have been revoked. Without it, a grant that names one changes nothing
         #[arg(long)]
         reinstate: bool,
@@ -130,12 +135,8 @@ pub struct Access {
 pub struct Whom {
     /// The space's name, id or id prefix
     space: String,
-    /// Device ids, as `instep device init` prints them
-    #[arg(value_name = "DEVICE", required_unless_present = "from")]
-    devices: Vec<String>,
-    /// Read device ids from a file, one on each line (`#` starts a comment); `-` is standard input
-    #[arg(long, value_name = "FILE")]
-    from: Option<PathBuf>,
+    #[command(flatten)]
+    devices: Devices,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -157,15 +158,12 @@ pub async fn run(command: Command) -> Result<()> {
             let id = client.create_space(&name).await?;
             format.print(&json!({"id": id, "name": name}), id)
         }
-        Command::Grant { whom, role, reinstate, access } => {
-            let role = match role {
-                RoleName::Reader => Role::Reader,
-                RoleName::Writer => Role::Writer,
-                RoleName::Admin => Role::Admin,
-            };
-            set_role(&access, whom, Some(role), reinstate).await
+        Command::Grant { whom, role, types, create_only, reinstate, access } => {
+            let rights =
+                TypeRights { types: types.into_iter().collect(), create_only: create_only.into_iter().collect() };
+            set_grant(&access, whom, Some(&grant_of(role, rights)?), reinstate).await
         }
-        Command::Revoke { whom, access } => set_role(&access, whom, None, false).await,
+        Command::Revoke { whom, access } => set_grant(&access, whom, None, false).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
         Command::Retain(retain) => super::retain::run(retain).await,
         Command::Move { space, to, access } => {
@@ -232,18 +230,36 @@ pub(super) fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
     }
 }
 
-async fn set_role(access: &Access, whom: Whom, role: Option<Role>, reinstate: bool) -> Result<()> {
+fn grant_of(role: RoleName, rights: TypeRights) -> Result<Grant> {
+    let role = match role {
+        RoleName::Reader => Role::Reader,
+        RoleName::Writer => Role::Writer,
+        RoleName::Admin => Role::Admin,
+    };
+    if rights == TypeRights::default() {
+        return Ok(Grant::Role(role));
+    }
+    ensure!(role == Role::Writer, bad_input("--types and --create-only go with --role writer"));
+    if let Some(ty) = rights.types.intersection(&rights.create_only).next() {
+        return Err(bad_input(format!("the type {ty:?} is in both --types and --create-only")));
+    }
+    for ty in rights.types.union(&rights.create_only).filter(|ty| ty.as_str().trim() != ty.as_str()) {
+        note(format_args!("warning: the spaces in {ty:?} are taken as part of the type's name"));
+    }
+    ensure!(rights.fits(), bad_input(format!("the names of a grant's types may take {} bytes", TypeRights::BYTES)));
+    Ok(Grant::Types(rights))
+}
+
+async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate: bool) -> Result<()> {
     let client = &access.client()?;
-    let named = device_list::read(&whom.devices, whom.from.as_deref());
-    let devices = named.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
     let map = client.map();
-    ensure!(!devices.contains(&map.admin), bad_input("the cluster's admin key always has every right"));
+    let DeviceList { devices, labels } = whom.devices.read(&map)?;
     let space = space_id(client, &whom.space).await?;
     let asked = device_list::to_look_up(&devices);
     let mut members = client.members_among(space, &asked).await;
     // Devices will bring back a space that the backups lack, with the members that they last saw.
     if matches!(members, Err(ClientError::NoSuchSpace))
-        && role.is_none()
+        && grant.is_none()
         && parse_name(&whom.space).is_ok()
         && !whom.space.contains(SECRET_MARK)
         && is_closed(client, space).await
@@ -254,23 +270,26 @@ async fn set_role(access: &Access, whom: Whom, role: Option<Role>, reinstate: bo
     }
     let members = members.map_err(in_space(&whom.space))?;
     device_list::ensure_public(&devices, &map, &members)?;
-    if role.is_none() {
+    if grant.is_none() {
         ensure_known(client, space, &devices, &members).await?;
     }
-    let edited = match role {
-        Some(role) if reinstate => client.reinstate(space, &devices, role).await,
-        _ => client.set_role(space, &devices, role).await,
+    let edited = match grant {
+        Some(grant) if reinstate => client.reinstate(space, &devices, grant).await,
+        _ => client.set_grant(space, &devices, grant).await,
     };
     let Edited { before, changes } = edited.map_err(in_space(&whom.space))?;
     // A first grant limits nothing, and undoes no earlier entry.
-    let limited = Vec::from_iter(devices.iter().copied().filter(|device| role.is_none() || before.has_named(device)));
+    let limited = Vec::from_iter(devices.iter().copied().filter(|device| grant.is_none() || before.has_named(device)));
     if !limited.is_empty() {
         let name = before.name().unwrap_or_default();
-        access.journal(client).record(space, name, Intent::Limit { devices: limited, role }, changes)?;
+        access.journal(client).record(space, name, Intent::limit(limited, grant), changes)?;
     }
-    let unchanged = devices.iter().filter(|device| before.role(device) == role).count();
+    if grant.is_some() && !labels.is_empty() {
+        client.set_labels(space, &labels).await.context("the grant is saved, but not the labels; run this again")?;
+    }
+    let unchanged = devices.iter().filter(|device| before.grant(device).as_ref() == grant).count();
     let (done, already) =
-        if role.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
+        if grant.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
     note(format_args!("{done}: {}; {already}: {unchanged}", devices.len() - unchanged));
     Ok(())
 }
@@ -294,14 +313,6 @@ async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], mem
     }
     note(format_args!("the backup has no grant for {named}; check that no id is mistyped"));
     Ok(())
-}
-
-fn name_some(devices: &[DeviceId]) -> String {
-    let mut named = Vec::from_iter(devices.iter().take(DEVICES_NAMED).map(ToString::to_string)).join(", ");
-    if devices.len() > DEVICES_NAMED {
-        named += &format!(" and {} more", devices.len() - DEVICES_NAMED);
-    }
-    named
 }
 
 /// Only the cluster's admin can ask, and get into a space that is.
@@ -368,12 +379,25 @@ async fn list_members(client: &Client, space: &str, format: Format) -> Result<()
     let id = space_id(client, space).await?;
     let members = client.members(id).await.map_err(in_space(space))?;
     let mut out = BufWriter::new(io::stdout().lock());
+    let grants = members.iter().filter_map(|(device, _)| Some((device, members.grant(&device)?)));
     if format.json {
-        let list: Vec<_> = members.iter().map(|(device, role)| json!({"device": device, "role": role})).collect();
+        let describe = |(device, grant): (DeviceId, Grant)| {
+            let mut member = json!({"device": device, "role": grant.role()});
+            if let Some(rights) = grant.types() {
+                member["types"] = json!(rights.types);
+                member["create_only"] = json!(rights.create_only);
+            }
+            if let Some(label) = members.label(&device) {
+                member["label"] = label.into();
+            }
+            member
+        };
+        let list = Vec::from_iter(grants.map(describe));
         writeln!(out, "{}", json!({"id": id, "name": members.name(), "members": list}))?;
     } else {
-        for (device, role) in members.iter() {
-            writeln!(out, "{device} {}", format!("{role:?}").to_lowercase())?;
+        for (device, grant) in grants {
+            let label = members.label(&device).map(|label| format!(" # {label}")).unwrap_or_default();
+            writeln!(out, "{device} {}", plain(&format!("{grant}{label}")))?;
         }
     }
     Ok(out.flush()?)

@@ -8,7 +8,7 @@ use instep_server::testing::{reserve_port, wait_for};
 use serde_json::json;
 
 use crate::restoring::in_shell;
-use crate::{ACCESS, Running, Shell, once_recovered, three_nodes};
+use crate::{ACCESS, Running, Shell, once_recovered, signal, three_nodes};
 
 fn enrol(shell: &Shell, device: &str, space: &str) -> String {
     let id = shell.run(&format!("device init {device} --cluster c/cluster.toml")).trim().to_owned();
@@ -107,6 +107,36 @@ fn a_cluster_is_backed_up_under_load_and_rebuilt_elsewhere_and_only_its_revoked_
 }
 
 #[test]
+fn old_nodes_that_were_paused_at_a_rebuild_leave_and_send_their_tablet_on() {
+    for reuses_an_address in [false, true] {
+        let shell = Shell::new();
+        let (start, _ports) = three_nodes(&shell);
+        let [lost, old @ ..] = [0, 1, 2].map(&start);
+        shell.run(&format!("space create north {ACCESS}"));
+        enrol(&shell, "ada", "north");
+        shell.run("cluster backup c b");
+        drop(lost);
+        let tell_old = |name| assert!(old.iter().all(|node| signal(name, node.child.id())));
+        tell_old("STOP");
+        let ports = [(); 3].map(|()| reserve_port());
+        let mut elsewhere = ports.each_ref().map(|port| port.1.to_string());
+        if reuses_an_address {
+            elsewhere[0] = addresses(&shell).remove(0);
+        }
+        let _nodes = rebuild(&shell, &elsewhere, &start);
+        shell.run("cluster restore c b --yes");
+        shell.run("cluster open c");
+
+        tell_old("CONT");
+        put(&shell, "ada", b"after a long absence");
+        wait_for("the rebuilt cluster to have the write", || {
+            sync(&shell, "ada");
+            (shell.json(&format!("space list {ACCESS}"))[0]["objects"] == 1).then_some(())
+        });
+    }
+}
+
+#[test]
 fn the_journal_repeats_what_the_backup_lacks_and_never_gives_a_right() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
@@ -156,7 +186,10 @@ fn one_space_is_restored_from_a_nodes_folder_into_a_cluster_that_has_not_noticed
     shell.fails(2, "cluster restore c old/d0 old/d1 --space east", "no source has a space \"east\"");
     shell.fails(2, "cluster restore c old/d0 old/d1 --space north", &format!("grants {device} reader"));
     assert_eq!(shell.json("cluster status c")["closed"], false);
-    assert_eq!(shell.run("cluster restore c old/d0 old/d1 --space north --yes"), "restored 2 changes of 1 space\n");
+    let restored = shell.command("cluster restore c old/d0 old/d1 --space north --yes").output().unwrap();
+    let notes = String::from_utf8_lossy(&restored.stderr);
+    assert!(restored.status.success() && !notes.contains("damaged"), "{notes}");
+    assert_eq!(restored.stdout, b"restored 2 changes of 1 space\n");
     let status = once_recovered(&shell, "c");
     assert_eq!(
         json!([status["spaces"], status["closed_spaces"][0]["name"], status["closed_spaces"][1]]),

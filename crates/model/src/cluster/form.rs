@@ -6,14 +6,16 @@ use std::fmt;
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
-    de::{self, SeqAccess, Visitor},
+    de::{self, DeserializeOwned, SeqAccess, Visitor},
 };
 
 use super::{ClusterMap, NodeInfo};
 use crate::{DeviceId, Digest};
 
 /// The tag of the section that has the groups, ranges and pins. A map in which all three are empty has none.
-pub(super) const TABLE: u16 = 0;
+const TABLE: u16 = 0;
+/// That of the superseded nodes, if there are any.
+pub(super) const SUPERSEDED: u16 = 1;
 
 /// A part of a map that this release does not know. It is signed with the rest, so it is kept and passed on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +55,9 @@ impl ClusterMap {
     fn all_sections(&self) -> Vec<Section> {
         let has_table = !(self.groups.is_empty() && self.ranges.is_empty() && self.pins.is_empty());
         let table = has_table.then(|| Section { tag: TABLE, bytes: encode(&(&self.groups, &self.ranges, &self.pins)) });
-        table.into_iter().chain(self.sections.iter().cloned()).collect()
+        let superseded =
+            (!self.superseded.is_empty()).then(|| Section { tag: SUPERSEDED, bytes: encode(&self.superseded) });
+        table.into_iter().chain(superseded).chain(self.sections.iter().cloned()).collect()
     }
 }
 
@@ -82,6 +86,14 @@ impl<'de> Deserialize<'de> for ClusterMap {
     }
 }
 
+/// Takes out the first of the `sections`, if it has this `tag`.
+fn take_section<T: DeserializeOwned + Default>(sections: &mut Vec<Section>, tag: u16) -> postcard::Result<T> {
+    match sections.first() {
+        Some(first) if first.tag == tag => postcard::from_bytes(&sections.remove(0).bytes),
+        _ => Ok(T::default()),
+    }
+}
+
 struct Binary;
 
 impl<'de> Visitor<'de> for Binary {
@@ -98,12 +110,8 @@ impl<'de> Visitor<'de> for Binary {
         let nodes: Vec<NodeInfo> = parts.next_element()?.ok_or_else(short)?;
         let (nodes, mut sections): (_, Vec<Section>) =
             if nodes.is_empty() { parts.next_element()?.ok_or_else(short)? } else { (nodes, Vec::new()) };
-        let (groups, ranges, pins) = match sections.first() {
-            Some(Section { tag: TABLE, .. }) => {
-                postcard::from_bytes(&sections.remove(0).bytes).map_err(de::Error::custom)?
-            }
-            _ => Default::default(),
-        };
-        Ok(ClusterMap { admin, version, previous, signature, nodes, groups, ranges, pins, sections })
+        let (groups, ranges, pins) = take_section(&mut sections, TABLE).map_err(de::Error::custom)?;
+        let superseded = take_section(&mut sections, SUPERSEDED).map_err(de::Error::custom)?;
+        Ok(ClusterMap { admin, version, previous, signature, nodes, groups, ranges, pins, superseded, sections })
     }
 }

@@ -25,6 +25,23 @@ fn node(index: NodeIndex, zone: String) -> NodeInfo {
     NodeInfo { index, id: DeviceId(id), address: format!("n:{index}"), zone }
 }
 
+#[test]
+fn a_map_supersedes_only_the_clusters_that_its_admin_has_put_it_in_place_of() {
+    let site = |first: NodeIndex, key: &SecretKey| {
+        let map = ClusterMap::grouped(key, (first..first + 3).map(|index| node(index, String::new())).collect());
+        map.unwrap().begin_era(key, 0, first.into()).unwrap()
+    };
+    let [first, separate] = [10, 20].map(|first| site(first, &admin()));
+    let second = site(30, &admin()).superseding(&admin(), &first).unwrap();
+    let third = site(40, &admin()).superseding(&admin(), &second).unwrap();
+    assert!(second.supersedes(&first) && third.supersedes(&first) && third.supersedes(&second));
+    assert!(!separate.supersedes(&first) && !third.supersedes(&separate) && !first.supersedes(&second));
+    let other_admin = SecretKey::from_seed([1; 32]);
+    assert!(!site(50, &other_admin).superseding(&other_admin, &first).unwrap().supersedes(&first));
+    assert!(!ClusterMap { superseded: first.nodes.clone(), ..separate }.supersedes(&first));
+    assert_eq!(ClusterMap::from_toml(&third.to_toml()).unwrap(), third);
+}
+
 /// So many nodes, dealt out to so many zones, or with none.
 fn even(nodes: usize, zones: usize) -> ClusterMap {
     plain((0..nodes).map(|at| at.checked_rem(zones).map(|zone| zone.to_string()).unwrap_or_default()))

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use instep_model::limits::PARENTS;
+use instep_model::limits::{INLINE_PAYLOAD_BYTES, LABEL_BYTES, PARENTS};
 use instep_model::{
-    Change, ChangeId, DeviceId, Extension, Heads, Kind, MemberEdit, Members, Role, Root, Selection, Since, SpaceId,
-    TypeName,
+    Change, ChangeId, DeviceId, Extension, Grant, Heads, InvalidChange, Kind, MemberEdit, Members, Payload, Role, Root,
+    Selection, Since, SpaceId, TypeName,
 };
 use instep_wire::limits::ASKED_MEMBERS;
 use instep_wire::{BatchReader, Channel, End, Fetch, Malformed, Record, ToDevice, ToNode};
@@ -16,6 +16,8 @@ use super::{Attempts, Client, ClientError, Session};
 /// How long one node may take for each step of reading a membership tree.
 pub(super) const STEP: Duration = Duration::from_secs(8);
 const CHANNEL: Channel = 1;
+/// Each has its device before it, and some bytes for lengths.
+const LABELS_PER_EDIT: usize = INLINE_PAYLOAD_BYTES / (size_of::<DeviceId>() + LABEL_BYTES + 4);
 
 /// What a grant or a revocation has done.
 #[derive(Debug)]
@@ -76,27 +78,44 @@ impl Client {
         Ok(self.membership(space, devices).await?.0)
     }
 
-    /// Gives `devices` a role, or revokes them with `None`, and returns once that is saved.
-    /// A revocation lasts: a grant that names a revoked device fails, and changes nothing.
+    /// [`Client::set_grant`] for a role in every type.
     pub async fn set_role(
         &self,
         space: SpaceId,
         devices: &[DeviceId],
         role: Option<Role>,
     ) -> Result<Edited, ClientError> {
+        self.set_grant(space, devices, role.map(Grant::Role).as_ref()).await
+    }
+
+    /// Gives `devices` a grant, or revokes them with `None`, and returns once that is saved.
+    /// A revocation lasts: a grant that names a revoked device fails, and changes nothing.
+    pub async fn set_grant(
+        &self,
+        space: SpaceId,
+        devices: &[DeviceId],
+        grant: Option<&Grant>,
+    ) -> Result<Edited, ClientError> {
         let (members, heads) = self.membership(space, devices).await?;
         let is_revoked = |device: &&DeviceId| members.has_named(device) && members.role(device).is_none();
         let revoked = Vec::from_iter(devices.iter().filter(is_revoked).copied());
-        if role.is_some() && !revoked.is_empty() {
+        if grant.is_some() && !revoked.is_empty() {
             return Err(ClientError::Revoked(revoked));
         }
-        self.edit(space, members, heads, devices, role).await
+        self.edit(space, members, heads, devices, grant).await
     }
 
-    /// A grant by [`Client::set_role`] that also lets revoked devices in again.
-    pub async fn reinstate(&self, space: SpaceId, devices: &[DeviceId], role: Role) -> Result<Edited, ClientError> {
+    /// A grant by [`Client::set_grant`] that also lets revoked devices in again.
+    pub async fn reinstate(&self, space: SpaceId, devices: &[DeviceId], grant: &Grant) -> Result<Edited, ClientError> {
         let (members, heads) = self.membership(space, devices).await?;
-        self.edit(space, members, heads, devices, Some(role)).await
+        self.edit(space, members, heads, devices, Some(grant)).await
+    }
+
+    /// Gives devices labels of at most [`LABEL_BYTES`], and returns once that is saved.
+    pub async fn set_labels(&self, space: SpaceId, labels: &[(DeviceId, String)]) -> Result<(), ClientError> {
+        let (_, heads) = self.membership(space, &[]).await?;
+        let edits = labels.chunks(LABELS_PER_EDIT).map(|some| Extension::Label(some.to_vec()).payload());
+        self.save_edits(space, heads, Kind::Extension, edits.collect()).await.map(drop)
     }
 
     async fn edit(
@@ -105,19 +124,39 @@ impl Client {
         members: Members,
         heads: Heads,
         devices: &[DeviceId],
-        role: Option<Role>,
+        grant: Option<&Grant>,
     ) -> Result<Edited, ClientError> {
+        let (kind, edits) = match grant.and_then(Grant::types) {
+            Some(rights) if !rights.fits() => return Err(InvalidChange::TooLarge.into()),
+            Some(rights) => {
+                (Kind::Extension, members.edits_by_type(devices, rights).iter().map(Extension::payload).collect())
+            }
+            None => {
+                (Kind::Opaque, members.edits(devices, grant.map(Grant::role)).iter().map(MemberEdit::payload).collect())
+            }
+        };
+        Ok(Edited { changes: self.save_edits(space, heads, kind, edits).await?, before: members })
+    }
+
+    /// Signs `edits` of the membership tree one on top of the other, and returns their ids once they are saved.
+    pub(super) async fn save_edits(
+        &self,
+        space: SpaceId,
+        heads: Heads,
+        kind: Kind,
+        edits: Vec<Payload>,
+    ) -> Result<Vec<ChangeId>, ClientError> {
         let root = Root::members(space, self.map().admin);
         let time_ms = clock_ms();
         let mut parents: Heads = heads.iter().copied().take(PARENTS).collect();
         let mut records = Vec::new();
-        for edit in members.edits(devices, role) {
-            let change = self.sign_edit(&root, parents, time_ms, edit)?;
+        for edit in edits {
+            let change = Change::sign(&self.key, root.id(), parents, time_ms, kind, edit)?;
             parents = Heads::one(change.id());
             records.push(Record { ty: root.ty.clone(), nonce: None, change });
         }
         self.offer(space, &records).await?;
-        Ok(Edited { before: members, changes: records.iter().map(|record| record.change.id()).collect() })
+        Ok(records.iter().map(|record| record.change.id()).collect())
     }
 
     fn sign_edit(&self, root: &Root, parents: Heads, time_ms: u64, edit: MemberEdit) -> Result<Change, ClientError> {

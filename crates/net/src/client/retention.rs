@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{Change, ChangeId, Extension, Heads, Kind, Members, SpaceId, TypeName, limits::PARENTS};
-use instep_wire::{Record, ToDevice, TypeState};
+use instep_model::{ChangeId, Extension, Kind, Members, SpaceId, TypeName};
+use instep_wire::{ToDevice, TypeState};
 
 use super::{
-    Client, ClientError, Session, clock_ms,
+    Client, ClientError, Session,
     members::{STEP, ended, subscribe},
 };
 
@@ -38,12 +38,8 @@ impl Client {
 
     /// Adds an edit to a space's membership tree, and returns once that is saved.
     pub async fn extend(&self, space: SpaceId, edit: &Extension) -> Result<ChangeId, ClientError> {
-        let (members, heads) = self.membership(space, &[]).await?;
-        let parents = Heads::from_iter(heads.iter().copied().take(PARENTS));
-        let change = Change::sign(&self.key, members.tree(), parents, clock_ms(), Kind::Extension, edit.payload())?;
-        let id = change.id();
-        self.offer(space, &[Record { ty: TypeName::members(), nonce: None, change }]).await?;
-        Ok(id)
+        let (_, heads) = self.membership(space, &[]).await?;
+        Ok(self.save_edits(space, heads, Kind::Extension, vec![edit.payload()]).await?[0])
     }
 }
 

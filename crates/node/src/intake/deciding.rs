@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{Deletion, Kind, OWNERS, Payload, SpaceId, limits::TYPES_PER_SPACE};
+use instep_model::{Deletion, Extension, Kind, NeededRights, OWNERS, Payload, Right, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
@@ -33,7 +33,9 @@ enum Outcome<'a> {
 /// Whether the record is an extension that devices do not act on.
 fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -> bool {
     let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
-    change.kind == Kind::Extension && !deletes_space() && !retention::is_edit(record)
+    let edits_members =
+        || ty.is_members() && matches!(Extension::of(change), Some(Ok(Extension::Grant { .. } | Extension::Label(_))));
+    change.kind == Kind::Extension && !deletes_space() && !edits_members() && !retention::is_edit(record)
 }
 
 /// Batches that have had their round, or one whose large payloads have their second copies.
@@ -188,14 +190,22 @@ impl Intake {
         let members = &log.members(space)?.logged;
         // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
         // bringing back what a restored cluster has lost, and with it all the later work that descends from it.
-        let is_permitted = |record @ Record { ty, change, .. }: &Record| {
-            let is_passed_on = !is_from_admin && sender.is_some_and(|sender| members.may_write(&sender, ty));
-            members.may_write(&change.author, ty)
-                || (is_passed_on || self.vouched.voucher(space, members, record).is_some())
+        let is_permitted = |record @ Record { ty, change, .. }: &Record, needed: Right| {
+            let is_passed_on = || !is_from_admin && sender.is_some_and(|sender| members.right(&sender, ty) >= needed);
+            is_restore && members.is_valid(change, ty)
+                || members.right(&change.author, ty) >= needed
+                || (is_passed_on() || self.vouched.voucher(space, members, record).is_some())
                     && members.ever_allowed(&change.author, ty)
         };
-        let was_permitted = |Record { ty, change, .. }: &Record| is_restore && members.is_valid(change, ty);
-        if !records().all(|record| was_permitted(record) || is_permitted(record)) {
+        // The round has brought every saved change into the log, so no saved object can pass for a new one.
+        let is_permitted_to_create = || {
+            let mut needed = NeededRights::default();
+            orphan.is_none()
+                && new
+                    .iter()
+                    .all(|(it, basis)| is_permitted(it, needed.next(&it.change, !basis.tip().heads.is_empty())))
+        };
+        if !records().all(|record| is_permitted(record, Right::Write)) && !is_permitted_to_create() {
             return refuse(Refusal::NotPermitted);
         }
         // A change of the members stands alone, so that all of a batch is judged by the same members.

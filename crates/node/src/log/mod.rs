@@ -72,7 +72,7 @@ pub(crate) enum Basis {
 }
 
 impl Basis {
-    fn tip(&self) -> &Tip {
+    pub fn tip(&self) -> &Tip {
         match self {
             Self::Saved(prior) => prior.tip(),
             Self::Unsaved(tip) => tip,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Heads, NodeIndex, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, ClusterMap, Heads, NodeIndex, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
 use instep_wire::{BootId, Now, PayloadKey, PayloadMessage, Position};
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,8 @@ pub(crate) enum Message {
     Barred(Vec<(NodeIndex, BootId)>),
     /// Shipper: saved deletions that the follower has not acknowledged, ahead of their turn. It omits what those cover.
     Deletions(Vec<Batch>),
+    /// Caller, first and last: the map of a cluster that has been rebuilt in place of the other node's.
+    Superseded(Box<ClusterMap>),
 }
 
 impl Message {

@@ -2,7 +2,8 @@
 
 use instep_disk::Job;
 use instep_feed::Notice;
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_wire::Now;
 
 use super::Saver;
 use crate::{
@@ -23,6 +24,20 @@ impl Saver {
             self.adopt(layout);
         }
         is_node
+    }
+
+    /// Leaves the cluster if `map` is of one that has been rebuilt in its place. The node's devices then get that map.
+    /// Drivers pass on one that an unknown key has shown at a peer's address.
+    pub fn learn_map(&mut self, map: ClusterMap, now: Now) {
+        self.now = now;
+        // Nothing may change the store under an installation. The map comes again.
+        if self.installing.is_none() && map.supersedes(self.ledger.layout.target()) {
+            tracing::warn!(
+                map = map.version,
+                "the cluster has been rebuilt without this node, which saves nothing more"
+            );
+            self.adopt(Layout::steady(map, false));
+        }
     }
 
     /// Takes whatever step of a change has become possible.

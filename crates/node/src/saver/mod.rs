@@ -51,6 +51,7 @@ use crate::{
     salvage::Salvage,
     scrub::Scrub,
     sessions::Barriers,
+    superseded::Superseded,
     transition::MapChange,
 };
 
@@ -85,6 +86,7 @@ pub struct Saver {
     audit: Audit,
     backups: Backups,
     map_change: MapChange,
+    superseded: Superseded,
     timers: Timers,
     disk_watch: DiskWatch,
     room_watch: RoomWatch,
@@ -128,6 +130,7 @@ impl Saver {
             audit: Audit::default(),
             backups: Backups::default(),
             map_change: MapChange::default(),
+            superseded: Superseded::default(),
             timers: Timers::new(now),
             disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),
@@ -178,6 +181,7 @@ impl Saver {
                 Some(Dial::Relay(_)) => {
                     self.relay_links.dialled(&mut self.ready, conn, self.ledger.peer_with_id(&peer), now)
                 }
+                Some(Dial::Superseded(_)) => self.superseded.dialled(&self.ledger, &mut self.ready, conn, peer),
                 None => self.ready.close(conn),
             }
         } else if is_admin || is_peer || self.make_room() {
@@ -222,7 +226,7 @@ impl Saver {
             Some(Dial::Copy(number)) => {
                 self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
             }
-            None => {}
+            Some(Dial::Superseded(_)) | None => {}
         }
     }
 

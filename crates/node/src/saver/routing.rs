@@ -108,6 +108,7 @@ impl Saver {
                     self.now,
                 );
             }
+            Frame::Peer(Message::Superseded(map), _) => self.learn_map(*map, now),
             Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
             Frame::Peer(Message::Copy(copy::Note::Want(want)), _) => {
                 let Some(peer) = self.ledger.layout.index_of(&id) else { return false };
@@ -234,6 +235,7 @@ impl Saver {
                 }
                 replication.hear_words(ledger, lane.0, *words);
             }
+            Message::Uploading(key) | Message::Hold(key) if log.store.is_tree_dead(key.space, &key.ty, key.tree) => {}
             Message::Uploading(key) => self.payloads.follow(ledger, conn, &key),
             Message::WhetherFits { batch, keys } => {
                 ready.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });

@@ -148,6 +148,7 @@ impl Saver {
         self.move_payloads();
         if beat {
             self.on_beat();
+            self.superseded.keep_time(&self.ledger, &mut self.ready, now);
             self.relay_links.keep_time(&mut self.ready, now);
             self.take_relay_events();
             let take_used = |keys: &mut _| _ = self.intake.take_used(keys);

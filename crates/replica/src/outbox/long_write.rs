@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, PoisonError},
 };
 
-use instep_model::{SpaceId, TreeId, TypeName};
+use instep_model::{Right, SpaceId, TreeId, TypeName};
 use instep_payload::Lease;
 use instep_store::device::Store;
 
@@ -154,6 +154,13 @@ impl Local {
         self.check_long_write(core, &write, edits.len())?;
         if !write.unstored.is_empty() {
             return Err(Error::Invalid("a write is finished only once all of it is stored".into()));
+        }
+        for (ty, trees) in write.created.iter().filter(|(ty, _)| self.check_right(core, ty, Right::Write).is_err()) {
+            for tree in trees {
+                if write.apart.of_tree(*tree).any(|(_, it)| it.has_name || it.operation.is_some()) {
+                    self.check_second_start(core, ty, *tree)?;
+                }
+            }
         }
         if write.created.keys().any(|ty| self.trees.is_on_demand(ty)) {
             for queued in write.apart.changes.values().filter(|queued| queued.has_name) {

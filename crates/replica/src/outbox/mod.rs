@@ -25,6 +25,7 @@ mod reclaim;
 mod refused;
 mod refusing;
 mod retry;
+mod rights;
 mod settle;
 mod stored_verdicts;
 mod turning_up;

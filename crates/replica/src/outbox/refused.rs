@@ -47,7 +47,7 @@ pub(crate) enum Reason {
 }
 
 const REASONS: [(Reason, &str); 13] = [
-    (Reason::NotPermitted, "its author is not permitted to write in this space"),
+    (Reason::NotPermitted, "its author is not permitted to write in this space, or to make such a change to this type"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
     (Reason::Ancestor, "it follows a change that was refused"),

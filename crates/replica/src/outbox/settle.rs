@@ -12,8 +12,8 @@ use instep_store::{Fit, Stub, Tip};
 use instep_wire::Record;
 
 use super::{
-    Edited, Lane, News, Notice, Outbox, Overlay, Queued, Seq, encode_record, orphans::MissingParents, put_record,
-    read_record,
+    Edited, Lane, News, Notice, Outbox, Overlay, Queued, Seq, batches::Binder, encode_record, orphans::MissingParents,
+    put_record, read_record,
 };
 use crate::{
     Result,
@@ -441,10 +441,16 @@ impl Local {
             self.take_back(core, seq)?;
         }
         let lane = if ty.is_members() { Lane::LostMembers } else { Lane::Lost };
-        for record in &records {
+        let (mut binder, together) = (Binder::default(), self.first_batch_len(core, &records));
+        for (at, record) in records.iter().enumerate() {
             let seq = self.outbox.take_seq(lane);
             self.requeue(core, seq, record)?;
+            if at < together {
+                binder.add(seq, &self.outbox.changes[&seq]);
+            }
         }
+        binder.store(&mut core.store, self.id)?;
+        self.outbox.batches.bind(&binder);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use instep_model::{Change, ChangeId, Heads, TreeId, TypeName, limits::PARENTS};
+use instep_model::{Change, ChangeId, Heads, Right, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Lease;
 use instep_store::device::Store;
 use instep_wire::Record;
@@ -151,6 +151,9 @@ impl Local {
                 self.sign_on(core, tree, Heads::one(change), &mut content, time_ms)?
             }
         };
+        if record.change.is_first() && record.change.mark.is_some() {
+            self.check_second_start(core, &record.ty, record.change.tree())?;
+        }
         if record.change.has_name() {
             self.check_put(core, &record.ty, record.change.tree())?;
         }
@@ -255,6 +258,7 @@ impl Local {
                     None => self.locate(core, tree)?,
                 };
                 self.check_writable(core, &ty)?;
+                self.check_right(core, &ty, Right::Write)?;
                 self.check_kept(&ty, tree)?;
                 if let Some(stub) = &stub
                     && undamaged(core.store.is_deleted(self.id, &ty, stub.id, &stub.held))? == Some(true)
@@ -296,8 +300,6 @@ impl Local {
     }
 
     pub(super) fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
-        // A join gets the membership from its start, and only a device that it names is served.
-        let knows_role = || self.trees.members().has_named(&core.config.key.id()) && self.trees.has_members(core);
         if ty.is_members() {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
         } else if self.trees.members().is_deleted() {
@@ -309,12 +311,8 @@ impl Local {
                 "the write, or the time in its key, is older than the type {:?} is kept",
                 ty.plain()
             )))
-        } else if self.trees.members().name().is_some()
-            && (self.is_denied || !self.trees.members().may_write(&core.config.key.id(), ty) && knows_role())
-        {
-            Err(Error::NotPermitted)
         } else {
-            Ok(())
+            self.check_right(core, ty, Right::Create)
         }
     }
 }

@@ -6,7 +6,7 @@ use instep_model::ChangeId;
 use rand::Rng;
 
 use super::Run;
-use crate::{Crash, Stage, World, back_up, restore, secs};
+use crate::{Crash, Host, Stage, World, back_up, restore, secs};
 
 /// A run that goes on around a command.
 struct Busy<'a> {
@@ -68,13 +68,24 @@ impl Run {
         );
         self.work_a_little();
         let expected = self.world.changes_in_backup(dest);
-        self.rebuild_from(&[dest], expected);
+        let owners = self.world.owners(self.world.spaces[0]);
+        let survivors = &owners[..self.pick(&[0, 2, 3])];
+        for node in survivors {
+            self.world.set_paused(*node, true);
+        }
+        self.rebuild_from(&[dest], expected, survivors);
     }
 
     /// Rebuilds the cluster, restores `sources` until that has ended, and opens it. The `expected` changes have to come back before any device does.
-    pub(super) fn rebuild_from(&mut self, sources: &[&SimDisk], expected: impl IntoIterator<Item = ChangeId>) {
+    /// The `survivors` are old nodes that are paused or down. They then return, and have to leave.
+    pub(super) fn rebuild_from(
+        &mut self,
+        sources: &[&SimDisk],
+        expected: impl IntoIterator<Item = ChangeId>,
+        survivors: &[Host],
+    ) {
         let count = self.pick(&[3, 3, 4, 6]);
-        self.world.rebuild(count);
+        self.world.rebuild_beside(count, survivors);
         let before = Vec::from_iter(self.world.record.changes.keys().copied());
         let risks = [200, 50, 10, 0].into_iter().skip(self.pick(&[0, 0, 3]));
         let mut attempts = risks.map(|risk| restore(&mut Busy { run: self, risk, writes_left: 4 }, sources));
@@ -90,7 +101,15 @@ impl Run {
         // The sources may lack a whole space.
         self.world.repeat_member_edits();
         self.world.open_cluster();
+        for node in survivors {
+            self.world.machines[node.0].retired = false;
+            self.world.set_paused(*node, false);
+            self.world.start(*node);
+        }
         self.work_a_little();
+        self.world.wait_until("the old nodes have left", secs(30), |world| {
+            survivors.iter().all(|node| world.try_node(*node).is_some_and(|node| node.status().removed))
+        });
         self.world.settle();
     }
 }

@@ -10,6 +10,7 @@ mod payloads;
 mod pledged;
 mod refusals;
 mod restores;
+mod rights;
 mod single_files;
 mod strikes;
 mod work;
@@ -182,6 +183,9 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     }
     if seed % 7 == 3 {
         run.refuse_and_retry();
+    }
+    if seed % 7 == 5 {
+        run.limit_rights();
     }
     if let Some(dest) = &backup {
         run.lose_the_cluster_and_restore(dest);

@@ -28,7 +28,7 @@ impl World {
     }
 
     /// What a discard gives up: these changes, the rest of their batches, and all batches that follow any of that.
-    fn given_up_with(&self, discarded: &[ChangeId]) -> BTreeSet<ChangeId> {
+    pub(super) fn given_up_with(&self, discarded: &[ChangeId]) -> BTreeSet<ChangeId> {
         let (mut given_up, mut next) = (BTreeSet::new(), discarded.to_vec());
         while let Some(id) = next.pop() {
             let change = &self.record.changes[&id];
@@ -46,9 +46,7 @@ impl Run {
     /// Plays it all, from a world at rest to another.
     pub(super) fn refuse_and_retry(&mut self) {
         let tablet = self.pick(&self.tablets.clone());
-        // The story keeps the roles to itself, and has to know what is on the list.
-        let is_unfit = |fault| matches!(fault, Fault::RoleChange | Fault::RestoredDevice | Fault::RestoredCluster);
-        self.faults.retain(|(fault, _)| !is_unfit(*fault));
+        self.keep_roles_and_refusals();
         if self.world.record.cluster_restored {
             return;
         }
@@ -90,12 +88,18 @@ impl Run {
         }
     }
 
+    /// For a story that keeps the roles to itself, and has to know what is on the refused lists.
+    pub(super) fn keep_roles_and_refusals(&mut self) {
+        let is_unfit = |fault| matches!(fault, Fault::RoleChange | Fault::RestoredDevice | Fault::RestoredCluster);
+        self.faults.retain(|(fault, _)| !is_unfit(*fault));
+    }
+
     pub(super) fn rest(&mut self) {
         self.undos.drain(..).for_each(|(_, undo)| undo(&mut self.world));
         self.world.settle();
     }
 
-    fn give_role(&mut self, tablet: Tablet, role: Option<Role>) {
+    pub(super) fn give_role(&mut self, tablet: Tablet, role: Option<Role>) {
         self.rest();
         let grant = self.world.grant(&[tablet], role);
         self.world.wait_until("the role is saved", secs(60), |world| world.is_saved(grant));

@@ -66,7 +66,7 @@ impl Run {
         if nodes.iter().any(|node| !self.world.node(*node).status().kept_spaces.is_empty()) {
             self.count(format_args!("RebuildFromFolders"));
             let folders = Vec::from_iter(nodes.iter().map(|node| self.world.disk(*node).snapshot()));
-            return self.rebuild_from(&Vec::from_iter(&folders), expected);
+            return self.rebuild_from(&Vec::from_iter(&folders), expected, &absent);
         }
         for change in expected {
             let is_back = self.world.nodes.iter().any(|node| self.world.is_owners_copy(change, *node));

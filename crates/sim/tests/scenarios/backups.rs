@@ -219,10 +219,42 @@ fn a_pack_that_is_cut_short_is_kept_and_reported_unless_its_own_era_has_given_al
     let runs = [2, 3].map(|day| back_up_unchecked(&mut world, &dest, &BackupOptions::at(day * DAY_MS)).unwrap());
     assert_eq!(runs.map(|done| done.changes), [22, 0]);
     prune(&dest, 100);
-    assert_eq!(problems(&dest), ["packs/00000002 is missing or damaged"]);
+    assert!(
+        matches!(&problems(&dest)[..], [it] if it.starts_with("packs/00000002 is missing or damaged, and no run can"))
+    );
     dest.replace(path, &whole).unwrap();
     assert!(restore(&mut world, &[&dest]).unwrap().damage.is_empty());
     assert_eq!(objects(&world, space), 25);
+}
+
+#[test]
+fn a_pack_from_before_a_restore_that_lost_nothing_is_made_up_for_or_pruned_like_any_other() {
+    let (mut world, _, _, _, dest) = site(Options::small(15));
+    run(&mut world, &dest, 0);
+    world.rebuild(3);
+    restore(&mut world, &[&dest]).unwrap();
+    world.open_cluster();
+    world.run_for(secs(5));
+    run(&mut world, &dest, 1);
+    assert_eq!(prune(&dest.snapshot(), 8).changes, 22);
+    dest.shared().remove("packs/00000001").unwrap();
+    assert_eq!(problems(&dest), ["packs/00000001 is missing or damaged"]);
+    run(&mut world, &dest, 2);
+    assert_eq!(problems(&dest), [""; 0]);
+}
+
+#[test]
+fn a_backup_is_sound_wherever_its_first_two_runs_are_killed() {
+    let (mut world, ..) = site(Options::small(16));
+    for first in 0..12 {
+        for second in 0..30 {
+            let dest = SimDisk::new(0);
+            for writes in [first, second] {
+                dest.crash_after(writes);
+                _ = back_up(&mut world, &dest, &BackupOptions::at(0));
+            }
+        }
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub struct Rebuild {
     /// The new nodes, as for `cluster init`. Devices find them by themselves if one has an address that they know
     #[arg(value_name = "HOST:PORT[@ZONE]", required = true)]
     nodes: Vec<String>,
-    /// Go on although the old nodes run, to make a second cluster from a copy of the folder
+    /// Make a second cluster from a copy of the folder, as for a drill, and leave the old nodes alone
     #[arg(long)]
     separate: bool,
 }
@@ -37,6 +37,7 @@ pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
     // With the old keys or numbers, the old site or an old folder could join, and bring its members unchecked.
     let (map, keys) = first_map(&admin, &nodes, unused_index(&folder, &lost)?)?;
     let map = map.begin_era(&admin, lost.version, era_clock())?;
+    let map = if separate { map } else { map.superseding(&admin, &lost)? };
     if !separate && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
         bail!(
             "nothing was changed: node {} still answers at {}; stop all the old nodes first. To make a second cluster \
@@ -63,6 +64,11 @@ pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
             node.address,
             folder.node_key(node.index).display()
         ));
+    }
+    if !separate {
+        note(
+            "Any old node that the new ones reach leaves its cluster for good. If this is a drill, do not start them: rebuild a fresh copy of the folder with --separate.",
+        );
     }
     note("Start each on an empty folder with the new cluster file, and then run `instep cluster restore`.");
     print(folder.cluster_file().display())

@@ -203,15 +203,15 @@ fn describe(
     }
     let mut limits = BTreeMap::new();
     for intent in journal.lacking(space, &members, &edits) {
-        if let Intent::Limit { devices, role } = intent {
-            limits.extend(devices.into_iter().map(|device| (device, role)));
+        if let Intent::Limit { devices, .. } = &intent {
+            limits.extend(devices.iter().map(|device| (*device, intent.grant())));
         }
     }
-    for (device, role) in members.iter() {
-        if let Some(role) =
-            limits.get(&device).copied().unwrap_or(Some(role)).filter(|it| Some(*it) > before.role(&device))
+    for (device, _) in members.iter() {
+        if let Some(grant) = limits.remove(&device).unwrap_or_else(|| members.grant(&device))
+            && before.grant(&device).is_none_or(|had| grant.within(&had) != grant)
         {
-            lines.push(format!("grants {device} {}", format!("{role:?}").to_lowercase()));
+            lines.push(format!("grants {device} {grant}"));
         }
     }
     let title = format!("space {}", members.name().map_or(space.to_string(), |name| format!("{name:?}")));
