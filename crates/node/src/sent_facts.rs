@@ -2,6 +2,8 @@
 //!
 //! It looks only at the frame and at the bytes on the disk, so it does not depend on how the node orders the two.
 
+use instep_rules::{Agreement, Tally};
+
 use crate::{
     ledger::{self, Ledger},
     protocol::{
@@ -17,15 +19,18 @@ pub fn unstored_fact(sent: &Incoming, read_durable: impl Fn(&str) -> Vec<u8>) ->
     let durable = || ledger::newest_of(ledger::COPIES.map(&read_durable));
     match message {
         Message::Follow(follow) => is_ahead(&follow.view, &durable()?).then_some("a stage of the map"),
-        Message::Differ(view) => is_ahead(view, &durable()?).then_some("a stage of the map"),
+        Message::Differ(view) | Message::Entered(view) => is_ahead(view, &durable()?).then_some("a stage of the map"),
         Message::Welcome { boot, .. } => {
             durable()?.boots.extents().all(|(known, _)| known != *boot).then_some("a boot")
         }
         Message::Agreement(gossip) if !gossip.votes.is_empty() => {
             // The ledger may have gone on to the next map.
             let votes = durable().filter(|it| it.layout.target().version <= gossip.newest)?.agreement.votes;
-            let is_stored = gossip.votes.iter().all(|it| it.voters.iter().all(|voter| votes.has_vote(it.step, *voter)));
-            (!is_stored).then_some("a vote on a map")
+            lacks_any(&votes, &gossip.votes).then_some("a vote on a map")
+        }
+        Message::Agreement(gossip) if !gossip.progress.votes.is_empty() => {
+            let votes = durable().filter(|it| it.layout.stage() <= gossip.progress.stage)?.ending.votes;
+            lacks_any(&votes, &gossip.progress.votes).then_some("a vote on a seal")
         }
         Message::Words(words) => {
             let ledger = durable()?;
@@ -43,5 +48,9 @@ pub fn unstored_fact(sent: &Incoming, read_durable: impl Fn(&str) -> Vec<u8>) ->
 }
 
 fn is_ahead(view: &View, durable: &Ledger) -> bool {
-    view.confirmed && (!durable.confirmed || view.layout.stage() > durable.layout.stage())
+    view.confirmed && (!durable.confirmed || view.outline.stage > durable.layout.stage())
+}
+
+fn lacks_any<P: Copy + Ord>(stored: &Agreement<P>, told: &[Tally<P>]) -> bool {
+    told.iter().any(|it| it.voters.iter().any(|voter| !stored.has_vote(it.step, *voter)))
 }

@@ -97,7 +97,7 @@ pub struct Status {
     pub set_apart_bytes: u64,
     /// Whether its sockets cannot have the congestion control BBR, which slows devices on lossy links.
     pub lacks_bbr: bool,
-    /// Every other node.
+    /// The nodes that it links to: its co-owners, and the other owners of what a change of map gives it or takes from it.
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.
     pub counters: Counters,

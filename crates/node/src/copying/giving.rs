@@ -1,6 +1,9 @@
 //! The giver's end of copies: it passes on what the store's jobs have read, within a window.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
@@ -159,9 +162,15 @@ impl Giving {
         }
     }
 
-    /// Ends all copies, since the index or the map is no longer what they have been read from.
+    /// Ends all copies, since the index is no longer what they have been read from.
     pub fn close_all(&mut self, ready: &mut Ready) {
-        for conn in std::mem::take(&mut self.gifts).into_values().filter_map(|gift| gift.conn) {
+        self.close_all_but(ready, &BTreeSet::new());
+    }
+
+    /// Ends the copies to all but the peers that a new stage of the map leaves `undisturbed`.
+    pub fn close_all_but(&mut self, ready: &mut Ready, undisturbed: &BTreeSet<NodeIndex>) {
+        let ended = self.gifts.extract_if(.., |(peer, _), _| !undisturbed.contains(peer));
+        for conn in ended.filter_map(|(_, gift)| gift.conn) {
             ready.close(conn);
         }
     }

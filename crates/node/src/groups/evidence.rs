@@ -122,7 +122,7 @@ impl Facts for Beside<'_> {
 
     fn is_acknowledged(&self, side: Side, end: Offset) -> bool {
         let (peer, third) = (self.pair.on(side), self.pair.on(side.other()));
-        self.evidence.ledger.layout.voting_lanes().all(|lane| {
+        self.evidence.ledger.topology().voting_lanes(peer).all(|lane| {
             self.evidence
                 .links
                 .shippers

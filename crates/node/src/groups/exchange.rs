@@ -10,7 +10,7 @@ use instep_store::Offset;
 use instep_wire::{BootId, ConnId};
 
 use crate::{
-    map::{Firmness, Lane, LaneOf},
+    map::{Lane, LaneOf, Scope, StageNumber},
     protocol::{Said, Stamp, Words},
 };
 
@@ -18,7 +18,6 @@ struct Heard {
     words: Words,
     /// Whether the link that they came on still stands.
     is_current: bool,
-    is_at_stage: bool,
 }
 
 /// The last `Pong` of a lane behind which all is durable.
@@ -33,6 +32,7 @@ pub(super) struct Exchange {
     told: BTreeMap<NodeIndex, (ConnId, Words)>,
     reads: BTreeMap<LaneOf, Read>,
     serial: u64,
+    stage: StageNumber,
 }
 
 impl Exchange {
@@ -41,10 +41,8 @@ impl Exchange {
         *self = Self { serial: self.serial, ..Self::default() };
     }
 
-    pub fn leave_stage(&mut self) {
-        for heard in self.heard.values_mut() {
-            heard.is_at_stage = false;
-        }
+    pub fn enter_stage(&mut self, stage: StageNumber) {
+        self.stage = stage;
     }
 
     pub fn lose_link(&mut self, (peer, lane): LaneOf) {
@@ -55,9 +53,8 @@ impl Exchange {
     /// Takes a peer's words. Gives what they say, and what it was last told if they answer that.
     pub fn hear(&mut self, peer: NodeIndex, words: Words) -> (&Said, Option<&Said>) {
         let answered = self.told.get(&peer).map(|(_, told)| told).filter(|told| told.stamp == words.echo);
-        let heard =
-            self.heard.entry(peer).or_insert(Heard { words: Words::default(), is_current: true, is_at_stage: true });
-        *heard = Heard { words, is_current: true, is_at_stage: true };
+        let heard = self.heard.entry(peer).or_insert(Heard { words: Words::default(), is_current: true });
+        *heard = Heard { words, is_current: true };
         (&heard.words.said, answered.map(|told| &told.said))
     }
 
@@ -112,10 +109,10 @@ impl Exchange {
 
     /// The same, if it was said at the present stage of the map.
     pub fn at_stage(&self, peer: NodeIndex) -> Option<&Said> {
-        self.heard.get(&peer).filter(|heard| heard.is_at_stage).map(|heard| &heard.words.said)
+        self.last(peer).filter(|said| said.stage == self.stage)
     }
 
-    pub fn firmness(&self, peer: NodeIndex) -> &Firmness {
-        self.at_stage(peer).map_or(&Firmness::Nowhere, |said| &said.firmness)
+    pub fn firmness(&self, peer: NodeIndex) -> &Scope {
+        self.at_stage(peer).map_or(&Scope::Nowhere, |said| &said.firmness)
     }
 }

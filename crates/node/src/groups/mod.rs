@@ -3,6 +3,7 @@
 //! A group covers all spaces with those owners, so it also answers for spaces that the node has never heard of. This
 //! module turns what the links show into the groups' events, and carries out their answers. It only reads the links.
 
+mod arrivals;
 mod evidence;
 mod exchange;
 mod group;
@@ -28,7 +29,7 @@ use table::Table;
 use crate::{
     ledger::Ledger,
     links::{Follower, LinkChanges, Links},
-    map::{Lane, LaneOf, Layout, Pair, Past, Placement, Standing},
+    map::{Lane, LaneOf, Pair, Placement, Scope, Standing},
     protocol::{Stamp, Words},
 };
 
@@ -38,10 +39,14 @@ pub(crate) struct Groups {
     exchange: Exchange,
     /// Derived from the three above.
     standing: Standing,
-    /// The lanes read to the end in this boot and at this stage.
+    /// The lanes read to the end since they were set up.
     read_lanes: BTreeSet<LaneOf>,
-    /// Whether the node had read its old co-owners by the seal.
-    past: Past,
+    /// The pairs that the node had yet to read when the stage began, or `None` if it has started since.
+    unread_at_entry: Option<BTreeSet<Pair>>,
+    /// Where no old disk can take its seal back.
+    firmness: Scope,
+    /// The pairs of the new map beside which it may pledge.
+    joined: BTreeSet<Pair>,
     /// Whether it was whole in every space when the stage began.
     has_entered_whole: bool,
     stage_began: Now,
@@ -64,7 +69,9 @@ impl Groups {
             exchange: Exchange::default(),
             standing: Standing::default(),
             read_lanes: BTreeSet::new(),
-            past: Past::Unproven,
+            unread_at_entry: None,
+            firmness: Scope::Nowhere,
+            joined: BTreeSet::new(),
             has_entered_whole: false,
             stage_began: now,
             has_heard_of_loss: false,
@@ -77,49 +84,35 @@ impl Groups {
 
     /// Forgets all that the node has proved about its log, as a start does. Follow it with [`Groups::restart`].
     pub fn await_again(&mut self, ledger: &Ledger) {
-        let (layout, me) = (&ledger.layout, ledger.me());
-        let pairs = Pair::all(layout.origin(), me).chain(Pair::all(layout.target(), me));
-        self.table = Table::starting(pairs.map(|pair| (pair, ledger.pledges.kept(pair))));
+        self.table = Table::starting(ledger.topology().pairs().map(|pair| (pair, ledger.pledges.kept(pair))));
         self.reads = Reads::default();
-        self.past = Past::Unproven;
+        self.unread_at_entry = None;
         self.has_entered_whole = false;
         self.exchange.start_over();
     }
 
-    /// Goes on into the stage that follows `before`. Follow it with [`Groups::restart`].
-    pub fn enter_stage(&mut self, ledger: &Ledger, before: &Layout) {
-        assert!(!self.has_late_spaces(), "what is known of a space that has come as a copy does not outlast the stage");
-        let (layout, me) = (&ledger.layout, ledger.me());
-        self.has_entered_whole = self.is_all_whole();
-        let old =
-            || self.table.pacts().filter(|(pair, _)| pair.is_under(layout.origin(), me)).map(|(_, pact)| pact.vote());
-        if !before.is_sealed() || before.map.version != layout.map.version {
-            self.past = if old().all(|vote| vote.has_read()) { Past::Whole } else { Past::Unproven };
-        }
-        if old().any(|vote| vote != Vote::Whole) {
-            let new = Pair::all(layout.target(), me).filter(|pair| !pair.is_in(before, me));
-            self.table.groups.extend(new.map(|pair| (pair, Group::starting(pair, Kept::default()))));
-        }
-        self.table.groups.retain(|pair, _| pair.is_in(layout, me));
+    /// Goes on into a later stage, with the groups of the `lasting` pairs. Follow it with [`Groups::restart`].
+    pub fn enter_stage(&mut self, ledger: &Ledger, lasting: &BTreeSet<Pair>) {
+        self.table.groups.retain(|pair, _| lasting.contains(pair));
+        let new = ledger.topology().pairs().filter(|pair| !lasting.contains(pair));
+        self.table.groups.extend(new.map(|pair| (pair, Group::starting(pair, Kept::default()))));
+        // All that the node has found so far is from before this stage, even if that is the seal.
+        self.spare_new_groups(ledger);
+        let unread = self.table.pacts().filter(|(_, pact)| !pact.vote().has_read());
+        self.unread_at_entry = Some(unread.map(|(pair, _)| pair).collect());
+        self.has_entered_whole = self.table.pacts().all(|(_, pact)| pact.vote() == Vote::Whole);
     }
 
-    /// Forgets what the links have shown at this stage, since they begin anew.
-    pub fn restart(&mut self, ledger: &Ledger, links: &Links, now: Now) {
-        self.exchange.leave_stage();
+    /// Forgets what the links have shown, since all begin anew but those of the `undisturbed` peers.
+    pub fn restart(&mut self, ledger: &Ledger, links: &Links, undisturbed: &BTreeSet<NodeIndex>, now: Now) {
+        self.exchange.enter_stage(ledger.layout.stage());
         self.has_news = true;
         self.review_at = now;
         self.stage_began = now;
-        self.read_lanes.clear();
+        self.read_lanes.retain(|(peer, _)| undisturbed.contains(peer));
+        self.joined.clear();
         self.standing.seal = Default::default();
         self.update_standing(ledger, links, now);
-    }
-
-    /// Notes that the node has never vouched for anything.
-    pub fn begin_whole(&mut self, ledger: &Ledger, links: &Links, now: Now) {
-        if self.table.pacts().any(|(_, pact)| pact.vote() != Vote::Whole) {
-            self.table.tell_all(Event::NeverVouched);
-            self.update_standing(ledger, links, now);
-        }
     }
 
     pub fn hear_of_links(&mut self, changes: LinkChanges) {
@@ -136,7 +129,7 @@ impl Groups {
     pub fn hear_words(&mut self, ledger: &Ledger, peer: NodeIndex, words: Words) -> bool {
         let (said, answered) = self.exchange.hear(peer, words);
         let named = said.beside.keys().filter(|third| **third != peer).map(|third| Pair::new(peer, *third));
-        for pair in named.filter(|pair| pair.is_in(&ledger.layout, ledger.me())) {
+        for pair in named.filter(|pair| ledger.topology().has(*pair)) {
             self.table.group_mut(pair);
         }
         let heard =
@@ -167,7 +160,7 @@ impl Groups {
         (Standing { abstains, lacks, ..self.standing.clone() }, self.exchange.stamp(peer))
     }
 
-    /// Whether the lane has been read to its end, in this boot and at this stage.
+    /// Whether the lane has been read to its end, in this boot and with the spaces that it has now.
     pub fn has_read_lane(&self, lane: LaneOf) -> bool {
         self.read_lanes.contains(&lane)
     }

@@ -19,7 +19,7 @@ use crate::{
     ready::Ready,
 };
 
-/// A node that stops does not pledge against a peer that has been away for less than this. Each stage of the map closes all
+/// A node that stops does not pledge against a peer that has been away for less than this. Each stage of the map closes some
 /// links for a moment, and a pledge that outlives the node leaves its partner unable to work with that sound peer.
 const RELINK: Duration = Duration::from_millis(500);
 
@@ -66,9 +66,7 @@ impl Groups {
 
     /// Whether the node could pledge to one of the pair.
     fn is_open(&self, ledger: &Ledger, pair: Pair) -> bool {
-        let (layout, me) = (&ledger.layout, ledger.me());
-        // A pledge among the next map's owners would not be asked for at a start before the seal.
-        (pair.is_under(layout.origin(), me) || pair.is_under(&layout.map, me)) && self.table.is_whole_beside(pair)
+        (ledger.topology().is_old(pair) || self.joined.contains(&pair)) && self.table.is_whole_beside(pair)
     }
 
     /// Each partner that this node could pledge to, with the third owner that it misses, and whether the partner does too.
@@ -81,9 +79,6 @@ impl Groups {
 
     /// The groups in which it is time to pledge, each with the partner.
     pub(super) fn due_pledges(&self, ledger: &Ledger, links: &Links, now: Now) -> Vec<(Pair, NodeIndex)> {
-        if !self.has_joined(ledger) {
-            return Vec::new();
-        }
         let stands = |(pair, pact): (Pair, &Pact)| {
             Side::BOTH.into_iter().find(|side| pact.stands_by_pledge_to(*side)).map(|side| pair.on(side.other()))
         };

@@ -9,21 +9,17 @@ use instep_model::NodeIndex;
 use instep_rules::{Kept, Word};
 use instep_wire::Now;
 
-use super::{
-    Backlog, Groups,
-    evidence::Evidence,
-    group::{Event, Vote},
-};
+use super::{Backlog, Groups, evidence::Evidence, group::Event};
 use crate::{
     ledger::Ledger,
     links::Links,
     log::Log,
-    map::{Lane, Pair},
+    map::Pair,
     protocol::{Message, Said},
     ready::Ready,
 };
 
-/// A review may go over all pairs, and a node of a hundred has 4,851. So it is followed by a pause of a millisecond for each
+/// A review may go over all pairs, and without groups a node of a hundred has 4,851. So it is followed by a pause of a millisecond for each
 /// so many, stretched with the rhythm, which keeps reviews to a small share of the thread however much news there is.
 const PAIRS_PER_MILLISECOND: usize = 50;
 
@@ -111,9 +107,10 @@ impl Groups {
             self.table.group_mut(pair).handle(Event::Pledge { partner, evidence });
         }
         let mut steps = Steps { has_advanced: self.table.tell_all(Event::Advance(evidence)), ..Steps::default() };
-        if self.is_whole_before_seal(ledger) {
-            self.table.tell_all(Event::NeverVouched);
+        if !ledger.layout.is_sealed() {
+            self.spare_new_groups(ledger);
         }
+        let evidence = &Evidence { log, ledger, links, reads: &self.reads, backlog, peer_may_have_lost_data };
         for (pair, group) in &mut self.table.groups {
             let step = group.handle(Event::Report(evidence));
             steps.has_advanced |= step.is_news;
@@ -125,14 +122,6 @@ impl Groups {
             }
         }
         steps
-    }
-
-    /// An old owner that is whole before the seal has not vouched for anything under the next map.
-    fn is_whole_before_seal(&self, ledger: &Ledger) -> bool {
-        let (layout, me) = (&ledger.layout, ledger.me());
-        let is_old = !layout.is_sealed() && layout.origin().node(me).is_some();
-        is_old
-            && self.table.pacts().all(|(pair, pact)| pact.vote() == Vote::Whole || !pair.is_under(layout.origin(), me))
     }
 
     /// Strikes off the peers that a recovering node has read.
@@ -156,16 +145,17 @@ impl Groups {
         mut beside: BTreeMap<NodeIndex, BTreeMap<NodeIndex, Word>>,
     ) {
         let misses: BTreeSet<_> = ledger.peers().filter(|peer| !links.is_linked(*peer)).collect();
-        for (&(peer, _), shipper) in links.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
+        for (peer, conn) in links.kept_shippers() {
             let said = Said {
                 beside: beside.remove(&peer).unwrap_or_default(),
                 misses: misses.clone(),
+                stage: ledger.layout.stage(),
                 given_up: ledger.pledges.given_up.clone(),
-                firmness: self.standing.seal.firmness.clone(),
+                firmness: self.firmness.clone(),
                 barred: if ledger.layout.is_sealed() { self.table.acks_barred(peer) } else { &[] }.to_vec(),
             };
-            if let Some(words) = self.exchange.tell((peer, shipper.conn), ledger.boot(), said) {
-                ready.send(shipper.conn, &Message::Words(Box::new(words)));
+            if let Some(words) = self.exchange.tell((peer, conn), ledger.boot(), said) {
+                ready.send(conn, &Message::Words(Box::new(words)));
             }
         }
     }

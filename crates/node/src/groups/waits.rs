@@ -16,15 +16,17 @@ use crate::{
     status::{Wait, WaitCause},
 };
 
+/// Zones rule out many pairs, and bridges keep no space. A node that serves under the old map needs no new pair before the seal.
+fn may_have_spaces(ledger: &Ledger, Pair([one, other]): Pair) -> bool {
+    let (layout, owners) = (&ledger.layout, [ledger.me(), one, other]);
+    let needs_new = layout.is_sealed() || layout.origin().node(ledger.me()).is_none();
+    layout.origin().may_own_together(owners) || needs_new && layout.target().may_own_together(owners)
+}
+
 impl Groups {
     /// The pacts that can bear on a space. The others only keep the node from voting on a change of map.
     fn pacts_with_spaces(&self, ledger: &Ledger) -> impl Iterator<Item = (Pair, &Pact)> {
-        // A starting node of three hundred has 44,551 pacts, of which three are with its groups.
-        let grouped = Pair::in_groups(&ledger.layout, ledger.me());
-        let ranked = grouped.is_none().then(|| self.table.pacts()).into_iter().flatten();
-        let grouped =
-            grouped.into_iter().flatten().filter_map(|pair| Some((pair, self.table.groups.get(&pair)?.pact())));
-        grouped.chain(ranked.filter(|(pair, _)| pair.may_have_spaces(&ledger.layout, ledger.me())))
+        self.table.pacts().filter(|(pair, _)| may_have_spaces(ledger, *pair))
     }
 
     /// Whether the node is whole in every space that it can own.
@@ -40,7 +42,7 @@ impl Groups {
 
     /// Whether the node has yet to read some peers after a loss, but only to vote on a change of map.
     pub fn owes_only_votes(&self, ledger: &Ledger, links: &Links) -> bool {
-        if ledger.owed.is_empty() || ledger.layout.is_sealed() {
+        if ledger.owed.is_empty() || ledger.is_handing_over() {
             return false;
         }
         let waits = self.waits(ledger, links);
@@ -75,7 +77,7 @@ impl Groups {
             links.followers.values().filter(|follower| follower.lane == Lane::Kept && follower.conn().is_some());
         for (peer, theirs) in linked.filter_map(|follower| Some((follower.peer, &follower.pong.as_ref()?.standing))) {
             for third in theirs.abstains.iter().filter(|it| !links.is_linked(**it) && !theirs.awaited.contains(it)) {
-                if Pair::new(peer, *third).may_have_spaces(&ledger.layout, ledger.me()) {
+                if may_have_spaces(ledger, Pair::new(peer, *third)) {
                     waits.entry(*third).or_insert(WaitCause::Pledge);
                 }
             }
@@ -96,12 +98,14 @@ impl Groups {
         waits.into_iter().map(|(peer, cause)| Wait { peer, cause }).collect()
     }
 
-    /// The third owners for which every other peer holds this node's note.
+    /// The third owners for which each other co-owner holds this node's note.
     pub fn noted_absentees(&self, ledger: &Ledger) -> Vec<NodeIndex> {
-        let map = &ledger.layout.map;
+        let topology = ledger.topology();
         let is_noted = |third: &NodeIndex| {
-            let mut others = ledger.peers().filter(|peer| peer != third && map.node(*peer).is_some());
-            others.all(|peer| self.exchange.last(peer).is_some_and(|said| said.word(*third).holds_note))
+            let pairs = topology.pairs_with(*third).filter(|it| topology.is_old(*it) || topology.is_in_force(*it));
+            let others = pairs.map(|pair| pair.other(*third)).filter(|peer| ledger.layout.map.node(*peer).is_some());
+            let holds_note = |peer| self.exchange.last(peer).is_some_and(|said| said.word(*third).holds_note);
+            others.map(holds_note).min() == Some(true)
         };
         ledger.peers().filter(is_noted).collect()
     }

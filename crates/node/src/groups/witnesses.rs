@@ -8,17 +8,17 @@ use crate::{ledger::Ledger, map::Pair};
 
 impl Groups {
     pub fn witness(&self, ledger: &Ledger, peer: NodeIndex) -> Witness {
-        let layout = &ledger.layout;
-        let is_voter = layout.target().node(peer).is_some();
-        if is_voter && self.standing.awaited.binary_search(&peer).is_ok() {
-            return Witness::Unread;
+        // A start before the seal waits for no pair of the new map.
+        let topology = ledger.topology();
+        let pairs = || topology.pairs_with(peer).filter(|pair| topology.is_in_force(*pair));
+        let needs_it = |pair: Pair| pair.side_of(peer).is_some_and(|side| self.table.pact(pair).needs_log_of(side));
+        let leaves_it_out = |pair: Pair| ledger.pledges.kept(pair).pledge == pair.side_of(pair.other(peer));
+        if !self.reads.has_read(peer) && pairs().any(needs_it) {
+            Witness::Unread
+        } else if pairs().all(leaves_it_out) {
+            Witness::No
+        } else {
+            Witness::Read
         }
-        let mut others = layout.map.nodes.iter().map(|node| node.index).filter(|it| ![peer, ledger.me()].contains(it));
-        let is_left_out = others.all(|other| {
-            let pair = Pair::new(other, peer);
-            ledger.pledges.kept(pair).pledge == pair.side_of(other)
-        });
-        // A start before the seal does not wait for a node that is being added.
-        if is_voter && layout.map.node(peer).is_some() && !is_left_out { Witness::Read } else { Witness::No }
     }
 }

@@ -210,9 +210,11 @@ impl Losses {
         other.opened.iter().copied().rfind(|loss| !seen.contains(loss))
     }
 
-    /// Whether the other knows of the same first starts.
-    pub fn has_births_of(&self, other: &Self) -> bool {
-        self.births == other.births && self.empty_starts == other.empty_starts
+    /// Whether the other knows of the same first starts, and of the same last opening.
+    pub fn has_past_of(&self, other: &Self) -> bool {
+        self.births == other.births
+            && self.empty_starts == other.empty_starts
+            && self.opened.back() == other.opened.back()
     }
 
     /// Whether a node's loss may be more than its first start. Whoever has a space has heard of its co-owners' births, and

@@ -28,7 +28,7 @@ pub(crate) use pledges::Pledges;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::map::{Lane, Layout, MapAgreement, Placement, Placements};
+use crate::map::{Ending, Lane, Layout, LazyTopology, MapAgreement, Placement, Placements, Topology};
 
 pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
 const FORMAT: u8 = 5;
@@ -48,11 +48,13 @@ pub(crate) struct Ledger {
     pub id: DeviceId,
     pub index: NodeIndex,
     pub layout: Layout,
-    /// It is not stored. Whoever changes the layout empties it.
+    /// These two are not stored. Whoever changes the layout empties them.
     pub places: Placements,
+    pub topology: LazyTopology,
     /// False while the layout is only a guess from a cluster file, which does not tell the phase.
     pub confirmed: bool,
     pub agreement: MapAgreement,
+    pub ending: Ending,
     pub boots: Boots,
     /// How many of the last starts have met no peer.
     pub unmet_boots: usize,
@@ -112,7 +114,9 @@ impl Ledger {
             confirmed: layout.map.version == 1,
             layout,
             places: Placements::default(),
+            topology: LazyTopology::default(),
             agreement: MapAgreement::default(),
+            ending: Ending::default(),
             boots: Boots::default(),
             unmet_boots: 0,
             synced: 0,
@@ -162,25 +166,39 @@ impl Ledger {
         self.places.of(&self.layout, space)
     }
 
-    /// The other nodes of the layout.
+    pub fn topology(&self) -> &Topology {
+        self.topology.of(&self.layout, self.index)
+    }
+
+    /// The nodes that this one follows and ships to.
     pub fn peers(&self) -> impl Iterator<Item = NodeIndex> {
+        self.topology().peers.iter().copied()
+    }
+
+    /// All other nodes of the layout.
+    pub fn other_nodes(&self) -> impl Iterator<Item = NodeIndex> {
         self.layout.nodes().map(|node| node.index).filter(|index| *index != self.index)
     }
 
-    /// Which of those has this key. A node that has left has no peers.
+    /// Which of those has this key. A node that has left knows none.
     pub fn peer_with_id(&self, id: &DeviceId) -> Option<NodeIndex> {
         self.layout.index_of(id).filter(|index| *index != self.index && !self.is_removed())
     }
 
     /// Notes that a loss is made up for, if it is.
     pub fn review_loss(&mut self) {
-        self.lossy &= !self.owed.is_empty() || self.layout.is_sealed();
+        self.lossy &= !self.owed.is_empty() || self.is_handing_over();
+    }
+
+    /// Whether the node is a party to a change that is sealed.
+    pub fn is_handing_over(&self) -> bool {
+        self.layout.is_sealed() && self.topology().is_party()
     }
 
     /// Whether a change of map that leaves out this peer is under way or proposed, or may be waiting behind a proposal.
     pub fn may_be_given_up(&self, peer: NodeIndex) -> bool {
         let may_leave = self.layout.target().node(peer).is_none() || !self.agreement.proposals.is_empty();
-        self.peers().any(|known| known == peer) && may_leave
+        peer != self.index && self.layout.has_node(peer) && may_leave
     }
 
     pub fn is_removed(&self) -> bool {
@@ -247,16 +265,15 @@ impl Ledger {
         self.owed = self.peers().collect();
     }
 
-    /// Joins the two lanes of a sealed layout into one, which is as far as the slower of them.
-    pub fn merge_lanes(&mut self) {
-        let lanes = std::mem::take(&mut self.cursors);
-        for ((peer, _), kept) in lanes.iter().filter(|((_, lane), _)| *lane == Lane::Kept) {
-            let moving = lanes.get(&(*peer, Lane::Moving)).map_or(&[][..], Vec::as_slice);
-            let slower = |kept: &Position| {
-                let same_boot = moving.iter().find(|moving| moving.boot == kept.boot)?;
-                Some(Position { offset: kept.offset.min(same_boot.offset), ..*kept })
-            };
-            self.cursors.insert((*peer, Lane::Kept), kept.iter().filter_map(slower).collect());
+    /// Joins the two lanes from a peer into one, which is as far as the slower of them.
+    pub fn merge_lanes(&mut self, peer: NodeIndex) {
+        let moving = self.cursors.remove(&(peer, Lane::Moving)).unwrap_or_default();
+        let slower = |kept: &Position| {
+            let same_boot = moving.iter().find(|moving| moving.boot == kept.boot)?;
+            Some(Position { offset: kept.offset.min(same_boot.offset), ..*kept })
+        };
+        if let Some(kept) = self.cursors.get_mut(&(peer, Lane::Kept)) {
+            *kept = kept.iter().filter_map(slower).collect();
         }
     }
 }
@@ -273,7 +290,7 @@ impl Boots {
     }
 
     /// Begins a boot without a restart. Peers do not send a node what they had from its current boot, so it takes a new
-    /// one whenever it may have given any of that up.
+    /// one whenever it needs any of that again.
     pub fn renew(&mut self, log_end: Offset) {
         self.begin(xxh3_64(&self.current().0.to_le_bytes()), log_end);
     }
@@ -288,6 +305,11 @@ impl Boots {
 
     pub fn current(&self) -> BootId {
         self.0.last().map(|(boot, _)| *boot).unwrap_or_default()
+    }
+
+    /// The length that the log had when the current boot began.
+    pub fn began_at(&self) -> Offset {
+        self.0.last().map_or(0, |(_, start)| *start)
     }
 
     /// Each boot, with how much of its log is still the start of this one.

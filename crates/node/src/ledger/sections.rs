@@ -77,10 +77,12 @@ sections! {
         48 => stranded,
         50 => floors,
         52 => lost_payloads,
+        60 => ending,
     }
     unstored {
         old_keepers,
         places,
+        topology,
     }
 }
 

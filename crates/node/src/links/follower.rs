@@ -5,13 +5,14 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{ChangeId, NodeIndex, SpaceId};
+use instep_model::{ChangeId, Digest, NodeIndex, SpaceId};
 use instep_store::{Foreseen, Offset, Result};
 use instep_wire::{BootId, ConnId, Now, Position, Record, limits};
 
 use super::{
     Backfill, Rhythm,
     backfill::BACKFILLED,
+    handshake::{ASK_AROUND, REDIAL},
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
     stopwatch::Stopwatch,
@@ -22,7 +23,7 @@ use crate::{
         Log, Placed, Plan,
         foresight::{Foresight, TURNS_AHEAD},
     },
-    map::{Lane, LaneOf, Past, Placement},
+    map::{Lane, LaneOf, Placement},
     protocol::{
         Batch, Message, Pong, Round, TreeName,
         incoming::{Frame, Incoming, decode},
@@ -67,8 +68,10 @@ pub(crate) struct Follower {
     /// The nodes that have shipped changes of spaces shared with this peer, since the last `Ping` to it.
     pub news: Vec<NodeIndex>,
     pub(super) rhythm: Rhythm,
-    /// When the peer was last pinged with the heartbeat.
-    pub(super) beat_at: Now,
+    /// The pause after a link has ended.
+    pub(super) redial: Duration,
+    /// The hashes of the peer's maps, if it has turned out to be at an earlier stage.
+    pub earlier_maps: Option<[Digest; 2]>,
 }
 
 pub(crate) struct Link {
@@ -162,12 +165,13 @@ impl Follower {
         if let Some(position) = ledger.cursors.get(&(peer, lane)).and_then(|cursor| cursor.first()) {
             marks.push(log.end(), *position);
         }
+        let is_peer = ledger.topology().peers.contains(&peer);
         Self {
             peer,
             lane,
             link: None,
             withheld: BTreeSet::new(),
-            dial_at: now,
+            dial_at: if is_peer { now } else { now + ASK_AROUND },
             away_since: now,
             pong: None,
             marks,
@@ -177,8 +181,9 @@ impl Follower {
             wants_ping: false,
             pongs: Stopwatch::default(),
             news: Vec::new(),
-            rhythm: Rhythm::between(&ledger.layout, ledger.me(), peer),
-            beat_at: now,
+            rhythm: Rhythm::of(&ledger.layout),
+            redial: if is_peer { REDIAL } else { ASK_AROUND },
+            earlier_maps: None,
         }
     }
 
@@ -224,18 +229,6 @@ impl Follower {
         self.link.as_ref().filter(|link| link.boot.is_some()).map(|link| link.conn)
     }
 
-    /// Whether to ping the peer with this heartbeat of the node, since the `next` would be too late. A link rests only
-    /// while this node `is_whole`, and the peer is too.
-    pub(super) fn take_beat(&mut self, is_whole: bool, next: Now, now: Now) -> bool {
-        let may_rest = is_whole && self.link.as_ref().is_some_and(|link| link.is_whole);
-        let rest = if may_rest { self.rhythm.rest() } else { Duration::ZERO };
-        let is_due = self.beat_at + self.rhythm.heartbeat() + rest <= next;
-        if is_due {
-            self.beat_at = now;
-        }
-        is_due
-    }
-
     pub fn has_answered(&self, round: Round) -> bool {
         self.pong.as_ref().is_some_and(|pong| pong.number >= round)
     }
@@ -253,7 +246,7 @@ impl Follower {
 
     /// Whether the peer has said, since it last started, that it knows of no loss of its own data.
     pub fn has_kept_its_data(&self) -> bool {
-        self.conn().is_some() && self.pong.as_ref().is_some_and(|pong| pong.standing.seal.past != Past::Lost)
+        self.conn().is_some() && self.pong.as_ref().is_some_and(|pong| !pong.standing.is_lossy)
     }
 
     /// How much of the peer's log is still to be taken in, as last heard.
@@ -273,6 +266,7 @@ impl Follower {
         self.pong.take_if(|_| self.marks.latest().is_some_and(|latest| latest.boot != boot));
         link.inbox.push_back(Arrival::Ship(Ship { runs: VecDeque::new(), upto: start, log_end: None }));
         self.peer_end = start;
+        self.earlier_maps = None;
         self.wants_ping = true;
     }
 

@@ -6,7 +6,7 @@ use instep_model::{DeviceId, NodeIndex};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Now, Position};
 
-use super::{Follower, LINKS_UP, Links, Rhythm, need::Need, shipper::Shipper};
+use super::{Follower, LINKS_UP, Links, need::Need, shipper::Shipper};
 use crate::{
     driver::{Dial, PeerConn},
     ledger::Ledger,
@@ -20,11 +20,14 @@ use crate::{
 pub(super) const REDIAL: Duration = Duration::from_millis(100);
 /// The pause after a dial that gets no answer, and between dials to a node that stays away.
 const DIAL_WAIT: Duration = Duration::from_secs(1);
+/// How often a node that only guesses at the layout asks those that are not its peers.
+pub(super) const ASK_AROUND: Duration = Duration::from_secs(3);
 
 impl Links {
     pub(super) fn dial(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {
         let due = self.followers.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now);
-        let due: Vec<_> = due.map(|(lane, follower)| (*lane, follower.dial_at = now + DIAL_WAIT).0).collect();
+        let due: Vec<_> =
+            due.map(|(lane, follower)| (*lane, follower.dial_at = now + DIAL_WAIT.max(follower.redial)).0).collect();
         for lane in due {
             self.dial_for(ledger, ready, lane.0, Dial::Stream(lane));
         }
@@ -67,12 +70,16 @@ impl Links {
     }
 
     fn follow(&mut self, ledger: &Ledger, ready: &mut Ready, (peer, lane): LaneOf, wants_inventory: bool) {
-        let Some(Follower { link: Some(link), withheld, .. }) = self.followers.get_mut(&(peer, lane)) else { return };
+        let Some(Follower { link: Some(link), withheld, earlier_maps, .. }) = self.followers.get_mut(&(peer, lane))
+        else {
+            return;
+        };
         link.awaits_inventory = wants_inventory;
         let (conn, withheld) = (link.conn, withheld.clone());
+        let view = View::of(ledger, &earlier_maps.unwrap_or(ledger.topology().outline.maps));
         let copies = ledger.copied.iter().filter(|_| lane == Lane::Moving);
         let follow = Follow {
-            view: View::of(ledger),
+            view,
             lane,
             boot: ledger.boot(),
             cursor: ledger.cursors.get(&(peer, lane)).cloned().unwrap_or_default(),
@@ -92,7 +99,7 @@ impl Links {
     /// The stream that a node asks for, if the two are at the same stage.
     pub fn agreed_lane(&self, ledger: &Ledger, id: DeviceId, follow: &Follow) -> Option<LaneOf> {
         let theirs = &follow.view;
-        let agreed = ledger.confirmed && theirs.confirmed && ledger.layout.is_same_stage(&theirs.layout);
+        let agreed = ledger.confirmed && theirs.confirmed && ledger.topology().outline.is_same_stage(&theirs.outline);
         let lane = ledger.layout.index_of(&id).map(|peer| (peer, follow.lane));
         lane.filter(|lane| agreed && self.followers.contains_key(lane))
     }
@@ -122,8 +129,7 @@ impl Links {
         let lane = (peer, follow.lane);
         let trust = self.trust(lane.0, follow.boot, now);
         let need = Need::new(log, ledger, lane.0, follow);
-        let rhythm = Rhythm::between(&ledger.layout, ledger.me(), peer);
-        let mut shipper = Shipper::new(conn, need, trust, rhythm, self.copy_bytes_per_s, now);
+        let mut shipper = Shipper::new(conn, need, trust, self.rhythm, self.copy_bytes_per_s, now);
         shipper.welcome(log, ledger, ready, follow);
         let earlier = self.shippers.insert(lane, shipper);
         assert!(earlier.is_none(), "a lane has one shipper");

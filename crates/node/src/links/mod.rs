@@ -1,6 +1,6 @@
 //! The connections to the other nodes: dialling, telling a peer from its twin, shipping the log and following theirs.
 //!
-//! Every node follows every other. One cursor and one heartbeat serve all the spaces that a pair shares. The links only
+//! A node follows its [peers](crate::map::Topology::peers), and they follow it. One cursor and one heartbeat serve all the spaces that a pair shares. The links only
 //! record who has said what. Whether that counts is for `groups` to say.
 
 mod backfill;
@@ -58,8 +58,6 @@ pub(crate) struct Links {
     /// Connections that have ended, for the other parts to forget.
     pub ended: Vec<(ConnId, LaneOf)>,
     pub rhythm: Rhythm,
-    /// The quickest of any link.
-    pub heartbeat: Duration,
     dials: u64,
     /// The map that the node was started with.
     pub cluster_file: ClusterMap,
@@ -88,7 +86,6 @@ impl Links {
             changes: LinkChanges::default(),
             ended: Vec::new(),
             rhythm: Rhythm::of(&ledger.layout),
-            heartbeat: HEARTBEAT,
             dials: 0,
             cluster_file: config.map.clone(),
             copy_bytes_per_s: config.copy_bytes_per_s,
@@ -96,20 +93,26 @@ impl Links {
         }
     }
 
-    /// Sets up the lanes of a new stage.
-    pub fn restart(&mut self, log: &Log, ledger: &Ledger, now: Now) {
-        assert!(self.conns.is_empty(), "no link outlives a stage of the map, or the index");
-        let lanes = || [Some(Lane::Kept), ledger.layout.extra_lane()].into_iter().flatten();
-        let peers: BTreeSet<_> = ledger.peers().filter(|_| !ledger.is_removed()).collect();
-        let all = peers.iter().flat_map(|peer| lanes().map(move |lane| (*peer, lane)));
-        let follower = |(peer, lane)| {
-            let away_since = self.followers.get(&(peer, Lane::Kept)).map_or(now, |it| it.away_since);
-            ((peer, lane), Follower { away_since, ..Follower::new(log, ledger, peer, lane, now) })
-        };
-        self.followers = all.map(follower).collect();
+    /// Sets up the lanes anew, but for those from the `undisturbed` peers. No other link may be open.
+    pub fn restart(&mut self, log: &Log, ledger: &Ledger, undisturbed: &BTreeSet<NodeIndex>, now: Now) {
+        assert!(self.conns.values().all(|((peer, _), _)| undisturbed.contains(peer)), "a link outlives its lane");
+        // A guess at the layout is also one at the peers.
+        let peers = if ledger.confirmed { Vec::from_iter(ledger.peers()) } else { ledger.other_nodes().collect() };
+        let mut earlier = std::mem::take(&mut self.followers);
+        for peer in peers {
+            let away_since = earlier.get(&(peer, Lane::Kept)).map_or(now, |it| it.away_since);
+            for lane in ledger.topology().lanes(peer) {
+                let kept = earlier.remove(&(peer, lane)).filter(|_| undisturbed.contains(&peer));
+                let new = || Follower { away_since, ..Follower::new(log, ledger, peer, lane, now) };
+                self.followers.insert((peer, lane), kept.unwrap_or_else(new));
+            }
+        }
         self.rhythm = Rhythm::of(&ledger.layout);
-        self.heartbeat = self.followers.values().map(|it| it.rhythm.heartbeat()).min().unwrap_or(HEARTBEAT);
-        self.withheld.clear();
+    }
+
+    /// The links on which each peer follows this node, whatever moves.
+    pub fn kept_shippers(&self) -> impl Iterator<Item = (NodeIndex, ConnId)> {
+        self.shippers.iter().filter(|((_, lane), _)| *lane == Lane::Kept).map(|((peer, _), it)| (*peer, it.conn))
     }
 
     /// The streams on which this node gets a space from its co-owners.
@@ -187,8 +190,9 @@ impl Links {
         self.closed(conn, now);
     }
 
-    pub fn close_all(&mut self, ready: &mut Ready, now: Now) {
-        while let Some((&conn, _)) = self.conns.first_key_value() {
+    pub fn close_all_but(&mut self, ready: &mut Ready, undisturbed: &BTreeSet<NodeIndex>, now: Now) {
+        let others = self.conns.iter().filter(|(_, ((peer, _), _))| !undisturbed.contains(peer));
+        for conn in Vec::from_iter(others.map(|(conn, _)| *conn)) {
             self.close(ready, conn, now);
         }
     }
@@ -204,7 +208,7 @@ impl Links {
             if follower.link.take().is_some_and(|link| link.boot.is_some()) {
                 follower.away_since = now;
             }
-            follower.dial_at = now + handshake::REDIAL;
+            follower.dial_at = now + follower.redial;
             self.changes.lost.push(lane);
         }
     }

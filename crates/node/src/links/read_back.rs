@@ -36,7 +36,7 @@ pub(super) struct Part {
 pub(super) struct ReadBack {
     ready: VecDeque<Part>,
     job: Option<Ticket<(Result<VecDeque<Part>>, Placements)>>,
-    /// Goes from each job to the next. The layout stays the same as long as a link lasts.
+    /// Goes from each job to the next. A link carries the same spaces for as long as it lasts.
     places: Placements,
 }
 

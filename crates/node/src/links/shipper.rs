@@ -284,7 +284,7 @@ impl Shipper {
             }
             ready.send(self.conn, &Message::Pong(Box::new(pong)));
             self.spoke = now;
-        } else if now >= self.spoke + 2 * self.rhythm.heartbeat() + self.rhythm.rest() {
+        } else if now >= self.spoke + 2 * self.rhythm.heartbeat() {
             ready.send_frame(self.conn, Bytes::new());
             self.spoke = now;
         }

@@ -104,13 +104,6 @@ impl Links {
         }
     }
 
-    /// Has the next round go to the peers whose heartbeats are due. See [`Follower::take_beat`].
-    pub fn beat(&mut self, is_whole: bool, now: Now) {
-        for follower in self.followers.values_mut() {
-            follower.wants_ping |= follower.take_beat(is_whole, now + self.heartbeat, now);
-        }
-    }
-
     /// Sends the `Ping` of a `round` to the peers that somebody waits for. It says more if the round is a `heartbeat`.
     pub fn ping(&mut self, log: &Log, ready: &mut Ready, round: Round, heartbeat: bool, now: Now) {
         let due = self

@@ -47,7 +47,7 @@ impl LossWatch {
         for (peer, loss) in &self.losses {
             ledger.losses.meet(&ledger.layout, ledger.index, (*peer, *loss));
         }
-        if !ledger.losses.has_births_of(&before) {
+        if !ledger.losses.has_past_of(&before) {
             self.tell_births_at.get_or_insert(now + HEARTBEAT);
         }
         let closure = ledger.losses.closure();

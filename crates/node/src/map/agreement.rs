@@ -4,8 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{ClusterMap, Digest, NodeIndex};
-use instep_rules::{Agreement, Tally, Witness};
+use instep_rules::{Agreement, Outcome, Tally, Witness};
 use serde::{Deserialize, Serialize};
+
+use super::{Layout, Presences, StageNumber};
 
 /// The most rival successors that a node takes from operators.
 const PROPOSALS: usize = 8;
@@ -19,7 +21,27 @@ pub(crate) struct MapAgreement {
     pub done: BTreeSet<NodeIndex>,
 }
 
-/// That, as one node tells it to another.
+/// The choice between the seal of the change that is copying, and its withdrawal.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    /// The admin's signature of the map that would withdraw it.
+    pub withdrawal: Option<String>,
+    pub votes: Agreement<Outcome>,
+}
+
+impl Ending {
+    /// Takes the signature of a withdrawal, and returns whether it is the admin's.
+    pub fn note_withdrawal(&mut self, layout: &Layout, signature: String) -> bool {
+        let is_signed = self.withdrawal.as_ref() == Some(&signature)
+            || layout.withdrawn(&signature).is_some_and(|it| it.is_signed_by(&layout.map.admin));
+        if is_signed {
+            self.withdrawal.get_or_insert(signature);
+        }
+        is_signed
+    }
+}
+
+/// All that, as one node tells it to another.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Gossip {
     /// The version of the newest map.
@@ -27,7 +49,17 @@ pub(crate) struct Gossip {
     /// The proposals that the link has not carried yet.
     pub proposals: Vec<ClusterMap>,
     pub votes: Vec<Tally<Digest>>,
+    pub progress: Progress,
+}
+
+/// The part that holds for one stage alone.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub stage: StageNumber,
     pub done: BTreeSet<NodeIndex>,
+    pub presences: Presences,
+    pub withdrawal: Option<String>,
+    pub votes: Vec<Tally<Outcome>>,
 }
 
 impl MapAgreement {
@@ -36,17 +68,11 @@ impl MapAgreement {
         let renumbered = |node: &&instep_model::NodeInfo| {
             newest.nodes.iter().any(|old| (old.index == node.index) != (old.id == node.id))
         };
-        let only_in = |one: &ClusterMap, other: &ClusterMap| {
-            one.nodes.iter().filter(|node| other.node(node.index) != Some(node)).count()
-        };
-        let changed_nodes = only_in(newest, &map) + only_in(&map, newest);
         map.check_known().map_err(|error| error.to_string())?;
         if !map.succeeds(newest) {
             Err(format!("the map is not a signed successor of version {}, the cluster's newest", newest.version))
         } else if let Some(node) = map.nodes.iter().find(renumbered) {
             Err(format!("node {} changes its key or number; a new node needs a new number", node.index))
-        } else if newest.most_new_owners(&map) > changed_nodes.max(1) {
-            Err("the groups give a space several new owners at once; change one owner at a time".into())
         } else if self.proposals.len() >= PROPOSALS && !self.proposals.contains_key(&map.hash()) {
             Err("too many other changes of the map have been proposed".into())
         } else {
@@ -55,16 +81,14 @@ impl MapAgreement {
         }
     }
 
-    /// Takes in what a node at the same stage knows. Returns whether any of it was news.
-    pub fn merge(&mut self, sender: Witness, gossip: Gossip) -> bool {
-        let size = |all: &Self| all.proposals.len() + all.done.len();
-        let before = size(self);
-        self.proposals.extend(gossip.proposals.into_iter().map(|map| (map.hash(), map)));
-        self.done.extend(gossip.done);
+    /// Takes in what a node with the same newest map knows. Returns whether any of it was news.
+    pub fn merge(&mut self, sender: Witness, proposals: Vec<ClusterMap>, votes: &[Tally<Digest>]) -> bool {
+        let before = self.proposals.len();
+        self.proposals.extend(proposals.into_iter().map(|map| (map.hash(), map)));
         // A map that takes a later release has been passed over, and so are the votes on it.
-        let knows_all = gossip.votes.iter().filter_map(|it| it.proposal).all(|it| self.proposals.contains_key(&it));
-        let has_new_votes = knows_all && self.votes.hear(sender, &gossip.votes);
-        has_new_votes || size(self) > before
+        let knows_all = votes.iter().filter_map(|it| it.proposal).all(|it| self.proposals.contains_key(&it));
+        let has_new_votes = knows_all && self.votes.hear(sender, votes);
+        has_new_votes || self.proposals.len() > before
     }
 
     /// Casts the next vote of `me`, if one is due. Returns whether it did.
@@ -104,7 +128,7 @@ fn a_majority_chooses_one_of_rival_maps_in_any_order_of_gossip_whatever_the_othe
                 if nodes[me].votes.chosen(count.into()).is_none() {
                     let proposals = nodes[peer].proposals.values().cloned().collect();
                     let votes = nodes[peer].votes.tell(peer as NodeIndex, Witness::Read).tallies;
-                    nodes[me].merge(Witness::Read, Gossip { newest: 1, proposals, votes, done: BTreeSet::new() });
+                    nodes[me].merge(Witness::Read, proposals, &votes);
                 }
             }
             let chosen = Vec::from_iter(nodes.iter().map(|node| node.votes.chosen(count.into())));

@@ -3,11 +3,14 @@
 use std::cell::RefCell;
 
 use foldhash::HashMap;
-use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, OWNERS, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, NodeInfo, OWNERS, SpaceId};
 use serde::{Deserialize, Serialize};
 
 /// The owners of one space under one map.
 pub(crate) type Owners = [NodeIndex; OWNERS];
+
+/// Orders layouts in time: the version of the map in force, and the step.
+pub(crate) type StageNumber = (u64, u8);
 
 /// A map, and the step that the cluster has reached in leaving or entering it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub(crate) enum Phase {
     Copying { next: ClusterMap },
     /// Nothing more can be saved under `previous`. An owner votes on a moved space once it has read two old owners.
     Sealed { previous: ClusterMap },
+    /// No change is under way. The last one was withdrawn, so the map places all spaces as the one with this hash did.
+    Withdrawn { from: Digest },
 }
 
 /// One of the streams between two nodes. Each has a cursor and a connection of its own.
@@ -46,11 +51,11 @@ impl Layout {
         Self { map, phase: Phase::Steady { complete } }
     }
 
-    /// Orders layouts in time. Two nodes exchange logs only at the same stage, which is what seals a map.
-    pub fn stage(&self) -> (u64, u8) {
+    /// A link begins only between nodes at the same stage.
+    pub fn stage(&self) -> StageNumber {
         let step = match self.phase {
             Phase::Sealed { .. } => 0,
-            Phase::Steady { .. } => 1,
+            Phase::Steady { .. } | Phase::Withdrawn { .. } => 1,
             Phase::Copying { .. } => 2,
         };
         (self.map.version, step)
@@ -76,28 +81,13 @@ impl Layout {
         self.origin().version != 1 && self.phase != (Phase::Steady { complete: true })
     }
 
-    /// Whether `other` is this very stage. After a restore, a map that the backups lacked may have the same version.
-    pub fn is_same_stage(&self, other: &Self) -> bool {
-        self.stage() == other.stage() && self.origin() == other.origin() && self.target() == other.target()
-    }
-
-    /// Whether every space keeps at least two of its owners. A replacement in another zone can push out a second one.
-    pub fn moves_one_owner_at_most(&self) -> bool {
-        self.origin().most_new_owners(self.target()) <= 1
-    }
-
-    /// The lane that runs beside [`Lane::Kept`] in this phase.
+    /// The lane that runs beside [`Lane::Kept`] in this phase, between the parties to a move.
     pub fn extra_lane(&self) -> Option<Lane> {
         match self.phase {
-            Phase::Steady { .. } => None,
+            Phase::Steady { .. } | Phase::Withdrawn { .. } => None,
             Phase::Copying { .. } => Some(Lane::Copy),
             Phase::Sealed { .. } => Some(Lane::Moving),
         }
-    }
-
-    /// The lanes on which owners follow each other.
-    pub fn voting_lanes(&self) -> impl Iterator<Item = Lane> + use<> {
-        std::iter::once(Lane::Kept).chain(self.is_sealed().then_some(Lane::Moving))
     }
 
     /// The nodes of both maps, each once.
@@ -105,6 +95,19 @@ impl Layout {
         let old = if self.extra_lane().is_some() { &self.origin().nodes[..] } else { &[] };
         let leaving = old.iter().filter(|node| self.target().node(node.index).is_none());
         self.target().nodes.iter().chain(leaving)
+    }
+
+    pub fn has_node(&self, node: NodeIndex) -> bool {
+        self.origin().node(node).is_some() || self.target().node(node).is_some()
+    }
+
+    /// What follows if the change that is copying is withdrawn, with a `signature` that has yet to be checked.
+    pub fn withdrawn(&self, signature: &str) -> Option<Self> {
+        let Phase::Copying { next } = &self.phase else { return None };
+        Some(Self {
+            map: self.map.in_place_of(next, signature.into()),
+            phase: Phase::Withdrawn { from: self.map.hash() },
+        })
     }
 
     pub fn index_of(&self, id: &DeviceId) -> Option<NodeIndex> {
@@ -211,24 +214,3 @@ impl PartialEq for Placements {
 }
 
 impl Eq for Placements {}
-
-#[test]
-fn a_change_that_is_said_to_move_one_owner_at_most_does_so_in_every_arrangement_of_zones() {
-    let admin = instep_model::SecretKey::from_seed([9; 32]);
-    let mut has_moved_two = false;
-    for zones in 0..4usize.pow(5) {
-        let node = |index: NodeIndex| {
-            let zone = ["", "a", "b", "c"][zones >> (2 * index) & 3].into();
-            NodeInfo { index, id: DeviceId([index as u8; 32]), address: format!("n:{index}"), zone }
-        };
-        let map = ClusterMap::new(&admin, (0..4).map(node).collect()).unwrap();
-        for nodes in [1..5, 0..5, 1..4] {
-            let next = map.successor(&admin, nodes.map(node).collect()).unwrap();
-            let layout = Layout { map: map.clone(), phase: Phase::Copying { next } };
-            let moves_two = (0..24).any(|space| layout.place(&SpaceId([space; 32])).holders().count() > OWNERS + 1);
-            assert!(!(moves_two && layout.moves_one_owner_at_most()), "{layout:?}");
-            has_moved_two |= moves_two;
-        }
-    }
-    assert!(has_moved_two);
-}

@@ -350,12 +350,16 @@ impl Payloads {
     }
 
     /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
-    pub fn enter_stage(&mut self, ledger: &Ledger, now: Now) {
+    pub fn enter_stage(&mut self, ledger: &Ledger, replication: &Replication, now: Now) {
         let is_kept = |space| ledger.place(space).is_holder(ledger.me());
         self.lacks.start_over(is_kept);
         self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
-        for it in self.missing.values_mut() {
-            (it.search, it.search_at) = (Search::default(), now);
+        for (key, it) in &mut self.missing {
+            // A link that has outlasted the stage may have an answer on its way, and then the space has the same holders.
+            if !it.search.is_asking() || replication.links().holders(&ledger.place(key.space)).next().is_none() {
+                it.search = Search::default();
+                it.search_at = now;
+            }
         }
         self.untried.append(&mut self.excused);
     }

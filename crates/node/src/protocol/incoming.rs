@@ -66,7 +66,7 @@ impl fmt::Debug for Incoming {
             Frame::Part(part) => write!(f, "Part({:?}, {:?}, {})", part.space, part.batch, part.after),
             Frame::Peer(Message::Ship { upto, .. }, records) => write!(f, "Ship({upto}, {:?})", ids(&records.concat())),
             Frame::Peer(Message::Follow(follow), _) => {
-                write!(f, "Follow({:?}, {:?}, {:?})", follow.view.layout.stage(), follow.lane, follow.cursor)
+                write!(f, "Follow({:?}, {:?}, {:?})", follow.view.outline.stage, follow.lane, follow.cursor)
             }
             Frame::Peer(message, _) => write!(f, "{:.200}", format!("{message:?}")),
             Frame::Device(message) => write!(f, "{:.200}", format!("{message:?}")),

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use instep_model::{ChangeId, ClusterMap, Heads, NodeIndex, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, ClusterMap, Digest, Heads, NodeIndex, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
 use instep_wire::{BootId, Now, PayloadKey, PayloadMessage, Position};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Stamp, Words, audit, copy};
 use crate::{
     ledger::{Floors, Ledger, Losses},
-    map::{Gossip, Lane, Layout, Placement, Standing},
+    map::{Gossip, Lane, Layout, Outline, Placement, Standing},
 };
 
 /// The first byte of a node's frame. No message from a device starts with it.
@@ -44,7 +44,7 @@ pub(crate) enum Message {
     /// Shipper: the stream has passed all that was logged when the `Ping` arrived.
     Pong(Box<Pong>),
     /// Shipper: what it knows about the next change of map.
-    Agreement(Gossip),
+    Agreement(Box<Gossip>),
     /// Shipper: asks whether the follower has room for all these payloads of a batch that waits, by its device's connection and its last change.
     WhetherFits { batch: (u64, ChangeId), keys: Vec<PayloadKey> },
     /// Follower: the answer.
@@ -100,6 +100,8 @@ pub(crate) enum Message {
     Deletions(Vec<Batch>),
     /// Caller, first and last: the map of a cluster that has been rebuilt in place of the other node's.
     Superseded(Box<ClusterMap>),
+    /// Shipper, before it says anything at a later stage of the map: it has entered this one.
+    Entered(Box<View>),
 }
 
 impl Message {
@@ -140,13 +142,29 @@ pub(crate) struct Inventory {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub(crate) struct View {
-    pub layout: Layout,
+    pub outline: Outline,
     pub confirmed: bool,
+    /// Those of its maps that the receiver may lack.
+    pub maps: Vec<ClusterMap>,
 }
 
 impl View {
-    pub fn of(ledger: &Ledger) -> Self {
-        Self { layout: ledger.layout.clone(), confirmed: ledger.confirmed }
+    /// For a node that has the maps with the `known` hashes.
+    pub fn of(ledger: &Ledger, known: &[Digest]) -> Self {
+        let outline = ledger.topology().outline;
+        let named = outline.maps.iter().zip([ledger.layout.origin(), ledger.layout.target()]);
+        let mut maps = Vec::from_iter(named.filter(|(hash, _)| !known.contains(hash)).map(|(_, map)| map.clone()));
+        maps.dedup();
+        Self { outline, confirmed: ledger.confirmed, maps }
+    }
+
+    /// The layout, if each of its maps has come along or is in the receiver's ledger.
+    pub fn layout(&self, ledger: &Ledger) -> Option<Layout> {
+        let own = || ledger.topology().outline.maps.into_iter().zip([ledger.layout.origin(), ledger.layout.target()]);
+        self.outline.fill(|hash| {
+            let own = own().find_map(|(known, map)| (known == hash).then_some(map));
+            own.or(ledger.agreement.proposals.get(&hash)).or_else(|| self.maps.iter().find(|map| map.hash() == hash))
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use instep_rules::Word;
 use instep_wire::BootId;
 use serde::{Deserialize, Serialize};
 
-use crate::map::Firmness;
+use crate::map::{Scope, StageNumber};
 
 /// Names one [`Words`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +48,11 @@ pub(crate) struct Said {
     pub beside: BTreeMap<NodeIndex, Word>,
     /// The nodes that it has no stream from.
     pub misses: BTreeSet<NodeIndex>,
+    /// The rest holds only at this stage.
+    pub stage: StageNumber,
     pub given_up: BTreeSet<NodeIndex>,
-    pub firmness: Firmness,
+    /// Where no old disk can take its seal back: it has seen a co-owner sealed too, its partner if it has one.
+    pub firmness: Scope,
     /// After a seal: the third owners beside which its own does not count for the receiver.
     pub barred: Vec<NodeIndex>,
 }

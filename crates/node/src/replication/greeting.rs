@@ -11,7 +11,7 @@ use crate::{
     ledger::Ledger,
     links::inventory,
     log::Log,
-    map::{Gossip, LaneOf},
+    map::{Gossip, LaneOf, Presences, Progress},
     protocol::{Follow, Message, View},
     ready::Ready,
 };
@@ -25,19 +25,31 @@ pub(crate) struct Welcome {
 }
 
 /// What to tell a peer about the next map. It has been `sent` some of the proposals before.
-pub(crate) fn gossip(ledger: &mut Ledger, ready: &mut Ready, receiver: Witness, sent: &[Digest]) -> Message {
-    let agreement = &mut ledger.agreement;
-    let told = agreement.votes.tell(ledger.index, receiver);
-    if told.must_store_first {
+pub(crate) fn gossip(
+    ledger: &mut Ledger,
+    ready: &mut Ready,
+    receiver: Witness,
+    sent: &[Digest],
+    presences: Presences,
+) -> Message {
+    let Ledger { agreement, ending, layout, index, .. } = ledger;
+    let (on_map, on_ending) = (agreement.votes.tell(*index, receiver), ending.votes.tell(*index, receiver));
+    if on_map.must_store_first || on_ending.must_store_first {
         ready.persist_ledger();
     }
     let unsent = agreement.proposals.iter().filter(|(hash, _)| !sent.contains(hash));
-    Message::Agreement(Gossip {
-        newest: ledger.layout.target().version,
+    Message::Agreement(Box::new(Gossip {
+        newest: layout.target().version,
         proposals: unsent.map(|(_, map)| map.clone()).collect(),
-        votes: told.tallies,
-        done: agreement.done.clone(),
-    })
+        votes: on_map.tallies,
+        progress: Progress {
+            stage: layout.stage(),
+            done: agreement.done.clone(),
+            presences,
+            withdrawal: ending.withdrawal.clone(),
+            votes: on_ending.tallies,
+        },
+    }))
 }
 
 impl Replication {
@@ -69,7 +81,7 @@ impl Replication {
         now: Now,
     ) {
         let Some(lane) = self.links.agreed_lane(ledger, id, follow) else {
-            ready.send(conn, &Message::Differ(Box::new(View::of(ledger))));
+            ready.send(conn, &Message::Differ(Box::new(View::of(ledger, &follow.view.outline.maps))));
             return ready.close(conn);
         };
         let is_barred = self.links.turns_away(ready, conn, lane.0, follow.boot, now);
@@ -89,7 +101,7 @@ impl Replication {
         }
         self.links.begin_shipping(log, ledger, ready, PeerConn { conn, peer: lane.0 }, follow, now);
         self.pass_on_link_changes();
-        let gossip = gossip(ledger, ready, self.groups.witness(ledger, lane.0), &[]);
+        let gossip = gossip(ledger, ready, self.groups.witness(ledger, lane.0), &[], Presences::default());
         ready.send(conn, &gossip);
         ready.send(conn, &self.losses.message(log, ledger));
     }

@@ -12,7 +12,7 @@ mod round_starts;
 mod rounds;
 mod standby;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 pub(crate) use clearance::{Clearance, Rebuff, Replies};
 pub(crate) use greeting::{Welcome, gossip};
@@ -28,7 +28,7 @@ use crate::{
     links::{Budget, Follower, Haste, Links, Shipper},
     log::Log,
     losses::{LossWatch, returning},
-    map::{LaneOf, Layout},
+    map::{LaneOf, Pair},
     protocol::{Inventory, Words},
     ready::Ready,
     share::STARTING_TURN_CHANGES,
@@ -78,21 +78,26 @@ impl Replication {
         self.restart(log, ledger, now);
     }
 
-    /// Goes on into the stage that follows `before`. No link may be open.
-    pub fn enter_stage(&mut self, log: &Log, ledger: &Ledger, before: &Layout, now: Now) {
-        self.groups.enter_stage(ledger, before);
-        self.restart(log, ledger, now);
+    /// Goes on into a later stage, with the links of the `undisturbed` peers and what is known beside the `lasting` pairs.
+    /// No other link may be open.
+    pub fn enter_stage(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        undisturbed: &BTreeSet<NodeIndex>,
+        lasting: &BTreeSet<Pair>,
+        now: Now,
+    ) {
+        self.groups.enter_stage(ledger, lasting);
+        self.links.restart(log, ledger, undisturbed, now);
+        self.groups.restart(ledger, &self.links, undisturbed, now);
     }
 
     /// Sets up the lanes anew. No link may be open.
     pub fn restart(&mut self, log: &Log, ledger: &Ledger, now: Now) {
-        self.links.restart(log, ledger, now);
-        self.groups.restart(ledger, &self.links, now);
-    }
-
-    /// Notes that the node has never vouched for anything.
-    pub fn begin_whole(&mut self, ledger: &Ledger, now: Now) {
-        self.groups.begin_whole(ledger, &self.links, now);
+        self.forget_copies();
+        self.links.restart(log, ledger, &BTreeSet::new(), now);
+        self.groups.restart(ledger, &self.links, &BTreeSet::new(), now);
     }
 
     /// Closes silent links, and dials. Returns the connections that have ended since the last call.
@@ -243,8 +248,8 @@ impl Replication {
         self.pass_on_link_changes();
     }
 
-    pub fn close_all(&mut self, ready: &mut Ready, now: Now) {
-        self.links.close_all(ready, now);
+    pub fn close_all_but(&mut self, ready: &mut Ready, undisturbed: &BTreeSet<NodeIndex>, now: Now) {
+        self.links.close_all_but(ready, undisturbed, now);
         self.pass_on_link_changes();
     }
 
@@ -261,6 +266,11 @@ impl Replication {
         if self.links.withheld.insert(space) {
             self.groups.put_off(ledger, space);
         }
+    }
+
+    /// Call it when all copies are given up, before the lanes that have left them out are set up anew.
+    pub fn forget_copies(&mut self) {
+        self.links.withheld.clear();
     }
 
     pub fn stop_withholding(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, spaces: &[SpaceId], now: Now) {

@@ -84,7 +84,7 @@ impl Replication {
         match place.is_owner(me) {
             // A refill could not keep all that it reads in memory. Its vote waits for an acknowledgement that counts.
             true if self.groups.is_reading(me, place) => self.links.all_sinks(me, place).map(acked).max().unwrap_or(0),
-            true if place.has_moved() && !self.groups.is_old_quorum_sealed(me, place) => 0,
+            true if place.has_moved() && !self.groups.is_old_quorum_sealed(me, place.old) => 0,
             true => self.sinks(me, place).map(acked).max().unwrap_or(0),
             false if place.is_gained_by(me) => synced,
             false => 0,

@@ -44,7 +44,7 @@ impl Replication {
     pub(super) fn ping(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
         let heartbeat = now >= self.rounds.heartbeat_at;
         if heartbeat {
-            self.links.beat(self.groups.is_all_whole(), now);
+            self.links.want_pings(|_| true);
         }
         if heartbeat || self.ping_at().is_some_and(|at| at <= now) {
             self.rounds.pinged += 1;
@@ -55,7 +55,7 @@ impl Replication {
         }
         if heartbeat {
             self.rounds.recency.note_beat(log, self.rounds.pinged, now);
-            let next = now + self.links.heartbeat;
+            let next = now + self.links.rhythm.heartbeat();
             self.rounds.heartbeat_at =
                 if self.rounds.pace.is_streaming(now) { floor(next + TICK, LAZY_TICK) } else { floor(next, TICK) };
         }

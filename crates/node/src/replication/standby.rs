@@ -71,7 +71,7 @@ impl Replication {
     /// The co-owner to ask and the one to stand by, or `None` to ask both.
     fn rank_co_owners(&self, ledger: &Ledger, space: SpaceId, now: Now) -> Option<[Candidate; 2]> {
         let place = ledger.place(space);
-        if !self.rounds.pace.is_streaming(now) || ledger.layout.extra_lane().is_some() {
+        if !self.rounds.pace.is_streaming(now) || ledger.topology().is_party() {
             return None;
         }
         let mut candidates = place.co_owners(ledger.me()).filter_map(|peer| {

@@ -7,6 +7,7 @@ use instep_wire::Now;
 
 use super::Saver;
 use crate::{
+    driver::PeerConn,
     map::Layout,
     protocol::View,
     replication::Clearance,
@@ -14,16 +15,26 @@ use crate::{
 };
 
 impl Saver {
-    /// Adopts a peer's layout if it is later. Returns false if the sender is no node of this cluster.
+    /// Adopts another node's layout if it is later. Returns false if that takes a map which has not come.
     pub(super) fn compare_views(&mut self, sender: DeviceId, theirs: &View) -> bool {
-        let Compared { is_node, has_lost_all, enter } = self.map_change.compare_views(&mut self.ledger, sender, theirs);
-        if has_lost_all {
-            self.replication.confirm_loss(&self.log, &mut self.ledger, &mut self.ready, self.now);
+        match self.map_change.views.compare(&self.ledger, sender, theirs) {
+            Compared::Nothing => {}
+            Compared::Unknown => return false,
+            Compared::Enter(layout) => self.adopt(*layout),
+            Compared::AllLost => {
+                self.replication.confirm_loss(&self.log, &mut self.ledger, &mut self.ready, self.now);
+                self.adopt(self.ledger.layout.clone());
+            }
         }
-        if let Some(layout) = enter {
-            self.adopt(layout);
+        true
+    }
+
+    /// The same for the shipper on a link. If a map is lacking, a new link brings it.
+    pub(super) fn compare_with_shipper(&mut self, PeerConn { conn, peer }: PeerConn, theirs: &View) {
+        let sender = self.ledger.layout.nodes().find(|node| node.index == peer).map(|node| node.id);
+        if sender.is_some_and(|sender| !self.compare_views(sender, theirs)) {
+            self.replication.close(&mut self.ready, conn, self.now);
         }
-        is_node
     }
 
     /// Leaves the cluster if `map` is of one that has been rebuilt in its place. The node's devices then get that map.
@@ -41,32 +52,35 @@ impl Saver {
     }
 
     /// Takes whatever step of a change has become possible.
-    pub(super) fn advance_transition(&mut self) {
-        let next = self.map_change.advance(
-            &mut self.ledger,
-            &mut self.ready,
-            &mut self.replication,
-            &self.payloads.lacking(),
-            self.now,
-        );
+    pub(super) fn advance_transition(&mut self, beat: bool) {
+        let Self { ledger, ready, replication, payloads, .. } = self;
+        let next = self.map_change.advance(ledger, ready, replication, &payloads.lacking(), beat, self.now);
         if let Some(layout) = next {
             self.adopt(layout);
         }
         self.map_change.pass_on_hearsay(&mut self.ledger, &mut self.ready, &self.replication, self.now);
     }
 
-    /// Moves to a later layout. No link outlives this, so nothing more is vouched for under the earlier one.
+    /// Moves to a later layout. No link between two parties to a move outlives this, so they vouch for nothing more under the
+    /// earlier one.
     fn adopt(&mut self, layout: Layout) {
-        self.close_links();
-        self.map_change.leave_stage();
-        let me = self.ledger.me();
-        let Entered { before, in_step, dropped } =
+        let (me, earlier_maps) = (self.ledger.me(), self.ledger.topology().outline.maps);
+        let Entered { in_step, is_party, undisturbed, lasting, dropped } =
             transition::enter(&mut self.log, &mut self.ledger, &mut self.ready, layout);
-        // What is known of a space that has come as a copy does not outlast the stage.
-        let in_step = in_step && !self.replication.groups().has_late_spaces();
-        match in_step {
-            true => self.replication.enter_stage(&self.log, &self.ledger, &before, self.now),
-            false => self.replication.await_again(&self.log, &self.ledger, self.now),
+        self.map_change.enter_stage(&self.ledger, &mut self.ready, &self.replication, &earlier_maps);
+        // What a party knows of a space that has come as a copy does not outlast the stage.
+        let in_step = in_step && !(is_party && self.replication.groups().has_late_spaces());
+        if in_step {
+            self.replication.close_all_but(&mut self.ready, &undisturbed, self.now);
+            self.giving.close_all_but(&mut self.ready, &undisturbed);
+            if is_party {
+                self.taking.close_all(&self.log, &mut self.ready, self.now);
+                self.replication.forget_copies();
+            }
+            self.replication.enter_stage(&self.log, &self.ledger, &undisturbed, &lasting, self.now);
+        } else {
+            self.close_links();
+            self.replication.await_again(&self.log, &self.ledger, self.now);
         }
         self.layout_changed();
         if !in_step {
@@ -94,11 +108,11 @@ impl Saver {
             (space, place.owners().to_vec(), !place.is_holder(self.ledger.me()))
         });
         self.tell(Notice::Left(left.collect()));
-        let is_gone = |node| self.ledger.is_removed() || self.ledger.peers().all(|peer| peer != node);
+        let is_gone = |node| self.ledger.is_removed() || !self.ledger.layout.has_node(node);
         self.relay_links.close_with(&mut self.ready, is_gone);
         self.take_relay_events();
         self.tell(Notice::Visit);
-        self.payloads.enter_stage(&self.ledger, self.now);
+        self.payloads.enter_stage(&self.ledger, &self.replication, self.now);
     }
 
     /// Frees a space's index entries and large payloads. Its records go once [its departure](crate::log::Log::note_departures) is listed.

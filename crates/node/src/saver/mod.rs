@@ -288,6 +288,7 @@ impl Saver {
         }
         let others = [
             self.payloads.fetcher.next_wake(),
+            self.map_change.next_wake(),
             self.giving.next_wake(self.timers.turned_at),
             Some(self.replication.next_wake(self.timers.turned_at)),
         ];

@@ -15,7 +15,6 @@ use crate::{
     log::Fullness,
     map::{Lane, Placement},
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
-    transition,
 };
 
 const NEARLY_FULL: &str = "the last of its room is kept for revoking devices and deleting spaces";
@@ -138,7 +137,10 @@ impl Report<'_> {
             map: ledger.layout.map.clone(),
             confirmed: ledger.confirmed,
             // A node that has left hears of no later stage, so it would report this one for good.
-            transition: transition::status(ledger, replication, |peer| self.saver.taking.written_bytes(peer))
+            transition: self
+                .saver
+                .map_change
+                .status(ledger, replication, |peer| self.saver.taking.written_bytes(peer))
                 .filter(|_| !ledger.is_removed()),
             proposals: ledger.agreement.proposals.values().cloned().collect(),
             removed: ledger.is_removed(),
@@ -299,7 +301,10 @@ impl Saver {
             }
             Ok(AdminRequest::Propose(map)) => self.propose(map, false).map(|()| status(self)),
             Ok(AdminRequest::ProposeAcceptingLoss(map)) => self.propose(map, true).map(|()| status(self)),
-            Ok(AdminRequest::Withdraw(_)) => Err("this node cannot withdraw a change yet".into()),
+            Ok(AdminRequest::Withdraw(map)) => self
+                .map_change
+                .withdraw(&mut self.ledger, &mut self.ready, &self.replication, map)
+                .map(|()| status(self)),
             Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.ledger;
@@ -313,7 +318,7 @@ impl Saver {
     }
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {
-        let retired: Vec<_> = self.ledger.peers().filter(|peer| map.node(*peer).is_none()).collect();
+        let retired: Vec<_> = self.ledger.other_nodes().filter(|peer| map.node(*peer).is_none()).collect();
         let mut holders = self.payloads.awaited_holders(&self.ledger, &self.replication, self.now);
         holders.extend(self.payloads.only_holders(&self.log, &self.ledger, &self.replication, self.now));
         holders.extend(self.replication.groups().awaited_co_owners(&self.ledger));

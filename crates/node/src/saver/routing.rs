@@ -109,7 +109,7 @@ impl Saver {
                 );
             }
             Frame::Peer(Message::Superseded(map), _) => self.learn_map(*map, now),
-            Frame::Peer(Message::Follow(follow), _) => return self.followed(conn, id, &follow),
+            Frame::Peer(Message::Follow(follow), _) => self.followed(conn, id, &follow),
             Frame::Peer(Message::Copy(copy::Note::Want(want)), _) => {
                 let Some(peer) = self.ledger.layout.index_of(&id) else { return false };
                 self.forget_device(conn);
@@ -150,28 +150,13 @@ impl Saver {
         true
     }
 
-    fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) -> bool {
-        let is_node = self.compare_views(id, &follow.view);
-        if is_node
-            && !self.replication.answer_with_inventory(
-                &self.log,
-                &self.ledger,
-                &mut self.ready,
-                Remote { conn, id },
-                follow,
-            )
-        {
+    fn followed(&mut self, conn: ConnId, id: DeviceId, follow: &Follow) {
+        self.compare_views(id, &follow.view);
+        let remote = Remote { conn, id };
+        if !self.replication.answer_with_inventory(&self.log, &self.ledger, &mut self.ready, remote, follow) {
             self.forget_device(conn);
-            self.replication.followed(
-                &self.log,
-                &mut self.ledger,
-                &mut self.ready,
-                Remote { conn, id },
-                follow,
-                self.now,
-            );
+            self.replication.followed(&self.log, &mut self.ledger, &mut self.ready, remote, follow, self.now);
         }
-        is_node
     }
 
     /// Wants copies of what the node has nothing of, and then asks for a stream without them.
@@ -204,14 +189,14 @@ impl Saver {
             }
             Message::Inventory(inventory) if follower.awaits_inventory() => self.take_inventory(lane, &inventory),
             Message::Differ(view) => {
+                let is_behind = !view.confirmed || view.outline.stage < ledger.layout.stage();
+                follower.earlier_maps = is_behind.then_some(view.outline.maps);
                 replication.close(ready, conn, now);
-                let sender = ledger.layout.nodes().find(|node| node.index == lane.0).map(|node| node.id);
-                if let Some(sender) = sender {
-                    self.compare_views(sender, &view);
-                }
+                self.compare_with_shipper(PeerConn { conn, peer: lane.0 }, &view);
             }
+            Message::Entered(view) => self.compare_with_shipper(PeerConn { conn, peer: lane.0 }, &view),
             Message::Agreement(gossip) => {
-                self.map_change.hear(ledger, replication.groups().witness(ledger, lane.0), gossip)
+                self.map_change.hear(ledger, replication.groups().witness(ledger, lane.0), *gossip)
             }
             Message::Losses(losses) => {
                 let has_log = self.salvage.has_any_log(log);

@@ -168,7 +168,7 @@ impl Saver {
         self.look_after_store();
         let backlog = Backlog { payloads: &self.payloads.lacking(), salvaged: self.salvage.salvaged() };
         self.replication.review(&self.log, &mut self.ledger, &mut self.ready, backlog, beat, self.now);
-        self.advance_transition();
+        self.advance_transition(beat);
 
         self.watch_losses(beat);
 
@@ -285,7 +285,7 @@ impl Saver {
 
     /// Ends every stream and every copy.
     pub(super) fn close_links(&mut self) {
-        self.replication.close_all(&mut self.ready, self.now);
+        self.replication.close_all_but(&mut self.ready, &BTreeSet::new(), self.now);
         self.giving.close_all(&mut self.ready);
         self.taking.close_all(&self.log, &mut self.ready, self.now);
     }

@@ -380,12 +380,7 @@ fn all_three_owners_change_safely() {
 fn each_part_of_the_rule_for_moves_is_needed() {
     use Flaw::*;
     let around_the_seal = [WithdrawalIsNotChosen, LeaversStayLinked, FirstSealCounts, StartersLogCounts];
-    for flaw in around_the_seal.into_iter().chain([
-        StayersLogIsUnproven,
-        DoneAreCountedTogether,
-        NewcomerTrustsItsStage,
-        LatecomerGoesOn,
-    ]) {
+    for flaw in around_the_seal.into_iter().chain([DoneAreCountedTogether, NewcomerTrustsItsStage, LatecomerGoesOn]) {
         let rule = |newcomers| Rule { scope: Scope::FinalLogs, ..Rule::new(newcomers, None, Some(flaw)) };
         let counterexample = (1..=2).find_map(|newcomers| first_failure(rule(newcomers)).1);
         println!("{flaw:?}: {}", counterexample.unwrap_or_else(|| panic!("{flaw:?} does no harm")));
