@@ -33,7 +33,8 @@ pub fn unstored_fact(sent: &Incoming, read_durable: impl Fn(&str) -> Vec<u8>) ->
             lacks_any(&votes, &gossip.progress.votes).then_some("a vote on a seal")
         }
         Message::Words(words) => {
-            let ledger = durable()?;
+            // A later stage may have ended the group.
+            let ledger = durable().filter(|it| it.layout.stage() <= words.said.stage)?;
             words.left_out().any(|third| !ledger.pledges.leaves_out(third)).then_some("a pledge")
         }
         Message::Losses(losses) => {

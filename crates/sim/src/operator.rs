@@ -23,6 +23,8 @@ pub(crate) struct Operator {
     nodes: Vec<NodeIndex>,
     unsaved: Vec<(SpaceId, Record)>,
     proposal: Option<ClusterMap>,
+    /// What it would have in place of that, if the seal does not come first.
+    withdrawal: Option<ClusterMap>,
     /// The node that it removes is known to have lost its disk.
     accepts_loss: bool,
     /// The losses to open, until a node has answered.
@@ -57,8 +59,11 @@ impl Operator {
                 self.actions.extend(open.map(|request| Action::Send(conn, encode(&request))));
                 let propose =
                     if self.accepts_loss { AdminRequest::ProposeAcceptingLoss } else { AdminRequest::Propose };
-                let request = self.proposal.clone().map(|map| ToNode::Admin(encode(&propose(map))));
-                self.actions.extend(request.map(|request| Action::Send(conn, encode(&request))));
+                let requests =
+                    [self.proposal.clone().map(propose), self.withdrawal.clone().map(AdminRequest::Withdraw)];
+                for request in requests.into_iter().flatten() {
+                    self.actions.push_back(Action::Send(conn, encode(&ToNode::Admin(encode(&request)))));
+                }
             }
             Input::Received(_, frame) if !frame.is_empty() => {
                 self.take_answer(decode(&frame).expect("a node's frames can be decoded"), now);
@@ -269,19 +274,57 @@ impl World {
 
     /// [`World::change_map`], although some node may not have seen the last change through.
     pub fn propose_map(&mut self, add: bool, remove: Option<Host>) -> Option<Host> {
-        let mut nodes = self.map().nodes.clone();
-        let old = nodes.extract_if(.., |node| Some(self.nodes[usize::from(node.index)]) == remove).next();
-        if add {
-            let new = self.add_node_machine();
-            nodes.push(NodeInfo { zone: old.map_or(new.zone, |old| old.zone), ..new });
+        match remove {
+            Some(node) if add => self.change_nodes(0, &[node], &[]),
+            _ => self.change_nodes(add.into(), &[], remove.as_slice()),
         }
+        .pop()
+    }
+
+    /// Starts one change of map that adds so many nodes, and replaces and removes others. Returns the new nodes.
+    pub fn change_nodes(&mut self, added: usize, replaced: &[Host], removed: &[Host]) -> Vec<Host> {
+        let (first_new, mut nodes) = (self.nodes.len(), self.map().nodes.clone());
+        nodes.retain(|node| !removed.contains(&self.nodes[usize::from(node.index)]));
+        let old = Vec::from_iter(nodes.extract_if(.., |node| replaced.contains(&self.nodes[usize::from(node.index)])));
+        for NodeInfo { zone, .. } in old {
+            nodes.push(NodeInfo { zone, ..self.add_node_machine() });
+        }
+        nodes.extend((0..added).map(|_| self.add_node_machine()));
         let map = self.map().successor(&self.admin, nodes).expect("a map of at least three nodes");
-        self.trace(OPERATOR, format_args!("MAP {}: add {add}, remove {:?}", map.version, remove.map(|h| self.name(h))));
+        let accepts_loss = replaced.iter().chain(removed).any(|node| self.machines[node.0].retired);
+        self.propose(map, accepts_loss);
+        let new = self.nodes[first_new..].to_vec();
+        for node in &new {
+            self.start(*node);
+        }
+        new
+    }
+
+    /// Starts a change to the same nodes in other groups, which gives most spaces two or three new owners.
+    pub fn change_table(&mut self, seed: u64) {
+        let same = self.map().successor(&self.admin, self.map().nodes.clone());
+        self.propose(same.and_then(|map| map.with_new_table(&self.admin, seed)).expect("the same nodes"), false);
+    }
+
+    fn propose(&mut self, map: ClusterMap, accepts_loss: bool) {
+        let nodes = Vec::from_iter(map.nodes.iter().map(|node| node.index));
+        let moves = Vec::from_iter(self.spaces.iter().map(|space| (self.map().owners(space), map.owners(space))));
+        self.trace(OPERATOR, format_args!("MAP {} of {nodes:?}, with the owners {moves:?}", map.version));
         self.maps.push(map.clone());
         self.catch_changes_in_flight();
-        let accepts_loss = remove.is_some_and(|node| self.machines[node.0].retired);
-        self.instruct_operator(|operator| (operator.proposal, operator.accepts_loss) = (Some(map), accepts_loss));
-        self.nodes.last().copied().filter(|_| add).inspect(|node| self.start(*node))
+        self.instruct_operator(|operator| {
+            operator.proposal = Some(map);
+            operator.accepts_loss = accepts_loss;
+        });
+    }
+
+    /// Starts to withdraw the change that is under way. If that comes before the seal, [`World::is_map_in_force`] will
+    /// make the withdrawal the newest map.
+    pub fn withdraw_change(&mut self) {
+        let [.., old, next] = &self.maps[..] else { panic!("no change has been proposed") };
+        let map = old.withdrawal(&self.admin, next).expect("the same nodes");
+        self.trace(OPERATOR, format_args!("MAP {} withdraws", map.version));
+        self.instruct_operator(|operator| operator.withdrawal = Some(map));
     }
 
     /// Starts to move a restored cluster past the maps that it has lost, of which the operator's file is `known`.
@@ -296,12 +339,21 @@ impl World {
     pub fn is_map_in_force(&mut self) -> bool {
         let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else { return false };
         let Some(map) = &operator.proposal else { return true };
+        let mut maps = self.nodes.iter().filter_map(|node| Some(self.try_node(*node)?.status().map));
+        if let Some(chosen) = operator.withdrawal.as_ref().and_then(|it| maps.find(|map| map == it)) {
+            self.maps.push(chosen);
+            self.instruct_operator(|operator| operator.proposal = operator.withdrawal.take());
+            return self.is_map_in_force();
+        }
         let in_force = map.nodes.iter().all(|node| {
             let status = self.try_node(self.nodes[usize::from(node.index)]).map(|node| node.status());
             status.is_some_and(|status| status.map.version == map.version && status.transition.is_none())
         });
         if in_force {
-            self.instruct_operator(|operator| operator.proposal = None);
+            self.instruct_operator(|operator| {
+                operator.proposal = None;
+                operator.withdrawal = None;
+            });
         }
         in_force
     }

@@ -28,7 +28,8 @@ impl World {
             let is_checked = self.options.check_each_step && !self.record.cluster_restored;
             let Some(status) = self.try_node(node).filter(|_| is_checked).map(|node| node.status()) else { continue };
             let oldest = status.map.version - u64::from(status.transition.is_some_and(|step| step.sealed));
-            let maps = self.maps.iter().filter(|map| (oldest..=status.map.version).contains(&map.version));
+            let maps =
+                self.maps.iter().filter(|map| (oldest..status.map.version).contains(&map.version)).chain([&status.map]);
             let mut owners: Vec<_> =
                 maps.flat_map(|map| map.owners(&space)).map(|it| self.nodes[usize::from(it)]).collect();
             owners.sort();

@@ -9,7 +9,7 @@ use instep_rules::Finding;
 use instep_wire::PayloadKey;
 
 use super::{Naming, Payloads, naming};
-use crate::{ledger::Ledger, log::Log, ready::Ready};
+use crate::{ledger::Ledger, log::Log, map::Layout, ready::Ready};
 
 /// How many of a tree's changes are read to find the one that names a payload.
 const READS: usize = 256;
@@ -32,7 +32,27 @@ pub(super) fn forget_lost_payloads(ledger: &mut Ledger, ready: &mut Ready, space
 impl Payloads {
     /// Names all that the node lacks of a space. A finding holds for one map, as a witness's does.
     fn name_of_lacks(&self, ledger: &Ledger, space: SpaceId) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), ledger.layout.map.version)))
+        self.name_of_lacks_under(&ledger.layout, space)
+    }
+
+    fn name_of_lacks_under(&self, layout: &Layout, space: SpaceId) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&instep_wire::encode(&(self.lacks.mark(space), layout.map.version)))
+    }
+
+    /// Keeps the findings of the spaces that have had the same owners since the layout `before`. A change does not wait for
+    /// their owners to find them again.
+    pub fn carry_findings_over(&mut self, ledger: &mut Ledger, before: &Layout) {
+        let Ledger { layout, lost_payloads, .. } = ledger;
+        let is_unmoved = |space: &SpaceId| {
+            let (earlier, place) = (before.place(space), layout.place(space));
+            earlier.holders().chain(place.holders()).all(|holder| place.old.contains(&holder))
+        };
+        self.witness.carry_over(before, layout.map.version, is_unmoved);
+        for (space, name) in lost_payloads {
+            if *name == self.name_of_lacks_under(before, *space) && is_unmoved(space) {
+                *name = self.name_of_lacks_under(layout, *space);
+            }
+        }
     }
 
     /// Has the ledger name the lacks of each space in which all of them are lost. That is looked at on the `beat`, and

@@ -12,22 +12,31 @@ use crate::map::Layout;
 #[derive(Default)]
 pub(super) struct Witness {
     /// Each with the version of the map that was in force when it was last found lost.
-    lost: BTreeMap<(TreeId, PayloadHash), u64>,
+    lost: BTreeMap<(SpaceId, TreeId, PayloadHash), u64>,
     /// For each space, a short name for the set of those.
     marks: BTreeMap<SpaceId, u64>,
 }
 
 impl Witness {
     pub fn note_lost(&mut self, key: &PayloadKey, layout: &Layout) {
-        if self.lost.insert((key.tree, key.hash), layout.map.version).is_none() {
+        if self.lost.insert((key.space, key.tree, key.hash), layout.map.version).is_none() {
             self.toggle_mark(key);
         }
     }
 
     /// Takes a payload that is here, or that some holder has.
     pub fn forget(&mut self, key: &PayloadKey) {
-        if self.lost.remove(&(key.tree, key.hash)).is_some() {
+        if self.lost.remove(&(key.space, key.tree, key.hash)).is_some() {
             self.toggle_mark(key);
+        }
+    }
+
+    /// Has the findings that held under the layout `before` hold under this `version`, in the spaces that have not moved.
+    pub fn carry_over(&mut self, before: &Layout, version: u64, is_unmoved: impl Fn(&SpaceId) -> bool) {
+        for ((space, ..), found) in &mut self.lost {
+            if *found >= before.origin().version && is_unmoved(space) {
+                *found = version;
+            }
         }
     }
 
@@ -42,6 +51,6 @@ impl Witness {
 
     /// A finding from before the map that is being left says nothing of what the owners in between have saved.
     pub fn testifies(&self, key: &PayloadKey, layout: &Layout) -> bool {
-        self.lost.get(&(key.tree, key.hash)).is_some_and(|version| *version >= layout.origin().version)
+        self.lost.get(&(key.space, key.tree, key.hash)).is_some_and(|version| *version >= layout.origin().version)
     }
 }

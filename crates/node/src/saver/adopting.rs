@@ -65,9 +65,12 @@ impl Saver {
     /// earlier one.
     fn adopt(&mut self, layout: Layout) {
         let (me, earlier_maps) = (self.ledger.me(), self.ledger.topology().outline.maps);
-        let Entered { in_step, is_party, undisturbed, lasting, dropped } =
+        let Entered { before, in_step, is_party, undisturbed, lasting, dropped } =
             transition::enter(&mut self.log, &mut self.ledger, &mut self.ready, layout);
         self.map_change.enter_stage(&self.ledger, &mut self.ready, &self.replication, &earlier_maps);
+        if in_step {
+            self.payloads.carry_findings_over(&mut self.ledger, &before);
+        }
         // What a party knows of a space that has come as a copy does not outlast the stage.
         let in_step = in_step && !(is_party && self.replication.groups().has_late_spaces());
         if in_step {

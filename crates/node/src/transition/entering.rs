@@ -14,6 +14,7 @@ use crate::{
 
 /// What is left to do for the other parts.
 pub(crate) struct Entered {
+    pub before: Layout,
     /// Whether the node has missed nothing that concerns it, so that what it has proved about its log still holds.
     pub in_step: bool,
     /// Whether any of its spaces moves at this stage, or did since the last.
@@ -94,7 +95,7 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
 
     ready.persist_ledger();
 
-    Entered { in_step, is_party, undisturbed, lasting, dropped }
+    Entered { before: before.layout, in_step, is_party, undisturbed, lasting, dropped }
 }
 
 /// What a change has meant for the node, if just that one has begun and ended since it last heard.

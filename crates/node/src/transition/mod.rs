@@ -27,9 +27,9 @@ use crate::{
     status::Transition,
 };
 
-/// Hearsay is gathered for this long for each peer. Where every node is a peer, passing on each piece by itself would take
-/// messages in the cube of the cluster's size.
-const GATHER_PER_PEER: Duration = Duration::from_millis(4);
+/// Hearsay is gathered for this long for each two peers, and for a heartbeat at most. Where every node is a peer, passing on
+/// each piece by itself would take messages in the cube of the cluster's size.
+const GATHER: Duration = Duration::from_millis(1);
 /// A node with more moves than this, as in a large cluster without groups, goes over them only on the beat.
 const MANY_MOVES: usize = 256;
 
@@ -94,7 +94,7 @@ impl MapChange {
         ready.busy |= has_voted;
         if has_finished || has_voted {
             ready.persist_ledger();
-            self.gossip(ledger, ready, replication);
+            self.gossip_and_pause(ledger, ready, replication, now);
         }
         self.next_layout(ledger)
     }
@@ -187,13 +187,18 @@ impl MapChange {
     pub fn pass_on_hearsay(&mut self, ledger: &mut Ledger, ready: &mut Ready, replication: &Replication, now: Now) {
         // Votes are told again and again, since a peer takes none while its pledges leave this node out.
         if self.is_untold && now >= self.tell_at || is_under_way(ledger) && now >= self.repeat_at {
-            self.tell_at = now + GATHER_PER_PEER * ledger.topology().peers.len() as u32;
-            self.repeat_at = now + replication.links().rhythm.heartbeat();
-            self.gossip(ledger, ready, replication);
+            self.gossip_and_pause(ledger, ready, replication, now);
         }
     }
 
-    /// When that is next due, if it cannot wait for the beat.
+    fn gossip_and_pause(&mut self, ledger: &mut Ledger, ready: &mut Ready, replication: &Replication, now: Now) {
+        let peers = ledger.topology().peers.len() as u32;
+        self.repeat_at = now + replication.links().rhythm.heartbeat();
+        self.tell_at = self.repeat_at.min(now + GATHER * (peers * peers / 2));
+        self.gossip(ledger, ready, replication);
+    }
+
+    /// When hearsay is next due, if it cannot wait for the beat.
     pub fn next_wake(&self) -> Option<Now> {
         self.is_untold.then_some(self.tell_at)
     }

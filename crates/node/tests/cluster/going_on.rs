@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{ClusterMap, SpaceId};
-use instep_node::{AdminRequest, Transition, Wait, WaitCause};
+use instep_node::{AdminRequest, Wait, WaitCause};
 
 use crate::network::{Cluster, admin, info, seconds};
 
@@ -285,13 +285,17 @@ fn a_new_node_does_not_vote_on_a_further_map_before_the_seal() {
 fn a_new_node_pledges_only_once_two_old_ones_have_told_of_their_seals() {
     let (mut cluster, spaces) = joined_beside_the_dead();
     cluster.run(seconds(18));
-    // An old node that cannot see its partner's seal tells of its own only after 2 s.
+    while (0..2).all(|node| cluster.status(node).map.version == 1) {
+        assert!(cluster.now < seconds(200));
+        cluster.step();
+    }
+    // Neither sees its partner's seal.
     cluster.cut(0, 1);
     cluster.until("it is sealed", seconds(30), |it| it.status(3).transition.is_some_and(|it| it.sealed));
     let has_pledged = |it: &Cluster| it.status(3).can_restart_without == [2];
-    assert_eq!(cluster.within(seconds(1), has_pledged), None, "the new node has pledged");
-    cluster.until("it pledges", seconds(3), has_pledged);
+    assert_eq!(cluster.within(seconds(10), has_pledged), None, "the new node has pledged");
     cluster.blocked.clear();
+    cluster.until("it pledges", seconds(3), has_pledged);
     assert_all_save(&mut cluster, &spaces);
 }
 
@@ -305,16 +309,18 @@ fn mistyped_beside_the_dead() -> (Cluster, Vec<SpaceId>) {
     (cluster, spaces)
 }
 
-/// A known issue: a map that has been chosen cannot be abandoned.
 #[test]
-#[should_panic(expected = "the mistyped map waits for two absent nodes")]
-fn a_new_node_that_never_starts_can_be_removed_beside_a_dead_one() {
-    let (mut cluster, spaces) = mistyped_beside_the_dead();
-    cluster.within(seconds(70), Cluster::has_changed_map);
-    spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
-    let is_stuck = |it: Transition| it.target.node(3).is_some() && !it.sealed && it.waiting_for == [2, 3];
-    assert!(!cluster.status(0).transition.is_some_and(is_stuck), "the mistyped map waits for two absent nodes");
-    assert!(cluster.has_changed_map());
+fn a_new_node_that_never_starts_is_withdrawn_beside_a_dead_one() {
+    let (mut cluster, spaces) = beside_the_dead();
+    cluster.propose(0, &[0, 1, 2, 3]);
+    cluster.run(seconds(40));
+    assert!(cluster.status(0).transition.is_some_and(|it| it.waiting_for == [2, 3] && it.unfit == [2, 3]));
+    cluster.withdraw(0);
+    cluster.until("it is withdrawn", seconds(1), Cluster::has_changed_map);
+    restart(&mut cluster, &[0, 1]);
+    for space in spaces {
+        assert_saves(&mut cluster, 0, space);
+    }
 }
 
 #[test]

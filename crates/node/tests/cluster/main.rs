@@ -14,6 +14,7 @@ mod holes;
 mod large;
 mod layers;
 mod load;
+mod local_changes;
 mod maps;
 mod misreads;
 mod network;

@@ -22,6 +22,13 @@ impl Cluster {
         assert!(matches!(reply, AdminReply::Status(_)), "{reply:?}");
     }
 
+    /// Has a node withdraw the change that is under way.
+    pub fn withdraw(&mut self, at: usize) {
+        self.map = self.status(at).map.withdrawal(&admin(), &self.map).unwrap();
+        let reply = self.ask(at, &admin(), &AdminRequest::Withdraw(self.map.clone()));
+        assert!(matches!(reply, AdminReply::Status(_)), "{reply:?}");
+    }
+
     pub fn has_changed_map(&self) -> bool {
         let is_done = |status: instep_node::Status| status.map == self.map && status.transition.is_none();
         self.live().into_iter().all(|node| is_done(self.status(node)))
@@ -203,17 +210,21 @@ fn new_owners_do_not_serve_while_an_old_quorum_is_unsealed() {
     let mut cluster = Cluster::new(3);
     let space = cluster.fill(1, 2)[0];
     cluster.propose(0, &[0, 3, 4]);
+    cluster.run(seconds(1));
+    cluster.isolate(2);
     (3..5).for_each(|node| cluster.start(node));
-    // Nodes 1 and 2 must not hear that the copy is done, so they are cut off as soon as the others have read them.
-    let has_copied = |it: &Cluster, node: usize| {
-        it.status(node).transition.is_some_and(|it| !it.waiting_for.contains(&(node as u16)))
-    };
-    let mut copying = vec![0, 3, 4];
-    while !copying.is_empty() {
+    // The new owners wait 2 s for node 2. Node 0 votes first, so it commits last, and is the first to see the seal chosen.
+    cluster.run(Duration::from_millis(1900));
+    cluster.blocked.extend([(0, 1), (3, 1), (4, 1)]);
+    cluster.run(Duration::from_millis(600));
+    cluster.blocked.retain(|(from, to)| [*from, *to].contains(&2));
+    while cluster.status(0).map.version == 1 {
+        assert!(cluster.now < seconds(70));
         cluster.step();
-        for node in copying.extract_if(.., |node| has_copied(&cluster, *node)).collect::<Vec<_>>() {
-            (1..3).for_each(|old| cluster.cut(node, old));
-        }
+    }
+    cluster.blocked.clear();
+    for (old, new) in [1, 2].into_iter().flat_map(|old| [0, 3, 4].map(|new| (old, new))) {
+        cluster.cut(old, new);
     }
     cluster.run(seconds(2));
     assert_eq!([0, 1, 2].map(|node| cluster.status(node).map.version), [2, 1, 1]);
@@ -544,20 +555,9 @@ fn a_change_of_map_beside_a_refill_that_has_no_room_loses_nothing_and_stops_no_s
     }
 }
 
-fn in_groups(nodes: usize) -> Cluster {
-    let mut cluster = Cluster::cold(nodes, 0);
-    cluster.map = cluster.map.clone().with_new_table(&admin(), 1).unwrap();
-    for node in 0..nodes {
-        cluster.machines[node].config.map = cluster.map.clone();
-        cluster.start(node);
-    }
-    cluster.until_ready();
-    cluster
-}
-
 #[test]
 fn a_loss_is_over_when_its_node_says_so_although_nodes_of_other_groups_do_not_follow_it() {
-    let mut cluster = in_groups(10);
+    let mut cluster = Cluster::in_groups(10, 1);
     let [first, second, _] = cluster.map.groups[0].owners.map(usize::from);
     let strangers = (0..10).filter(|node| !cluster.map.may_share_a_space(*node as u16, first as u16));
     cluster.cannot_dial = strangers.map(|node| (node, first)).collect();
@@ -572,7 +572,7 @@ fn a_loss_is_over_when_its_node_says_so_although_nodes_of_other_groups_do_not_fo
 
 #[test]
 fn a_loss_is_over_when_its_node_is_ready_although_a_node_of_other_groups_is_dead() {
-    let mut cluster = in_groups(16);
+    let mut cluster = Cluster::in_groups(16, 1);
     let space = cluster.create_space("north");
     let [first, second, third] = cluster.map.owners(&space);
     let is_stranger = |node: &u16| [first, second].iter().all(|owner| !cluster.map.may_share_a_space(*node, *owner));
@@ -592,8 +592,8 @@ fn a_loss_is_over_when_its_node_is_ready_although_a_node_of_other_groups_is_dead
 }
 
 #[test]
-fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group_and_refuses_another_table() {
-    let mut cluster = in_groups(7);
+fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group() {
+    let mut cluster = Cluster::in_groups(7, 1);
     for name in ["north", "south", "east", "west"] {
         let space = cluster.create_space(name);
         let group = cluster.map.groups[usize::from(cluster.map.group_of(&space).unwrap())];
@@ -607,7 +607,4 @@ fn a_cluster_that_begins_with_a_table_keeps_each_space_in_its_group_and_refuses_
             assert_eq!(cluster.node(node).space(space).is_some(), group.owners.contains(&(node as u16)));
         }
     }
-    let next = cluster.map.successor(&admin(), cluster.map.nodes.clone()).unwrap().with_new_table(&admin(), 2).unwrap();
-    let reply = cluster.ask(0, &admin(), &AdminRequest::Propose(next));
-    assert!(matches!(&reply, AdminReply::Refused(why) if why.contains("groups")), "{reply:?}");
 }

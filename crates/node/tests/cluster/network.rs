@@ -126,6 +126,28 @@ impl Cluster {
         cluster
     }
 
+    /// A cluster whose table is made from this `seed`.
+    pub fn in_groups(count: usize, seed: u64) -> Self {
+        let mut cluster = Self::cold(count, 0);
+        cluster.start_with(cluster.map.clone().with_new_table(&admin(), seed).unwrap());
+        cluster
+    }
+
+    pub fn start_with(&mut self, map: ClusterMap) {
+        self.map = map;
+        for node in 0..self.machines.len() {
+            self.machines[node].config.map = self.map.clone();
+            self.start(node);
+        }
+        self.until_ready();
+    }
+
+    /// The open connections between nodes, each with the node that has dialled and the other.
+    pub fn links(&self) -> BTreeMap<ConnId, [usize; 2]> {
+        let dialled = self.ends.iter().filter(|(conn, end)| conn.0 % 2 == 0 && end.open);
+        dialled.filter_map(|(conn, end)| Some((*conn, [end.node?, self.ends[&far(*conn)].node?]))).collect()
+    }
+
     pub fn add_machine(&mut self) -> usize {
         let index = self.machines.len();
         let mut config = Config::new(info(index).id, self.map.clone());

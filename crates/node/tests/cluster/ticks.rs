@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex, rngs::StdRng};
 
 use crate::{
     client::writer,
-    network::{Cluster, STEP, admin, seconds},
+    network::{Cluster, STEP, seconds},
 };
 
 /// Larkspur's small spaces bring each node this many changes a second, from so many writers.
@@ -25,20 +25,9 @@ struct Depots {
     waits: Vec<Duration>,
 }
 
-fn cluster_in_groups(nodes: usize) -> Cluster {
-    let mut cluster = Cluster::cold(nodes, 0);
-    cluster.map = cluster.map.clone().with_new_table(&admin(), 0).unwrap();
-    for node in 0..nodes {
-        cluster.machines[node].config.map = cluster.map.clone();
-        cluster.start(node);
-    }
-    cluster.until_ready();
-    cluster
-}
-
 impl Depots {
     fn new(nodes: usize) -> Self {
-        let mut cluster = cluster_in_groups(nodes);
+        let mut cluster = Cluster::in_groups(nodes, 0);
         let mut random = StdRng::seed_from_u64(nodes as u64);
         let spaces = Vec::from_iter((0..nodes * SPACES).map(|number| cluster.create_space(&format!("depot {number}"))));
         let sizes = WeightedIndex::new((1..=spaces.len()).map(|rank| (rank as f64).sqrt().recip())).unwrap();
@@ -139,23 +128,4 @@ fn a_co_owner_that_falls_silent_holds_up_no_save_for_a_further_tick() {
     depots.cluster.isolate(2);
     depots.run(seconds(4));
     assert!(depots.wait_at(100) <= 60 * STEP, "{:?}", depots.wait_at(100));
-}
-
-#[test]
-fn links_between_groups_rest_and_co_owners_notice_a_silent_node_as_soon_as_in_a_small_cluster() {
-    let count = 48;
-    let mut cluster = cluster_in_groups(count);
-    cluster.run(seconds(2));
-    cluster.node_messages.clear();
-    cluster.run(seconds(10));
-    let each_second = cluster.node_messages.values().sum::<u64>() / 10 / count as u64;
-    assert!((50..=75).contains(&each_second), "{each_second} messages a second for each node");
-    assert!((0..count).all(|node| cluster.status(node).peers.iter().all(|peer| peer.connected)));
-
-    let misses_first = |it: &Cluster, node| it.status(node).peers.iter().any(|peer| peer.index == 0 && !peer.connected);
-    cluster.isolate(0);
-    cluster.run(3300 * STEP);
-    let co_owners = Vec::from_iter((1..count).filter(|node| cluster.map.may_share_a_space(0, *node as u16)));
-    assert!(co_owners.len() >= 2 && co_owners.iter().all(|node| misses_first(&cluster, *node)));
-    cluster.until("all have noticed", seconds(6), |it| (1..count).all(|node| misses_first(it, node)));
 }

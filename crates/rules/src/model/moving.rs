@@ -148,7 +148,10 @@ impl Rule {
 
     fn start(&self, id: NodeIndex, stage: Stage) -> Node {
         let co_owners = |owners: [NodeIndex; 3]| {
-            owners.iter().filter(|other| owners.contains(&id) && **other != id).map(|other| 1 << other).sum()
+            self.ids()
+                .filter(|other| owners.contains(&id) && owners.contains(other) && *other != id)
+                .map(|other| 1 << other)
+                .sum()
         };
         let party = Party::start(id, self.watched, stage);
         Node { party, has_write: false, unread_old: co_owners(OLD), unread_new: co_owners(self.watched.new) }

@@ -6,6 +6,7 @@
 mod backups;
 mod behind;
 mod deletions;
+mod maps;
 mod payloads;
 mod pledged;
 mod refusals;
@@ -24,7 +25,7 @@ use instep_wire::Now;
 use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
-pub use self::zones::run_zone_seed;
+pub use self::{maps::run_map_seed, zones::run_zone_seed};
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{Holes, Host, Link, Options, Tablet, World, machine::Kind, ms};
 

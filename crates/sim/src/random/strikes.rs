@@ -46,6 +46,9 @@ pub(crate) enum Fault {
     MapChange,
     /// Only in the seeds that have zones.
     ZoneOutage,
+    /// Only in the seeds that dwell on changes of map.
+    LargeMapChange,
+    Withdrawal,
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
@@ -300,7 +303,8 @@ impl Run {
                 let is_writer = self.world.record.role(tablet) == Some(Role::Writer);
                 self.world.grant(&[tablet], if is_writer { role } else { Some(Role::Writer) });
             }
-            Fault::MapChange if !self.world.is_map_in_force() => return,
+            Fault::MapChange | Fault::LargeMapChange | Fault::Withdrawal if !self.world.is_map_in_force() => return,
+            Fault::LargeMapChange | Fault::Withdrawal => self.change_much(fault == Fault::Withdrawal),
             Fault::MapChange => {
                 let add = self.world.map().nodes.len() == 3 || self.chance(50);
                 let listed = Vec::from_iter(self.world.nodes.iter().copied().filter(|it| self.world.is_in_map(*it)));

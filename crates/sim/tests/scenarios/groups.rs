@@ -27,8 +27,7 @@ fn each_node_ships_changes_to_six_others_whatever_the_size_of_the_cluster() {
     for nodes in [12, 24] {
         let (mut world, writers) = zoned(nodes, 5 * nodes);
         assert_eq!(stopped(&mut world, &writers), []);
-        // Each still keeps a link to each other, for its starts and for changes of map.
-        assert_eq!(world.links_between_nodes().len(), nodes * (nodes - 1));
+        assert_eq!(world.links_between_nodes().len(), nodes * 6);
         let peers = Vec::from_iter(world.nodes().iter().map(|node| world.peers_shipped_to(*node).len()));
         assert_eq!(peers.iter().max(), Some(&6), "{peers:?}");
     }

@@ -24,10 +24,14 @@ fn links_to_relays_come_with_the_load_and_go_with_it() {
 #[test]
 fn a_change_of_map_closes_no_link_to_a_relay() {
     let mut hot = HotSpace::new();
-    let before = hot.world.links_between_nodes();
+    hot.send_readers_away();
+    hot.world.run_for(secs(60));
+    let for_replication = hot.world.links_between_nodes();
+    hot.bring_readers_back();
+    hot.write_for(10);
+    let for_relaying = &hot.world.links_between_nodes() - &for_replication;
     hot.add_node(HotSpace::write_for);
-    assert_eq!((&before & &hot.world.links_between_nodes()).len(), before.len() - 6 * 5);
-    assert!(before.len() >= 6 * 5 + 12);
+    assert!(for_relaying.len() >= 12 && for_relaying.is_subset(&hot.world.links_between_nodes()));
 }
 
 #[test]
@@ -35,7 +39,7 @@ fn owners_hold_a_crowd_back_while_their_dials_to_its_relays_are_under_way() {
     let mut hot = HotSpace::quiet(9, 120, FeedConfig { serve_bytes_per_s: 1, crowd_starts: 1, ..Default::default() });
     hot.send_readers_away();
     hot.world.run_for(secs(120));
-    assert_eq!(hot.world.links_between_nodes().len(), 9 * 8);
+    assert_eq!(hot.world.links_between_nodes().len(), 9 * 6);
     let owners = hot.world.owners(hot.space);
     for node in hot.world.nodes().to_vec().into_iter().filter(|node| !owners.contains(node)) {
         // A dial takes four times as long.
