@@ -86,6 +86,8 @@ pub(crate) struct Links {
     inboxes: Inboxes,
     /// The keys of nodes, numbered. Every node dials every other, so dialling keeps this up to date with the map.
     peers: RwLock<HashMap<DeviceId, usize>>,
+    /// The version of the last map whose nodes are among those.
+    learnt_version: AtomicU64,
     admin: DeviceId,
     /// The peers whose dials are failing in a way that has been logged.
     complained_of: Mutex<HashMap<DeviceId, Discriminant<LinkError>>>,
@@ -122,6 +124,7 @@ impl Links {
             dialer,
             inboxes,
             peers: RwLock::new(map.nodes.iter().map(|node| node.id).zip(0..).collect()),
+            learnt_version: map.version.into(),
             admin: map.admin,
             complained_of: Mutex::default(),
             other_versions: Mutex::default(),
@@ -140,12 +143,25 @@ impl Links {
         self.for_peers.get(number / PEERS_PER_THREAD % self.for_peers.len())
     }
 
+    fn add_peer(&self, id: DeviceId) {
+        let mut peers = self.peers.write().unwrap_or_else(PoisonError::into_inner);
+        let next = peers.len();
+        peers.entry(id).or_insert(next);
+    }
+
+    /// Counts a map's nodes as peers. Any of them may call about relaying, although this node has never dialled it.
+    pub(crate) fn learn_nodes(&self, map: &ClusterMap) {
+        if self.learnt_version.swap(map.version, Relaxed) != map.version {
+            for node in &map.nodes {
+                self.add_peer(node.id);
+            }
+        }
+    }
+
     /// Starts to connect to a node, and notes its key if it is a peer.
     pub(crate) fn dial(self: &Arc<Self>, dial: DialId, node: NodeInfo) {
         if dial.is_to_peer() {
-            let mut peers = self.peers.write().unwrap_or_else(PoisonError::into_inner);
-            let next = peers.len();
-            peers.entry(node.id).or_insert(next);
+            self.add_peer(node.id);
         }
         let attempt = self.dials.lock().unwrap_or_else(PoisonError::into_inner).begin(dial.purpose(), Instant::now());
         if let Some((runtime, attempt)) = self.runtime_for(&node.id).or(self.for_peers.first()).zip(attempt) {

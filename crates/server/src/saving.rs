@@ -158,6 +158,7 @@ impl Saving {
         let is_drained = take_turn(&mut turning, &mut last_work)?;
         let Turning { outputs, worked_at: now, .. } = turning;
         self.last_work = last_work;
+        self.links.learn_nodes(saver.newest_map());
         let then = match saver.next_wake() {
             _ if self.stop_at.is_some_and(|at| now >= at || saver.may_stop()) => Then::Stop,
             until if is_drained => Then::Sleep { until, is_gathering: saver.is_gathering_offers() },

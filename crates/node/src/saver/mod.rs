@@ -22,7 +22,7 @@ use std::{
 use installing::Installing;
 use instep_disk::{Disk, ForgivingDisk};
 use instep_feed::{Feed, Notice};
-use instep_model::DeviceId;
+use instep_model::{ClusterMap, DeviceId};
 use instep_payload::Files;
 use instep_store::Store;
 use instep_wire::{Capabilities, ConnId, Now};
@@ -305,6 +305,11 @@ impl Saver {
     /// Whether a stop now would cut no exchange of pledges short. Stopping is safe at any time.
     pub fn may_stop(&self) -> bool {
         !self.ready.is_held() && self.replication.may_stop(&self.ledger, self.now)
+    }
+
+    /// The map that the cluster is moving to, or else the one in force.
+    pub fn newest_map(&self) -> &ClusterMap {
+        self.ledger.layout.target()
     }
 
     /// The store, for checks. Its index holds the visible changes.
