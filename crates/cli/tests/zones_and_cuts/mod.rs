@@ -58,6 +58,11 @@ fn a_new_node_in_a_cluster_with_zones_names_one() {
 fn two_dead_nodes_that_share_no_space_are_not_said_to_hold_the_only_copy() {
     let shell = Shell::new();
     let _ports = init(&shell, &["@east", "@east", "@west", "@north"]);
+    // Only in a cluster without groups does a vote wait for nodes that share no space.
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let map =
+        instep_model::ClusterMap::new(&admin, read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes).unwrap();
+    std::fs::write(shell.path("c/cluster.toml"), map.to_toml()).unwrap();
     let mut nodes = start_all(&shell, 4, "--pledge-after 1");
     shell.run("cluster status c --wait 30");
     create_spaces(&shell, 8);

@@ -75,5 +75,5 @@ fn a_new_table_needs_none_and_groups_that_are_apart_get_enough() {
         let is_up = Vec::from_iter((0..30).map(|node| node % 3 != dead));
         assert_eq!(connected_parts(&linked, &is_up).len(), 1);
     }
-    assert_eq!(linked.len(), 9 + 11);
+    assert!(linked.len() <= 9 + 2 * 11, "each of the eleven smaller parts needs two at most");
 }

@@ -158,15 +158,17 @@ fn a_map_that_changes_all_owners_ends_although_every_node_loses_power_at_the_sea
     next.groups.rotate_left(5);
     assert!(spaces.iter().any(|it| BTreeSet::from(old.owners(it)).is_disjoint(&next.owners(it).into())));
     cluster.begin_change(next.signed(&admin()).unwrap());
-    while (0..12).filter(|node| cluster.status(*node).map.version == 2).count() < 12 {
+    while (0..12).any(|node| cluster.status(node).map.version == 1) {
         assert!(cluster.now < seconds(70));
         cluster.step();
     }
+    // The seals are durable by then, and no link is up yet.
+    cluster.run(2 * STEP);
     for node in 0..12 {
         cluster.stop(node);
         cluster.start(node);
     }
-    assert!((0..12).filter(|node| cluster.status(*node).transition.unwrap().sealed).count() >= 6);
+    assert!((0..12).all(|node| cluster.status(node).transition.unwrap().sealed));
     cluster.until_changed();
     cluster.run(seconds(1));
     cluster.assert_placed(&spaces, 2);
