@@ -402,12 +402,18 @@ impl Space {
         self.driver.read_lasting(self.id, || self.list_now(query), |page| page.items.iter().map(|it| it.id).collect())
     }
 
+    /// [`Space::list`], with whether each object is [deleted](Object::deleted).
+    pub fn list_with_deleted(&self, query: &Query) -> Result<Page<(Entry, bool), TreeId>> {
+        let filter = query.filter();
+        let step = |replica: &Replica, after, limit: usize| {
+            replica.list_with_deleted(self.id, &filter, after, limit.min(LIST_STEP))
+        };
+        let read = || self.fill(query.after, query.limit, step);
+        self.driver.read_lasting(self.id, read, |page| page.items.iter().map(|(entry, _)| entry.id).collect())
+    }
+
     fn list_now(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
-        self.list_by(
-            &Filter { ty: query.ty.clone(), state: query.state, may_conflict: false },
-            query.after,
-            query.limit,
-        )
+        self.list_by(&query.filter(), query.after, query.limit)
     }
 
     fn list_by(&self, filter: &Filter, after: Option<TreeId>, limit: usize) -> Result<Page<Entry, TreeId>> {

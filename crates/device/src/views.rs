@@ -2,7 +2,7 @@
 
 use instep_model::{Digest, NodeIndex, Role, Selection, TreeId, TypeName};
 use instep_net::Traffic;
-use instep_replica::{Counts, Link, Problem, Report, State};
+use instep_replica::{Counts, Filter, Link, Problem, Report, State};
 use serde::Serialize;
 
 /// Which objects to list. They come ordered by type, then id.
@@ -16,6 +16,12 @@ pub struct Query {
     pub after: Option<TreeId>,
     /// The most to return.
     pub limit: usize,
+}
+
+impl Query {
+    pub(crate) fn filter(&self) -> Filter {
+        Filter { ty: self.ty.clone(), state: self.state, may_conflict: false }
+    }
 }
 
 impl Default for Query {

@@ -57,7 +57,7 @@ impl Filter {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Extra {
-    /// `deleted` adds that field to each object, for which its history is read.
+    /// `deleted` adds that field to each object.
     #[param(pattern = "^deleted$")]
     with: Option<String>,
 }
@@ -73,40 +73,21 @@ pub async fn list_objects(
     paging: Query<Paging>,
     Query(Extra { with }): Query<Extra>,
 ) -> Result<Json<Entries>> {
-    let mut query = filter.0.query(&paging.0)?;
+    let query = filter.0.query(&paging.0)?;
     let with_deleted = match with.as_deref() {
         None | Some("") => false,
         Some("deleted") => true,
         Some(_) => return Err(Code::Invalid.because("`with` must be `deleted`")),
     };
     let list = move |space: device::Space| {
-        let (limit, mut objects) = (query.limit, Vec::new());
-        loop {
-            let page = space.list(&query)?;
-            for entry in page.items {
-                let listed = if with_deleted { read_deleted(&space, entry)? } else { Some((entry, None)) };
-                let listed = listed.filter(|(entry, _)| query.state.is_none_or(|state| state == entry.state));
-                objects.extend(listed.map(|(entry, deleted)| Listed { entry: entry.into(), deleted }));
-            }
-            if page.next.is_none() || objects.len() == limit {
-                return Ok(Json(Entries { objects, next: page.next }));
-            }
-            (query.after, query.limit) = (page.next, limit - objects.len());
-        }
+        let page = space.list_with_deleted(&query)?;
+        let listed = |(entry, deleted): (device::Entry, _)| Listed {
+            entry: entry.into(),
+            deleted: with_deleted.then_some(deleted),
+        };
+        Ok(Json(Entries { objects: page.items.into_iter().map(listed).collect(), next: page.next }))
     };
     space.call(list).await
-}
-
-/// An object's entry and whether it is deleted, as of one instant, unless it has gone since it was listed.
-fn read_deleted(space: &device::Space, entry: device::Entry) -> Result<Option<(device::Entry, Option<bool>)>> {
-    if entry.held_heads.is_empty() {
-        return Ok(Some((entry, Some(false))));
-    }
-    match space.get(entry.id) {
-        Ok(object) => Ok(Some((object.entry, Some(object.deleted)))),
-        Err(device::Error::NotFound(_)) => Ok(None),
-        Err(error) => Err(error.into()),
-    }
 }
 
 #[derive(Deserialize, IntoParams)]

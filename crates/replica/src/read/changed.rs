@@ -6,6 +6,7 @@
 use std::{fmt, ops::Bound, str::FromStr};
 
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
+use instep_store::Tip;
 use serde::{Deserialize, Serialize};
 
 use super::Reader;
@@ -257,9 +258,7 @@ impl Reader<'_> {
 
     fn as_changed(&self, ty: TypeName, id: TreeId) -> Result<Changed> {
         let stub = self.core.store.stub(self.local.id(), &ty, id)?;
-        let is_stored_deleted =
-            stub.as_ref().map_or(Ok(false), |it| self.core.store.is_deleted(self.local.id(), &ty, id, &it.held))?;
-        let deleted = is_stored_deleted || self.local.outbox().shows_tombstone(id);
+        let deleted = self.is_deleted(&ty, id, stub.as_ref().map_or(&Tip::default(), |stub| &stub.held))?;
         let heads = self.local.entry(ty.clone(), id, stub).heads;
         let gone = heads.is_empty() || !self.local.trees().wants(&ty, id);
         Ok(Changed { space: self.local.id(), id, ty: ty.plain(), heads, deleted: deleted && !gone, gone })

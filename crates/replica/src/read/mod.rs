@@ -11,6 +11,7 @@ mod snapshot;
 use std::{io, ops::Bound};
 
 use instep_model::{Body, ChangeId, Heads, Kind, Payload, TreeId, TypeName};
+use instep_store::Tip;
 
 pub(crate) use self::{bookmarks::Bookmarks, changed::Changes, replay::LongHistories};
 use self::{bookmarks::HistoryMark, replay::Replay};
@@ -182,6 +183,33 @@ impl Reader<'_> {
     }
 
     pub fn list(&self, filter: &Filter, after: Option<TreeId>, limit: usize) -> Result<Page<Entry, TreeId>> {
+        self.list_as(filter, after, limit, |entry, _, _| Ok(entry))
+    }
+
+    pub fn list_with_deleted(
+        &self,
+        filter: &Filter,
+        after: Option<TreeId>,
+        limit: usize,
+    ) -> Result<Page<(Entry, bool), TreeId>> {
+        self.list_as(filter, after, limit, |entry, ty, held| {
+            self.is_deleted(ty, entry.id, held).map(|is_deleted| (entry, is_deleted))
+        })
+    }
+
+    /// Whether the `held` history, or the outbox over it, has a tombstone.
+    fn is_deleted(&self, ty: &TypeName, tree: TreeId, held: &Tip) -> Result<bool> {
+        Ok(self.core.store.is_deleted(self.local.id(), ty, tree, held)? || self.local.outbox().shows_tombstone(tree))
+    }
+
+    /// Lists the `item` of each entry, which is also given the type that it is stored under and its stored history.
+    fn list_as<T>(
+        &self,
+        filter: &Filter,
+        after: Option<TreeId>,
+        limit: usize,
+        item: impl Fn(Entry, &TypeName, &Tip) -> Result<T>,
+    ) -> Result<Page<T, TreeId>> {
         let Self { core, local, .. } = *self;
         local.check_index(core)?;
         let first_type = match (&filter.ty, after) {
@@ -198,9 +226,8 @@ impl Reader<'_> {
             }
             for (period, tree) in local.scan_periods(core, &ty, after.filter(|_| first_type.as_ref() == Some(&ty))) {
                 let (id, stub) = tree?;
-                let is_ruled_out = filter.may_conflict
-                    && stub.as_ref().is_some_and(|stub| stub.held.is_straight)
-                    && !local.outbox().trees.contains_key(&id);
+                let held = stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
+                let is_ruled_out = filter.may_conflict && held.is_straight && !local.outbox().trees.contains_key(&id);
                 let entry = local.entry(period.clone(), id, stub);
                 let is_listed = !is_ruled_out && filter.state.is_none_or(|state| state == entry.state);
                 if passed >= LIST_SCAN || is_listed && items.len() >= limit.max(1) {
@@ -208,7 +235,7 @@ impl Reader<'_> {
                     return checked(Page { items, next });
                 }
                 last = Some((entry.id, entry.ty.clone()));
-                if is_listed { items.push(entry) } else { passed += 1 }
+                if is_listed { items.push(item(entry, period, &held)?) } else { passed += 1 }
             }
         }
         checked(Page { items, next: None })

@@ -136,6 +136,17 @@ impl Replica {
         self.reader(space)?.list(filter, after, limit)
     }
 
+    /// [`Replica::list`], with whether each object is deleted. Reads no content.
+    pub fn list_with_deleted(
+        &self,
+        space: SpaceId,
+        filter: &Filter,
+        after: Option<TreeId>,
+        limit: usize,
+    ) -> Result<Page<(Entry, bool), TreeId>> {
+        self.reader(space)?.list_with_deleted(filter, after, limit)
+    }
+
     /// Up to `limit` unsaved changes in the order of writing, from just after the place `after`. Reads no disk.
     pub fn unsaved(&self, space: SpaceId, after: Option<u64>, limit: usize) -> Result<Page<Unsaved, u64>> {
         self.reader(space)?.unsaved(after, limit)
