@@ -64,9 +64,12 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
                 "`instep sync` brings in the selected types, `instep select --add TYPE` selects one more, and `instep pin OBJECT` keeps one object",
             ),
         ),
-        Some(Code::TypeNotSelected) => {
-            (5, Some("`instep select --add TYPE` selects one more type, and `instep select --all` every type"))
-        }
+        Some(Code::TypeNotSelected) => (
+            5,
+            Some(
+                "`instep select --add TYPE` selects one more type, and `instep select --all` every type. If the type is on demand, `instep pin OBJECT` lets that one be changed",
+            ),
+        ),
         Some(Code::NotPermitted) => (
             5,
             Some("an admin can run `instep space grant SPACE DEVICE --role writer`; `instep device id` prints DEVICE"),

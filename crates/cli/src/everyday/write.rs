@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, builder::NonEmptyStringValueParser};
 use indicatif::ProgressBar;
 use instep_api::{Code, bodies::Written};
@@ -27,7 +27,7 @@ use super::{
 use crate::{
     exit::{code_of, failure},
     link::{Payload, Request},
-    output::{Format, byte_bar},
+    output::{Format, byte_bar, plain},
     signals,
     transfer::{Secrets, Steady, open_input},
 };
@@ -110,7 +110,11 @@ impl Waiting {
             let request = space.get(&format!("/objects/{id}/changes/{change}/saved")).query("timeout_ms", slice);
             match space.client.call::<Written>(request) {
                 Err(error) if code_of(&error) == Some(Code::TimedOut) => {
-                    ensure!(started.elapsed() < self.timeout, failure(Code::TimedOut, "not saved in time"));
+                    if started.elapsed() >= self.timeout {
+                        let problem = space.status().ok().and_then(|status| status.problem);
+                        let why = problem.map_or(String::new(), |problem| format!(": {}", plain(&problem)));
+                        return Err(failure(Code::TimedOut, format!("not saved in time{why}")));
+                    }
                 }
                 saved => return saved.map(drop),
             }

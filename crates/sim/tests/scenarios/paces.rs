@@ -66,6 +66,16 @@ fn large_payloads_wait_both_ways_for_a_sync_or_fetch_and_hold_up_nothing_else() 
 }
 
 #[test]
+fn the_first_object_of_a_selected_type_does_not_wait_for_the_beat() {
+    let (mut world, office, tablet) = crew(Options::small(6), Pace::Thrifty);
+    for (ty, count, idle) in [("order", 1, secs(3)), ("photo", 2, secs(65))] {
+        world.run_for(idle);
+        world.create(office, ty);
+        world.wait_until("it has come", secs(2), |world| world.status(tablet).counts.present == count);
+    }
+}
+
+#[test]
 fn turning_thrifty_stops_the_transfers_that_are_under_way() {
     let (mut world, office, tablet) = crew(Options::small(3), Pace::Live);
     world.set_link(tablet, link(4.0, 40));
