@@ -2,8 +2,8 @@
 """Carries a run on several machines from loading to its report. Start it on each of them, with its own --machine.
 
 Each machine serves a folder of files to the others, with no password, so use a private network. The first of --parts
-sets the start once all have loaded, and at the end gathers and merges the records. The others may be switched off
-once it has printed "gathered". A machine that does not answer for a minute has vanished, and is left out.
+sets the start once all have loaded, and at the end gathers and merges the records. Another may be switched off once
+its name is in `machines` there. A machine that does not answer for a minute has vanished, and is left out.
 """
 
 import argparse
@@ -74,6 +74,8 @@ class Machine:
         self.stores = self.folder / "stores"
         self.traces = self.folder / "results/traces"
         self.fleet: Path = options.programs / "instep-fleet"
+        self.machines = sorted({*self.nodes, *self.parts})
+        self.play_is_over = threading.Event()
 
     def publish(self, name: str, text: str) -> None:
         (self.folder / f"{name}.new").write_text(text)
@@ -130,9 +132,8 @@ class Machine:
             answer = self.folder / "loaded" / machine
             return fetch(machine, "loaded", answer) and answer.read_text() == "yes"
 
-        machines = {*self.nodes, *self.parts}
-        with ThreadPoolExecutor(len(machines)) as pool:
-            answers = {pool.submit(has_loaded, machine): machine for machine in machines}
+        with ThreadPoolExecutor(len(self.machines)) as pool:
+            answers = {pool.submit(has_loaded, machine): machine for machine in self.machines}
             for answer in as_completed(answers):
                 if not answer.result():
                     print(f"the run is called off, since {answers[answer]} did not load", flush=True)
@@ -159,7 +160,10 @@ class Machine:
                 log.write(line)
                 if line.startswith("bringing devices into step: "):
                     self.publish("loaded", "yes")
+                elif line.startswith("play is over"):
+                    self.play_is_over.set()
         code = part.wait()
+        self.play_is_over.set()
         if not (self.public / "loaded").exists():
             self.publish("loaded", "no")
         tracer.join()
@@ -168,13 +172,19 @@ class Machine:
         self.publish_folder(self.folder / "results")
         return code
 
-    def merge(self) -> int:
-        machines, gathered = sorted({*self.nodes, *self.parts}), self.folder / "machines"
-        with ThreadPoolExecutor(len(machines)) as pool:
-            list(pool.map(lambda machine: self.fetch_folder(machine, "results", gathered / machine), machines))
+    def gather(self, machine: str) -> None:
+        self.play_is_over.wait()
+        self.fetch_folder(machine, "results", self.folder / "machines" / machine)
+
+    def lead(self) -> int:
+        threading.Thread(target=self.set_start, daemon=True).start()
+        with ThreadPoolExecutor(len(self.machines)) as pool:
+            gathering = pool.map(self.gather, self.machines)
+            self.play()
+            list(gathering)
         self.publish("gathered", "")
-        print(time.strftime("%T"), "gathered", flush=True)
-        records = [gathered / machine / "record" for machine in machines]
+        print(time.strftime("%T"), "merging", flush=True)
+        records = [self.folder / "machines" / machine / "record" for machine in self.machines]
         command = [self.fleet, "merge", *records, "--summary", f"--skew-ms={self.options.skew_ms}"]
         return subprocess.run([*map(str, command), f"--report={self.folder}/report.json"], check=False).returncode
 
@@ -184,9 +194,7 @@ class Machine:
         server = Server(("", FILES_PORT), functools.partial(Files, directory=str(self.public)))
         threading.Thread(target=server.serve_forever, daemon=True).start()
         if self.name == self.parts[0]:
-            threading.Thread(target=self.set_start, daemon=True).start()
-            self.play()
-            return self.merge()
+            return self.lead()
         code = self.play()
         fetch(self.parts[0], "gathered", self.folder / "gathered")
         return code
