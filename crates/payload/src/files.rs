@@ -211,12 +211,13 @@ impl Files {
     /// Whether the payload is here, whole and fsynced. It does not read the bytes.
     pub fn has(&self, key: &PayloadKey) -> bool {
         let path = path(key);
-        if !self.leases.spare(&path) || self.disk.open(&path).is_err() {
-            return false;
-        }
-        let folder = folder_of(&path);
+        self.leases.spare(&path) && self.disk.open(&path).is_ok() && self.is_name_durable(&path)
+    }
+
+    fn is_name_durable(&self, path: &str) -> bool {
+        let folder = folder_of(path);
         let state = self.state();
-        let durable = state.synced_folders.contains(folder) && !state.unsynced_names.contains(&path);
+        let durable = state.synced_folders.contains(folder) && !state.unsynced_names.iter().any(|name| name == path);
         drop(state);
         durable || self.opening.is_none() && self.sync_folder(folder).is_ok()
     }
@@ -233,8 +234,13 @@ impl Files {
     /// [`Files::has`], for a word that others rely on: `None` if the disk cannot tell. A file that is too short is set aside.
     /// One that cannot be opened through a fault of its own is no copy, but stays, since the fault may be mended.
     pub fn holds(&self, key: &PayloadKey) -> Option<bool> {
-        match self.disk.open(&path(key)).and_then(|file| file.len()) {
-            Ok(len) if len >= key.len + chunk_count(key.len) * HASH_BYTES => return self.has(key).then_some(true),
+        let path = path(key);
+        // Before the look, or else a sweep could remove the file in between.
+        let is_spared = self.leases.spare(&path);
+        match self.disk.open(&path).and_then(|file| file.len()) {
+            Ok(len) if len >= key.len + chunk_count(key.len) * HASH_BYTES => {
+                return (is_spared && self.is_name_durable(&path)).then_some(true);
+            }
             Ok(_) => _ = self.noting_damage::<()>(key, Err(damage(key))),
             Err(error) if is_fault_of_the_file(&error) => return Some(false),
             Err(_) => {}
