@@ -18,6 +18,8 @@ const SLOW_DIAL: Duration = Duration::from_millis(300);
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// A node that has not begun the stream after this long, and two round trips, is left.
 const START_PATIENCE: Duration = Duration::from_secs(8);
+/// A stream that lasts this long has worked, whatever ends it.
+const PROVEN_AFTER: Duration = Duration::from_secs(2);
 /// A spare connection is closed after this long.
 const UNUSED: Duration = Duration::from_secs(30);
 /// How long it stays with an owner that is not its first choice.
@@ -158,14 +160,25 @@ impl Lines {
         self.route.slow_relays()
     }
 
+    /// Forgets past failures if the stream that ends now has lasted.
+    fn judge_stream(&mut self) {
+        let has_lasted =
+            self.serving.as_ref().is_some_and(|line| line.since.elapsed() > PROVEN_AFTER + self.round_trip);
+        if has_lasted && self.is_told && self.start_by.is_none() {
+            self.route.worked();
+        }
+    }
+
     /// The node cannot serve the device.
     pub fn failed(&mut self) {
+        self.judge_stream();
         let pause = self.route.failed();
         self.move_on(pause);
     }
 
     /// The node has sent the device to one of `nodes`. Its connection stays open for a while.
     pub fn redirected(&mut self, mut nodes: Vec<NodeIndex>) {
+        self.judge_stream();
         let (map, from) = (self.connections.map(), self.serving.take());
         self.route.remap(map.owners(&self.space));
         nodes.retain(|node| from.as_ref().is_none_or(|from| from.node != *node) && map.node(*node).is_some());
