@@ -41,6 +41,13 @@ pub(crate) struct Load {
 
 instep_wire::extensible!(Load);
 
+impl Load {
+    /// How short of time the node is, from 0 to 200.
+    pub fn pressure(&self) -> f64 {
+        f64::from(self.busy_percent) + f64::from(self.starved_percent)
+    }
+}
+
 /// How many nodes it takes to keep each within its limit, or to even the load out if that takes more.
 pub(crate) fn nodes_needed(devices: u64, bytes_per_s: u64, config: &Config) -> usize {
     let nodes_at = |each: u64| bytes_per_s.div_ceil(each.max(1));

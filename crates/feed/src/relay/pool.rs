@@ -36,6 +36,17 @@ const HOT_ABOVE_MEDIAN: u64 = 15;
 /// devices either, but keeps those that it has.
 const STARVED_PERCENT: u64 = 35;
 const STARVED_ABOVE_MEDIAN: u64 = 25;
+/// A weak machine is hot or starved only now and then, and looks well in between. So a node also counts as starved if its
+/// [pressure](Load::pressure) has been this high of late, and this far above the relays' median.
+const WEAK_PRESSURE: f64 = 60.0;
+const WEAK_ABOVE_MEDIAN: f64 = 25.0;
+const OF_LATE: Duration = Duration::from_secs(8);
+/// What a device is taken to add to the pressure of the relay that it is sent to, until that relay's own figures show it. A
+/// return adds about one point, and other nodes choose alike.
+const GUEST_PRESSURE: f64 = 3.0;
+const SHOWS_AFTER: Duration = Duration::from_secs(2);
+/// A whole share of devices counts for this much pressure, so their number decides only between relays that are alike.
+const SHARE_PRESSURE: f64 = 10.0;
 
 /// Whether a node with these figures has time for a further catch-up.
 pub(crate) fn has_time(busy_percent: u8, starved_percent: u8) -> bool {
@@ -59,6 +70,9 @@ struct Member {
     heard_at: Now,
     /// About how many devices have been sent to it and not yet arrived.
     coming: u64,
+    /// The running mean of its pressure, and what this node has lately added to that.
+    usual_pressure: f64,
+    added_pressure: f64,
     hot_since: Option<Now>,
     is_starved: bool,
     /// How many in a thousand of its devices it hands on at each report.
@@ -68,6 +82,13 @@ struct Member {
 impl Member {
     fn takes_devices(&self) -> bool {
         self.hot_since.is_none() && !self.is_starved
+    }
+
+    /// How badly it would serve one more device, in a pool where each relay is to have a `share` of them.
+    fn burden(&self, share: u64) -> u64 {
+        let shares = self.load.devices.saturating_add(self.coming) as f64 / share.max(1) as f64;
+        let pressure = self.usual_pressure.max(self.load.pressure()) + self.added_pressure + SHARE_PRESSURE * shares;
+        (1000.0 * pressure) as u64
     }
 
     fn may_be_starting(&self, awaited_until: Now, now: Now) -> bool {
@@ -151,7 +172,11 @@ impl Pool {
         let member = self.members.entry(node).or_default();
         let arrived = load.devices.saturating_sub(member.load.devices);
         member.coming = member.coming.saturating_sub(arrived.max(member.coming.div_ceil(8)));
-        (member.load, member.heard_at) = (load, now);
+        let elapsed = now.saturating_sub(member.heard_at);
+        member.usual_pressure += (load.pressure() - member.usual_pressure) * elapsed.div_duration_f64(OF_LATE).min(1.0);
+        member.added_pressure *= 1.0 - elapsed.div_duration_f64(SHOWS_AFTER).min(1.0);
+        member.load = load;
+        member.heard_at = now;
         self.resting.remove(&node);
     }
 
@@ -222,15 +247,15 @@ impl Pool {
     }
 
     /// The median of a figure over the nodes that have reported and have one.
-    fn median(&self, figure: impl Fn(&Load) -> Option<u8>) -> Option<u64> {
-        let loads = self.members.values().map(|member| &member.load).filter(|load| **load != Load::default());
-        let mut figures = Vec::from_iter(loads.filter_map(figure));
+    fn median(&self, figure: impl Fn(&Member) -> Option<u8>) -> Option<u64> {
+        let heard = self.members.values().filter(|member| member.load != Load::default());
+        let mut figures = Vec::from_iter(heard.filter_map(figure));
         figures.sort_unstable();
         figures.get(figures.len().saturating_sub(1) / 2).copied().map(u64::from)
     }
 
     fn relays_busy_percent(&self) -> Option<u64> {
-        self.median(|load| (load.duty != Duty::Owner).then_some(load.busy_percent))
+        self.median(|it| (it.load.duty != Duty::Owner).then_some(it.load.busy_percent))
     }
 
     /// Whether most of its relays have time for a further catch-up. `None` if it has no relays.
@@ -241,10 +266,13 @@ impl Pool {
     /// Divides the devices among the nodes that are neither hot, starved nor in doubt.
     fn divide(&mut self, now: Now) {
         let hot_from = HOT_PERCENT.max(self.relays_busy_percent().unwrap_or(0) + HOT_ABOVE_MEDIAN);
-        let usually_starved = self.median(|load| Some(load.starved_percent)).unwrap_or(0);
+        let usually_starved = self.median(|it| Some(it.load.starved_percent)).unwrap_or(0);
         let starved_from = STARVED_PERCENT.max(usually_starved + STARVED_ABOVE_MEDIAN);
+        let usual = self.median(|it| (it.load.duty != Duty::Owner).then_some(it.usual_pressure as u8)).unwrap_or(0);
+        let weak_from = WEAK_PRESSURE.max(usual as f64 + WEAK_ABOVE_MEDIAN);
         for member in self.members.values_mut() {
-            member.is_starved = u64::from(member.load.starved_percent) >= starved_from;
+            let is_weak = member.load.duty != Duty::Owner && member.usual_pressure >= weak_from;
+            member.is_starved = is_weak || u64::from(member.load.starved_percent) >= starved_from;
             member.hot_since =
                 (u64::from(member.load.busy_percent) >= hot_from).then(|| member.hot_since.unwrap_or(now));
             let has_lasted = member.hot_since.is_some_and(|since| now >= since + HOT_FOR);
@@ -280,7 +308,8 @@ impl Pool {
         self.spare() > 0 || self.members.get(&self.me).is_some_and(|own| !own.takes_devices())
     }
 
-    /// Takes a device off this node, and names the relay for it. That is the one with the least to do.
+    /// Takes a device off this node, and names the relay for it. That is the one with the most time to spare. The one with the
+    /// fewest devices is often a weak machine that has just shed them.
     ///
     /// A node that `is_swamped` also uses relays that are still filling. Its link then has room for their copies.
     pub fn hand(&mut self, guest: Guest<'_>, is_swamped: bool, now: Now) -> Option<NodeIndex> {
@@ -294,13 +323,15 @@ impl Pool {
             let Duty::Relay { is_filled, .. } = it.load.duty else { return None };
             let devices = it.load.devices.saturating_add(it.coming);
             let has_room = node != self.me && it.takes_devices() && devices < most && now < it.heard_at + DOUBT;
-            let burden = devices.saturating_add(1).saturating_mul(100 + u64::from(it.load.busy_percent));
-            (has_room && (is_filled || is_swamped)).then_some((!is_filled, burden, node))
+            (has_room && (is_filled || is_swamped)).then_some((!is_filled, it.burden(self.share), node))
         });
         let (.., node) = open.min()?;
         // The others that have too many choose alike.
         let handing = self.members.values().filter(|member| self.excess(member) > 0).count() as u64;
-        self.members.entry(node).and_modify(|member| member.coming += handing.clamp(1, OWNERS as u64));
+        self.members.entry(node).and_modify(|member| {
+            member.coming += handing.clamp(1, OWNERS as u64);
+            member.added_pressure += GUEST_PRESSURE;
+        });
         self.members.entry(self.me).and_modify(|own| own.load.devices = own.load.devices.saturating_sub(1));
         Some(node)
     }
@@ -391,6 +422,44 @@ mod tests {
             pool.hear_roster(&[(3, load(100)), (4, load(0)), (5, load(0))], now);
             assert_eq!(pool.hand(Guest::default(), true, now), relay);
         }
+    }
+
+    /// Relay 3's view after 30 s of reports. Each gives the devices and the busy percent of relays 3 to 9.
+    fn view_after(report: impl Fn(u32) -> [(u64, u8); 7]) -> (Pool, Now) {
+        let (mut pool, mut now) = (Pool::new(3), Now::ZERO);
+        for number in 0..150 {
+            now += Duration::from_millis(200);
+            let load = |(devices, busy_percent)| Load { duty: RELAY, devices, busy_percent, ..Load::default() };
+            let roster = Vec::from_iter((3..).zip(report(number).map(load)));
+            pool.hear(3, roster[0].1, now);
+            pool.hear_roster(&roster, now);
+        }
+        (pool, now)
+    }
+
+    /// A machine that is full for two reports in three, but not for the last one.
+    fn fitful(number: u32) -> u8 {
+        if number % 3 == 2 { 30 } else { 90 }
+    }
+
+    #[test]
+    fn what_a_hot_relay_sheds_is_spread_over_the_idlest_relays_and_not_the_emptiest() {
+        let (mut pool, now) =
+            view_after(|at| [(350, 100), (5, fitful(at)), (100, 55), (150, 25), (350, 25), (350, 25), (380, 25)]);
+        let mut handed = [0; 10];
+        for _ in 0..24 {
+            handed[usize::from(pool.hand(Guest::default(), true, now).unwrap())] += 1;
+        }
+        assert!(handed[..6] == [0; 6] && handed[6..].iter().all(|count| (5..=8).contains(count)), "{handed:?}");
+    }
+
+    #[test]
+    fn a_weak_relay_passes_arrivals_on_in_its_good_moments_too_unless_all_are_like_it() {
+        let (mut pool, _) =
+            view_after(|at| std::array::from_fn(|relay| (300, if relay == 0 { fitful(at) } else { 30 })));
+        assert!(pool.arrive() && pool.spare() == 0);
+        let (mut pool, _) = view_after(|at| [(300, fitful(at)); 7]);
+        assert!(!pool.arrive());
     }
 
     #[test]
