@@ -42,7 +42,7 @@ pub fn make_folder(path: &Path) -> io::Result<()> {
 
 /// Makes the name of a file or folder durable.
 pub fn sync_name(path: &Path) -> io::Result<()> {
-    match fs::File::open(parent_of(path)) {
+    match crate::sys::open_to_sync(parent_of(path)) {
         // A folder that may be written but not read cannot be synced alone.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(rustix::fs::syncfs(fs::File::open(path)?)?),

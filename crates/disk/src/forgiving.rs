@@ -5,10 +5,8 @@ use std::{
     sync::{Arc, PoisonError, RwLock},
 };
 
-use crate::{Disk, File, Lock, Room};
+use crate::{Disk, File, Lock, Room, sys::BAD_SECTOR_CODES};
 
-/// The system's number for a read that the medium has failed. It is the same on every Unix.
-pub(crate) const EIO: i32 = 5;
 /// What one bad sector takes with it: a page of the system's cache.
 pub const PAGE_BYTES: u64 = 4096;
 
@@ -83,7 +81,12 @@ impl Disk for ForgivingDisk {
 
 /// Whether the medium has failed a read.
 pub fn is_bad_sector<T>(outcome: &io::Result<T>) -> bool {
-    outcome.as_ref().is_err_and(|error| error.raw_os_error() == Some(EIO))
+    outcome.as_ref().is_err_and(|error| error.raw_os_error().is_some_and(|code| BAD_SECTOR_CODES.contains(&code)))
+}
+
+/// The error that the system gives for a bad sector.
+pub(crate) fn bad_sector() -> io::Error {
+    io::Error::from_raw_os_error(BAD_SECTOR_CODES[0])
 }
 
 impl ForgivingFile {

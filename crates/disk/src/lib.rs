@@ -20,6 +20,7 @@ mod real;
 mod room;
 mod shadow;
 mod simulated;
+mod sys;
 
 use std::{fmt::Debug, io, sync::Arc};
 

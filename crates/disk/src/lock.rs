@@ -1,4 +1,4 @@
-//! The lock on a real directory. It calls `flock` itself, as `std` has no file locks on Android before Rust 1.98.
+//! The lock on a real directory.
 
 use std::{
     fs,
@@ -8,9 +8,7 @@ use std::{
     sync::{Arc, Mutex, PoisonError, Weak},
 };
 
-use rustix::fs::{FlockOperation, flock};
-
-use crate::{Lock, real::naming};
+use crate::{Lock, real::naming, sys};
 
 /// The name of the file that is locked.
 pub const FILE: &str = ".lock";
@@ -22,11 +20,7 @@ pub enum Access {
 
 /// Locks `file`, which is the [`FILE`] in `root`.
 pub fn take(file: fs::File, root: &Path, access: Access) -> io::Result<Lock> {
-    let operation = match access {
-        Access::Shared => FlockOperation::NonBlockingLockShared,
-        Access::Exclusive => FlockOperation::NonBlockingLockExclusive,
-    };
-    match flock(&file, operation).map_err(io::Error::from) {
+    match sys::try_lock(&file, access) {
         Ok(()) => Ok(Lock { _guard: Box::new(Locked::new(file)) }),
         Err(error) if error.kind() == ErrorKind::WouldBlock => {
             Err(io::Error::new(ErrorKind::WouldBlock, format!("{} is in use by another process", root.display())))
@@ -57,7 +51,7 @@ impl Locked {
 impl Drop for Locked {
     fn drop(&mut self) {
         if let Some(file) = self.0.lock().unwrap_or_else(PoisonError::into_inner).take() {
-            let _ = flock(&file, FlockOperation::Unlock);
+            let _ = sys::unlock(&file);
         }
     }
 }

@@ -6,7 +6,6 @@ use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     fs,
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -157,7 +156,7 @@ impl ShadowFile {
     fn read_real(&self, real_len: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (real, beyond) = buffer.split_at_mut(real_len.saturating_sub(offset).min(buffer.len() as u64) as usize);
         beyond.fill(0);
-        self.real.as_ref().map_or(Ok(()), |handle| handle.file()?.read_exact_at(real, offset))
+        self.real.as_ref().map_or(Ok(()), |handle| crate::sys::read_exact_at(&*handle.file()?, real, offset))
     }
 }
 

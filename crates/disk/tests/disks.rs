@@ -169,7 +169,7 @@ fn a_bad_sector_fails_reads_until_it_is_written_and_can_be_taken_for_zeros() {
     file.write_at(0, &[7; 10_000]).unwrap();
     disk.fail_reads("a", 5000..5010);
     file.write_at(5000, &[7; 5]).unwrap();
-    assert_eq!(disk.read("a").unwrap_err().raw_os_error(), Some(5));
+    assert_eq!(disk.read("a").unwrap_err().raw_os_error(), Some(if cfg!(windows) { 23 } else { 5 }));
     let read = ForgivingDisk::shared(disk.shared()).read("a").unwrap().unwrap();
     assert!(read == [&[7; 4096][..], &[0; 4096], &[7; 1808]].concat());
     file.write_at(4096, &[7; 4096]).unwrap();

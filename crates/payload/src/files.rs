@@ -84,7 +84,8 @@ pub(crate) fn is_hash_list(key: &PayloadKey, bytes: &[u8]) -> bool {
 /// Whether an error says that the bytes are wrong, not that the disk failed to answer.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        || cfg!(target_os = "linux") && error.raw_os_error().is_some_and(|code| FAILED_CHECKS.contains(&code))
+        || cfg!(any(target_os = "linux", target_os = "android"))
+            && error.raw_os_error().is_some_and(|code| FAILED_CHECKS.contains(&code))
 }
 
 /// What Linux's file systems give when their own checks of a file fail: `EBADMSG` and `EUCLEAN`.

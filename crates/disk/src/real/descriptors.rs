@@ -12,8 +12,6 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use rustix::io::Errno;
-
 use super::identity::{Identity, Likeness, gone};
 
 /// Half of the lowest limit that systems set, which leaves the rest to sockets and the app.
@@ -79,7 +77,7 @@ impl Descriptors {
     /// Runs `open`, which needs a descriptor. If the process has none left, it tries again with fewer files open.
     pub fn making_room<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match open() {
-            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+            Err(error) if crate::sys::is_out_of_descriptors(&error) => {
                 let half = locked(&self.state).open.len() / 2;
                 self.close_down_to(half);
                 open()
@@ -340,6 +338,7 @@ mod tests {
     }
 
     /// Leaves a failed write-back with the descriptor that is open now: its fsync fails, and that of a new one succeeds.
+    #[cfg(unix)]
     fn fail_write_back(disk: &RealDisk, path: &str) {
         if let Some(entry) = locked(&disk.descriptors.state).named.get(&disk.root().join(path)) {
             locked(&entry.slot).file = Some(fs::File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().0)).into());
@@ -347,6 +346,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg(unix)]
     fn a_failed_write_back_outlasts_the_descriptor_and_the_handle() {
         for (is_dropped, is_crowded_out) in [(false, true), (true, false), (true, true)] {
             let folder = tempfile::tempdir().unwrap();

@@ -3,31 +3,29 @@
 use std::{
     fs,
     io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
     path::Path,
     time::SystemTime,
 };
 
-use rustix::fs::{AtFlags, statat};
+use crate::sys;
 
-/// A file's device and inode. No other file can have them while it is open.
+/// What tells an open file from all others.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Identity(u64, u64);
+pub(crate) struct Identity(sys::FileId);
 
 impl Identity {
     pub fn of(file: &fs::File) -> io::Result<Self> {
-        file.metadata().map(|metadata| Self(metadata.dev(), metadata.ino()))
+        sys::id_of(file).map(Self)
     }
 
-    /// Whether `name` in `folder` is another file than this, wherever the folder has been moved.
-    #[allow(clippy::unnecessary_cast, reason = "the fields' types differ between systems")]
+    /// Whether `name` in `folder` is another file than this lock, wherever the folder has been moved.
     pub fn is_replaced_in(self, folder: &fs::File, name: &str) -> bool {
-        statat(folder, name, AtFlags::empty()).is_ok_and(|it| self != Self(it.st_dev as u64, it.st_ino as u64))
+        sys::is_lock_replaced(self.0, folder, name)
     }
 
     pub fn confirm_at(self, path: &Path) -> io::Result<()> {
-        match fs::metadata(path) {
-            Ok(metadata) if self == Self(metadata.dev(), metadata.ino()) => Ok(()),
+        match sys::id_at(path) {
+            Ok(found) if self == Self(found) => Ok(()),
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Err(error),
             _ => Err(gone(path)),
         }

@@ -13,7 +13,6 @@ use std::{
     fs,
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, Weak},
 };
@@ -25,6 +24,7 @@ use self::{
 use crate::{
     Disk, File, Lock, Room, durable, folder_of,
     lock::{self, Access},
+    sys,
 };
 
 /// A [`Disk`] on a real directory. Its files are readable by their owner alone, since some hold keys.
@@ -86,7 +86,7 @@ impl RealDisk {
 
     /// Has [`Disk::lock`] hold this file too. People remove a lock file that they take for stale, but not a key.
     pub fn also_locking(self, path: &'static str) -> RealDisk {
-        RealDisk { also_locked: Some(path), ..self }
+        RealDisk { also_locked: sys::ARE_LOCKS_REMOVABLE.then_some(path), ..self }
     }
 
     /// Fails only if another process holds that file. The directory must open although it is missing or damaged.
@@ -154,7 +154,7 @@ fn removed_in_use(folder: &Path, is_in_use: impl Fn(&Path) -> bool) -> Option<&P
 }
 
 fn options(create: bool) -> fs::OpenOptions {
-    fs::File::options().read(true).write(true).create(create).truncate(create).mode(0o600).clone()
+    sys::private_options().read(true).write(true).create(create).truncate(create).clone()
 }
 
 pub(crate) fn naming(path: &Path, error: io::Error) -> io::Error {
@@ -235,7 +235,7 @@ impl Disk for RealDisk {
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         let mut folder = dir;
         loop {
-            let opened = self.descriptors.making_room(|| fs::File::open(self.root.join(folder)));
+            let opened = self.descriptors.making_room(|| sys::open_to_sync(&self.root.join(folder)));
             missing_is_fine(opened.and_then(|folder| folder.sync_all()))?;
             if folder.is_empty() || self.anchored().contains(folder) {
                 break;
@@ -267,25 +267,19 @@ impl Disk for RealDisk {
     }
 
     fn room(&self) -> Room {
-        let Some(system) = rustix::fs::statvfs(&self.root).ok().filter(|system| system.f_blocks > 0) else {
-            return Room::UNKNOWN;
-        };
-        let [free_bytes, total_bytes] = [system.f_bavail, system.f_blocks].map(|it| it.saturating_mul(system.f_frsize));
-        Room { free_bytes, total_bytes }
+        sys::room(&self.root).unwrap_or(Room::UNKNOWN)
     }
 
     fn lock(&self) -> io::Result<Lock> {
         // It comes first, so that a holder whose lock file was removed does not find a new one.
         let second_lock = self.take_second_lock()?;
         // A quota can refuse to truncate even an empty file.
-        let file = options(true)
-            .truncate(false)
-            .open(self.root.join(lock::FILE))
+        let file = sys::open_to_lock(options(true).truncate(false), &self.root.join(lock::FILE))
             .map_err(|error| naming(&self.root, error))?;
         let identity = Arc::new(Identity::of(&file)?);
         let lock = lock::take(file, &self.root, Access::Exclusive)?;
         *locked(&self.claim.held) = Arc::downgrade(&identity);
-        let folder = Arc::new(fs::File::open(&self.root).map_err(|error| naming(&self.root, error))?);
+        let folder = Arc::new(sys::open_to_sync(&self.root).map_err(|error| naming(&self.root, error))?);
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
         Ok(Lock { _guard: Box::new((identity, folder, lock, second_lock)) })
     }
@@ -316,17 +310,17 @@ fn read_by_pages(_: &fs::File, _: Range<u64>) {}
 impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let file = self.handle.file()?;
-        let outcome = file.read_exact_at(buffer, offset);
+        let outcome = sys::read_exact_at(&file, buffer, offset);
         if !crate::is_bad_sector(&outcome) {
             return outcome;
         }
         read_by_pages(&file, offset..offset + buffer.len() as u64);
-        file.read_exact_at(buffer, offset)
+        sys::read_exact_at(&file, buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.claim.rule_out_a_successor()?;
-        self.handle.change(|file| file.write_all_at(bytes, offset)).map_err(write_failure)
+        self.handle.change(|file| sys::write_all_at(file, bytes, offset)).map_err(write_failure)
     }
 
     fn len(&self) -> io::Result<u64> {
@@ -334,7 +328,7 @@ impl File for RealFile {
     }
 
     fn taken_bytes(&self) -> io::Result<u64> {
-        Ok(self.handle.file()?.metadata()?.blocks() * 512)
+        sys::taken_bytes(&*self.handle.file()?)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
@@ -349,7 +343,7 @@ impl File for RealFile {
 
 #[test]
 fn a_write_into_a_bad_sector_is_known_for_one() {
-    assert!(crate::is_bad_sector::<()>(&Err(write_failure(io::Error::from_raw_os_error(crate::forgiving::EIO)))));
+    assert!(crate::is_bad_sector::<()>(&Err(write_failure(crate::forgiving::bad_sector()))));
     assert_eq!(write_failure(ErrorKind::QuotaExceeded.into()).kind(), ErrorKind::StorageFull);
 }
 

@@ -1,13 +1,11 @@
 //! Reading a file of a directory that has been moved, so that what waits there can still be sent.
 
-use std::{fs, io, os::unix::fs::FileExt, sync::Arc};
+use std::{fs, io, sync::Arc};
 
-use rustix::fs::{Mode, OFlags, openat};
-
-use crate::File;
+use crate::{File, sys};
 
 pub(super) fn open_in(folder: &fs::File, path: &str) -> io::Result<Arc<dyn File>> {
-    Ok(Arc::new(ReadOnly(openat(folder, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?.into())))
+    Ok(Arc::new(ReadOnly(sys::open_in(folder, path)?)))
 }
 
 #[derive(Debug)]
@@ -15,7 +13,7 @@ struct ReadOnly(fs::File);
 
 impl File for ReadOnly {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        sys::read_exact_at(&self.0, buffer, offset)
     }
 
     fn len(&self) -> io::Result<u64> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::naming;
-use crate::durable;
+use crate::{durable, sys};
 
 /// Up to this many files are fsynced one by one, which does not wait for other programs' writes.
 #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -67,7 +67,7 @@ fn with_file(path: &Path, action: impl Fn(&File) -> io::Result<()>) -> io::Resul
     if !path.is_file() && !path.is_dir() {
         return Ok(());
     }
-    let file = unless_foreign(path, File::open(path).map(Some))?;
+    let file = unless_foreign(path, sys::open_to_sync(path).map(Some))?;
     file.iter().try_for_each(action).map_err(|error| naming(path, error))
 }
 
@@ -80,6 +80,7 @@ fn unless_foreign<T: Default>(path: &Path, outcome: io::Result<T>) -> io::Result
 }
 
 #[test]
+#[cfg(unix)]
 fn the_walk_reaches_every_file_and_neither_a_pipe_nor_a_broken_link_stops_the_sync() {
     let root = tempfile::tempdir().unwrap();
     let script = "mkdir -p store payloads/a/b; touch store/format payloads/a/b/photo; mkfifo pipe; ln -s none link";

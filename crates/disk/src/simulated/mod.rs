@@ -439,7 +439,7 @@ impl File for SimFile {
         let end = offset as usize + buffer.len();
         if content.unreadable.iter().any(|bad| bad.start < end && (offset as usize) < bad.end) {
             buffer.fill(0xee);
-            return Err(io::Error::from_raw_os_error(crate::forgiving::EIO));
+            return Err(crate::forgiving::bad_sector());
         }
         content.weak_spots.iter_mut().for_each(|spot| spot.garble(offset, buffer, &mut state.random));
         Ok(())
@@ -454,7 +454,7 @@ impl File for SimFile {
         if content.needs_whole_writes
             && ends.any(|end| content.unreadable.iter().any(|bad| bad.start < end && end < bad.end))
         {
-            return Err(io::Error::from_raw_os_error(crate::forgiving::EIO));
+            return Err(crate::forgiving::bad_sector());
         }
         let room = (content.visible.len() as u64).saturating_add(free).saturating_sub(offset);
         let fits = room.min(bytes.len() as u64) as usize;
