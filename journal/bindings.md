@@ -16,7 +16,7 @@ UniFFI's Python attaches error and enum variants at run time, where a type check
 
 **Tools.** Debian 12 has Kotlin 1.3.31, too old to be worth trying, so CI takes Kotlin 2 from conda-forge and JNA 5.13 from
 Debian. conda-forge's `kotlinc` wrapper fails outside an activated environment, so the compiler's own folder goes on PATH.
-Neither source has a Swift compiler: the Swift is generated, and has never been compiled.
+Neither source has a Swift compiler. Debian 13 has one: see [other platforms](platforms.md).
 
 **The guide's programs are the tested ones.** CI cuts them out of the page and builds them as a reader would, outside the
 checkout. That took 2.5 minutes with 4 jobs; separate example files would be quicker, but could differ from the page.

@@ -177,6 +177,7 @@ fn a_bad_sector_fails_reads_until_it_is_written_and_can_be_taken_for_zeros() {
 }
 
 #[test]
+#[cfg_attr(windows, ignore = "Windows refuses to remove or move a locked folder")]
 fn nothing_is_called_durable_once_somebody_else_has_taken_its_name() {
     use std::{fs, path::Path};
 
@@ -223,6 +224,7 @@ fn taking_the_lock_changes_no_file() {
 }
 
 #[test]
+#[cfg_attr(windows, ignore = "Windows refuses to remove a held lock")]
 fn a_holder_whose_lock_file_was_removed_overwrites_nothing_of_the_next() {
     let folder = tempfile::TempDir::new().unwrap();
     let [first, next] = [(); 2].map(|()| RealDisk::open(folder.path()).unwrap());

@@ -1,6 +1,6 @@
 //! The device's key, and the keys of writes.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path};
 
 use instep_device::{Content, Device, Error, Write};
 use instep_disk::RealDisk;
@@ -133,11 +133,22 @@ fn a_key_stands_for_its_whole_batch() {
     }
 }
 
+fn copy_all(from: &Path, to: &Path) {
+    if from.is_file() {
+        fs::copy(from, to).unwrap();
+        return;
+    }
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        copy_all(&entry.path(), &to.join(entry.file_name()));
+    }
+}
+
 /// Copies the folder of a new tablet. The function that it gives puts the copy back.
 fn back_up_a_new_tablet(site: &Site) -> impl FnOnce() {
     site.open("tablet", only(["note"])).0.close().unwrap();
     let (folder, copy) = (site.folder("tablet"), site.folder("tablet").with_file_name("copy"));
-    assert!(Command::new("cp").arg("-R").args([&folder, &copy]).status().unwrap().success());
+    copy_all(&folder, &copy);
     move || {
         fs::remove_dir_all(&folder).unwrap();
         fs::rename(copy, folder).unwrap();

@@ -8,6 +8,8 @@ mod lanes;
 mod leaving;
 mod lifecycle;
 mod local;
+#[cfg(unix)]
+mod moved_folder;
 mod resuming;
 mod short_packets;
 mod site;

@@ -299,6 +299,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(windows, ignore = "Windows renames no folder that has open files, which only nodes need")]
     fn many_files_share_a_few_descriptors_through_renames_and_removals() {
         let folder = tempfile::tempdir().unwrap();
         let disk = RealDisk::open(folder.path()).unwrap().keeping_open(8);

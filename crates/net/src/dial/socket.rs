@@ -16,6 +16,7 @@ const UNSENT_BYTES_MAX: u32 = 32 << 10;
 const SHORT_SEGMENT_BYTES: u32 = 1220;
 
 /// Connects to `address`. The length of segments is agreed on in the handshake, so a short one holds for both ends.
+#[cfg_attr(windows, expect(unused_variables, reason = "Windows lets no program set that length"))]
 pub(super) async fn connect(address: SocketAddr, approach: Approach) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     #[cfg(unix)]

@@ -105,8 +105,10 @@ impl Log {
                     self.complete(&mut logged, &change)?;
                     self.track(logged, &change);
                 }
-                Entry::Note(note) if let Some(listed) = Listed::of_note(&note, offset..end) => {
-                    self.replay_departure(listed)?;
+                Entry::Note(note) => {
+                    if let Some(listed) = Listed::of_note(&note, offset..end) {
+                        self.replay_departure(listed)?;
+                    }
                 }
                 _ => {}
             }

@@ -91,9 +91,17 @@ impl Packing {
     /// Takes in the last job, and what has changed in the log since.
     pub fn collect(&mut self, log: &mut Log, now: Now) {
         match &self.job {
-            Some(Running::Count(ticket)) if let Some(outcome) = ticket.take() => self.counted(log, outcome, now),
-            Some(Running::Pack(ticket)) if let Some(outcome) = ticket.take() => self.packed(log, outcome, now),
-            Some(_) | None => {}
+            Some(Running::Count(ticket)) => {
+                if let Some(outcome) = ticket.take() {
+                    self.counted(log, outcome, now);
+                }
+            }
+            Some(Running::Pack(ticket)) => {
+                if let Some(outcome) = ticket.take() {
+                    self.packed(log, outcome, now);
+                }
+            }
+            None => {}
         }
         if self.closed_end.is_some_and(|end| end != log.store.closed_log_end().min(log.synced())) {
             self.pack_at = self.pack_at.min(now + PAUSE);

@@ -1,0 +1,87 @@
+// The Swift binding against a real three-node cluster, run by the `instep` program on PATH in the working folder. It stops
+// at the first failure.
+
+import Foundation
+import Instep
+
+let patience: TimeInterval = 30
+
+func start(_ arguments: [String]) throws -> Process {
+    try Process.run(URL(fileURLWithPath: "/usr/bin/env"), arguments: ["instep"] + arguments)
+}
+
+func run(_ arguments: [String]) throws {
+    let command = try start(arguments)
+    command.waitUntilExit()
+    try same(command.terminationStatus, 0)
+}
+
+func admin(_ arguments: String...) throws {
+    try run(["space"] + arguments + ["--cluster=cluster/cluster.toml", "--admin=cluster/admin.key"])
+}
+
+func enrol(_ folder: String) throws -> String {
+    try admin("grant", "north", initDevice(folder: folder, clusterFile: "cluster/cluster.toml"), "--role=writer")
+    return folder
+}
+
+struct Failure: Error {
+    let line: Int
+    let what: String
+}
+
+func same<T: Equatable>(_ actual: T, _ expected: T, line: Int = #line) throws {
+    if actual != expected { throw Failure(line: line, what: "expected \(expected), got \(actual)") }
+}
+
+func fails<T>(_ name: String, line: Int = #line, _ call: () throws -> T) throws {
+    do { _ = try call() } catch let error as InstepError where "\(error)".hasPrefix(name) { return }
+    throw Failure(line: line, what: "expected \(name)")
+}
+
+func aTabletWorksOfflineTakesAPhotoAndFetchesAnother() throws {
+    let pixels = Data((0..<1_000_000).map { UInt8($0 % 251) })
+    let officeDevice = try Device(folder: enrol("office"))
+    let north = officeDevice.spaceId(name: "north")
+    let office = try officeDevice.join(spaceId: north, types: nil)
+    let drawing = try office.create(typeName: "photo", content: .bytes(data: pixels))
+    try office.waitSaved(written: drawing, timeout: patience)
+
+    let tabletDevice = try Device(folder: enrol("tablet"))
+    try tabletDevice.setPace(pace: .paused)
+    let tablet = try tabletDevice.join(spaceId: north, types: ["work_order"], onDemand: ["photo"])
+    let order = try tablet.putNamed(typeName: "work_order", name: "A-1", row: .json(text: #"{"title":"Gleis 🚧"}"#))
+    let photo = try tablet.create(typeName: "photo", content: .bytes(data: pixels.prefix(500_000)))
+    try fails("TimedOut") { try tablet.waitSaved(written: order, timeout: 0) }
+    try fails("TypeNotSelected") { try tablet.create(typeName: "drawing", content: .json(text: "{}")) }
+    try fails("Locked") { try Device(folder: "tablet") }
+
+    try tabletDevice.setPace(pace: .live)
+    try tablet.sync(timeout: patience)
+    try office.sync(timeout: patience)
+    try same(office.openBytes(id: photo.id)?.read(offset: 0, length: 2_000_000), pixels.prefix(500_000))
+    try same(officeDevice.changed(typeName: "work_order", values: true).items.last?.name, "A-1")
+    try office.keepTable(typeName: "work_order", indexes: [["title"]])
+    let found = try office.query(sql: "SELECT id FROM work_order WHERE value->>'title' = ?", params: #"["Gleis 🚧"]"#)
+    try same(found.rows, #"[["\#(order.id)"]]"#)
+    try fails("Invalid") { try office.query(sql: "DELETE FROM work_order") }
+
+    try same(tablet.entry(id: drawing.id).state, ObjectState.skipped)
+    try same(tablet.fetch(id: drawing.id, timeout: patience).entry.state, .present)
+    try same(tablet.openBytes(id: drawing.id)?.read(offset: 0, length: 2_000_000), pixels)
+    try officeDevice.shutdown()
+    try tabletDevice.shutdown()
+    try same(verifyDevice(folder: "tablet"), [])
+}
+
+@main
+enum ClusterTest {
+    static func main() throws {
+        let nodes = try start(["cluster", "up", "cluster"])
+        defer { nodes.terminate() }
+        try run(["cluster", "status", "cluster", "--wait", "60"])
+        try admin("create", "north")
+        try aTabletWorksOfflineTakesAPhotoAndFetchesAnother()
+        print("the Swift test passed")
+    }
+}
