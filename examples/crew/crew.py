@@ -8,52 +8,48 @@ import argparse
 import cmd
 import json
 import sys
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
+from typing import Any
 
 import instep
 
 WAIT = timedelta(seconds=30)
 
 
-@dataclass(order=True)
+# Any writer can have put anything in a field, so the query makes sure of each one's type.
+ORDERS = """
+    SELECT id, held_heads, conflicted, unsaved, CAST(ifnull(value->>'title', '') AS TEXT), value->'done' IS 'true',
+        iif(json_type(value, '$.photos') = 'object', value->'photos', '{}'),
+        (SELECT group_concat(value->>'by', ', ') FROM sign_off WHERE value->>'order' = +work_order.id)
+    FROM work_order
+"""
+MATCHING = """WHERE id IN (SELECT id FROM work_order_search(printf('"%w"*', ?)))"""
+ONE_SCREEN = " ORDER BY value->>'title' LIMIT 50"
+
+
+@dataclass
 class Order:
     """A work order as it was shown."""
 
-    title: str
     id: str
     heads: list[str]
+    conflicted: bool
+    unsaved: bool
+    title: str
     done: bool
     photos: list[str]
-    conflicts: list[instep.Conflict] = field(compare=False)
+    signed_by: str | None
 
 
-def read_orders(space: instep.Space) -> Iterator[Order]:
-    """Yields the work orders that have content here, be it an older version."""
-    after = None
-    while True:
-        page = space.list_objects(type_name="work_order", after=after)
-        for view in (space.get(entry.id) for entry in page.items):
-            if isinstance(value := json.loads(view.json), dict):
-                # Any writer can have put anything there.
-                photos = value["photos"] if isinstance(value.get("photos"), dict) else {}
-                title, done = str(value.get("title", "")), bool(value.get("done"))
-                in_order = sorted(photos, key=lambda photo: str(photos[photo]))
-                yield Order(title, view.entry.id, view.entry.held_heads, done, in_order, view.conflicts)
-        if (after := page.next) is None:
-            return
-
-
-def unsaved_objects(space: instep.Space) -> Iterator[str]:
-    """Yields the objects with a write that has not reached the cluster, which the list marks with a star."""
-    page = space.unsaved()
-    while True:
-        yield from (change.id for change in page.items)
-        if page.next is None:
-            return
-        page = space.unsaved(page.next)
+def read_order(row: list[Any]) -> Order:
+    """Takes a row of ORDERS."""
+    order, heads, conflicted, unsaved, title, done, photos, signed_by = row
+    names = json.loads(photos)
+    in_order = sorted(names, key=lambda photo: str(names[photo]))
+    return Order(order, json.loads(heads), conflicted, unsaved, title, done, in_order, signed_by)
 
 
 def is_here(space: instep.Space, photo: str) -> bool:
@@ -91,6 +87,9 @@ class Crew(cmd.Cmd):
         super().__init__()
         self.space = space
         self.shown: list[Order] = []
+        self.sought = ""
+        space.keep_table("work_order", indexes=[["title"]], search=["title"])
+        space.keep_table("sign_off", indexes=[["order"]])
 
     def do_add(self, title: str) -> None:
         """add TITLE: starts a work order."""
@@ -108,7 +107,7 @@ class Crew(cmd.Cmd):
         self.space.change(order.id, instep.patch({"title": title}), parents=order.heads)
 
     def do_attach(self, line: str) -> None:
-        """attach ORDER FILE: adds a photo. Only the office keeps photos, so only it can."""
+        """attach ORDER FILE: adds a photo. A tablet keeps it only until it is saved."""
         number, _, path = line.partition(" ")
         order = self.order(number)
         photo = self.space.create("photo", instep.Content.FILE(path))
@@ -125,6 +124,28 @@ class Crew(cmd.Cmd):
             raise ValueError("that photo has no picture")
         pixels.save_to(words[2])
 
+    def do_sign(self, line: str) -> None:
+        """sign ORDER NAME: signs a work order off. With a create-only grant, no tablet can change that afterwards."""
+        number, _, name = line.partition(" ")
+        if not name:
+            raise ValueError("type: sign ORDER NAME")
+        order = self.order(number)
+        self.space.create("sign_off", instep.patch({"order": order.id, "heads": order.heads, "by": name}))
+
+    def do_find(self, words: str) -> None:
+        """find WORDS: lists only the orders with those words in their title. Without words, it lists all again."""
+        self.sought = words
+
+    def do_watch(self, _: str) -> None:
+        """watch: shows the list again whenever it changes, until Ctrl-C."""
+        shown = None
+        with suppress(KeyboardInterrupt):
+            while True:
+                # Ctrl-C takes effect between calls, so each waits only for a second.
+                if (found := self.query(after=shown)).next != shown:
+                    self.show(found)
+                    shown = found.next
+
     def do_sync(self, _: str) -> None:
         """sync: waits until the tablet has everything, and its own work is saved."""
         self.space.sync(WAIT)
@@ -137,22 +158,28 @@ class Crew(cmd.Cmd):
         """Returns the order that was last shown with this number."""
         return self.shown[position(number, len(self.shown), "order")]
 
-    def show(self) -> None:
-        """Prints the list and how the tablet stands."""
-        self.shown = sorted(read_orders(self.space))
-        unsaved = set(unsaved_objects(self.space))
+    def query(self, after: str | None = None) -> instep.Rows:
+        """Reads the list. Given an earlier result's `next`, it first waits for a change."""
+        condition, words = (MATCHING, [self.sought]) if self.sought else ("", [])
+        sql = ORDERS + condition + ONE_SCREEN
+        return instep.query(self.space, sql, *words, after=after, timeout=timedelta(seconds=1))
+
+    def show(self, found: instep.Rows) -> None:
+        """Prints the list and how the tablet stands. A star marks an order with a write that is not saved yet."""
+        self.shown = [read_order(row) for row in found.rows]
         for number, order in enumerate(self.shown, 1):
-            notes = describe_photos(self.space, order.photos) + (" *" if order.id in unsaved else "")
+            notes = describe_photos(self.space, order.photos)
+            notes += (f", signed off by {order.signed_by}" if order.signed_by else "") + (" *" if order.unsaved else "")
             print(f"{number:3}. [{'x' if order.done else ' '}] {order.title}{notes}")
-            for conflict in order.conflicts:
+            for conflict in self.space.get(order.id).conflicts if order.conflicted else []:
                 print(f"     conflict in {conflict.path}: {' or '.join(side.json for side in conflict.values)}")
         status = self.space.status()
         link = "in step" if status.in_step else "syncing" if status.connected else "offline"
         counts = {"unsaved": status.unsaved, "pending": status.pending, "refused": status.refused}
-        print(", ".join([f"-- {link}", *(f"{count} {what}" for what, count in counts.items() if count)]))
+        print(", ".join([f"-- {link}", *(f"{count} {what}" for what, count in counts.items() if count)]), flush=True)
 
     def preloop(self) -> None:
-        self.show()
+        self.show(self.query())
 
     def emptyline(self) -> bool:
         return False
@@ -163,7 +190,7 @@ class Crew(cmd.Cmd):
                 return True
         except (instep.InstepError, ValueError) as error:
             print(error)
-        self.show()
+        self.show(self.query())
         return False
 
 
@@ -174,16 +201,14 @@ def main() -> None:
     parser.add_argument("--office", action="store_true", help="keep every type, photos included")
     parser.add_argument("--offline", action="store_true", help="act as if there were no network")
     arguments = parser.parse_args()
+    types, on_demand = (None, []) if arguments.office else (["work_order", "sign_off"], ["photo"])
     try:
-        device = instep.Device(arguments.device, offline=arguments.offline)
+        with instep.Device(arguments.device, offline=arguments.offline) as device:
+            Crew(device.join(device.space_id(arguments.space), types, on_demand)).cmdloop()
     except instep.InstepError as error:
         sys.exit(str(error))
-    try:
-        Crew(device.join(device.space_id(arguments.space), None if arguments.office else ["work_order"])).cmdloop()
     except KeyboardInterrupt:
         print()
-    finally:
-        device.shutdown()
 
 
 if __name__ == "__main__":

@@ -1,17 +1,17 @@
 """An offline-first, selective replica of shared spaces.
 
 All of it is generated from crates/ffi. This file adds names that type checkers can follow for the generated errors
-and events, `patch`, `query`, and checks on the arguments that are easiest to get wrong.
+and events, `patch`, `query`, and a `Device` that works in a `with`.
 """
 
 import json
 import os
-from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import timedelta
 from decimal import Decimal
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
+from . import _mending
 from ._native import instep as _native
 from ._native.instep import (
     ChangedObject,
@@ -20,7 +20,6 @@ from ._native.instep import (
     ChangePage,
     Conflict,
     Content,
-    Device,
     Entry,
     EntryPage,
     Event,
@@ -34,6 +33,7 @@ from ._native.instep import (
     Pace,
     PayloadReader,
     Progress,
+    PutRow,
     QueryResult,
     RefusedChange,
     RefusedPage,
@@ -49,8 +49,25 @@ from ._native.instep import (
     verify_device,
 )
 
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_native.close_inherited_locks)
+
+_mending.check_arguments()
+_mending.read_quickly()
+_mending.show_and_compare_records()
+
+
+class Device(_native.Device):
+    """An open device folder, which syncs in the background. The end of a `with` shuts it down."""
+
+    def __enter__(self) -> "Self":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.shutdown()
 
 
 def patch(value: Any) -> Content:
@@ -117,63 +134,6 @@ TypeNotSelected = _error("TypeNotSelected")
 Unconfirmed = _error("Unconfirmed")
 UnsavedWrites = _error("UnsavedWrites")
 
-# UniFFI gives lengths 31 bits.
-_MOST_BYTES = 2**31 - 1
-
-
-def _require(converter: Any, kinds: type | tuple[type, ...] = object, expected: str = "") -> None:
-    """Makes a generated converter raise the documented errors. Unchecked, a string passes for a list of its letters."""
-    generated = converter.check_lower
-
-    def check(value: Any) -> None:
-        if not isinstance(value, kinds):
-            raise TypeError(f"expected {expected}, not {type(value).__name__}")
-        try:
-            generated(value)
-        except ValueError as error:
-            raise Invalid(str(error)) from None
-
-    converter.check_lower = staticmethod(check)
-
-
-def _check_text(value: Any) -> None:
-    if not isinstance(value, str):
-        raise TypeError(f"expected a str, not {type(value).__name__}")
-    if (len(value) if value.isascii() else len(value.encode())) > _MOST_BYTES:
-        raise TooLarge("text of 2 GiB or more is over every limit")
-
-
-def _check_bytes(value: Any) -> None:
-    with memoryview(value) as view:
-        if view.nbytes > _MOST_BYTES:
-            raise TooLarge("Content.BYTES takes less than 2 GiB; Content.FILE takes more")
-
-
-def _write_bytes(value: Any, buffer: Any) -> None:
-    """The generated one counts items as bytes, and so cuts an array of wider items short."""
-    data = value if type(value) is bytes else memoryview(value).tobytes()
-    buffer.write_i32(len(data))
-    buffer.write(data)
-
-
-def _guard_converters() -> None:
-    text: Any = _native._UniffiFfiConverterString
-    data: Any = _native._UniffiFfiConverterBytes
-    text.check_lower = staticmethod(_check_text)
-    data.check_lower, data.write = staticmethod(_check_bytes), staticmethod(_write_bytes)
-    for converter in (text, _native._UniffiFfiConverterUInt32, _native._UniffiFfiConverterUInt64):
-        _require(converter)
-    _require(_native._UniffiFfiConverterSequenceString, (list, tuple, set, frozenset), "a list of strings")
-    _require(_native._UniffiFfiConverterSequenceTypeWrite, Collection, "a list of Write")
-    _require(_native._UniffiFfiConverterTypeContent, Content, "a Content, such as patch({...}) or Content.BYTES(...)")
-    _require(_native._UniffiFfiConverterTypeWrite, Write, "a Write, such as Write.CREATE(...)")
-    _require(_native._UniffiFfiConverterTypeWritten, Written, "the Written that a write has returned")
-    _require(_native._UniffiFfiConverterTypeState, State, "a State, such as State.PRESENT")
-    _require(_native._UniffiFfiConverterDuration, timedelta, "a timedelta")
-
-
-_guard_converters()
-
 ChangedEvent = _native.UniffiEnumVariantEventChanged
 ConnectedEvent = _native.UniffiEnumVariantEventConnected
 FetchingEvent = _native.UniffiEnumVariantEventFetching
@@ -217,6 +177,7 @@ __all__ = [
     "Pace",
     "PayloadReader",
     "Progress",
+    "PutRow",
     "QueryResult",
     "Refused",
     "RefusedChange",

@@ -1,7 +1,7 @@
 //! Making, opening and stopping a device.
 
 use std::{
-    fs,
+    fmt, fs,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -11,20 +11,20 @@ use instep_device::{Options, Pace};
 use crate::{
     Space,
     error::Result,
-    records::{selection, texts},
+    records::{FilePath, selection, texts},
     space::Opening,
 };
 
 /// Makes a device folder with a new key, and returns the device's id.
 #[uniffi::export]
-pub fn init_device(folder: &str, cluster_file: &str) -> Result<String> {
+pub fn init_device(folder: FilePath, cluster_file: FilePath) -> Result<String> {
     Ok(instep_device::Device::init(folder, cluster_file)?.to_string())
 }
 
 /// Checks a stopped device's folder, and returns what is wrong with it: nothing, if it is sound. It writes only with
 /// `repair`, which drops what cannot be trusted so that the next sync fetches it again.
 #[uniffi::export(default(repair = false))]
-pub fn verify_device(folder: &str, repair: bool) -> Result<Vec<String>> {
+pub fn verify_device(folder: FilePath, repair: bool) -> Result<Vec<String>> {
     Ok(if repair { instep_device::repair(folder) } else { instep_device::verify(folder) }?.problems)
 }
 
@@ -48,14 +48,21 @@ pub enum Pace {
 
 /// An open device folder, which syncs in the background. Calls block, and may come from any thread.
 #[derive(uniffi::Object)]
+#[uniffi::export(Debug)]
 pub struct Device(pub(crate) instep_device::Device, Arc<Opening>);
+
+impl fmt::Debug for Device {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "<Device {} in {}>", self.0.id(), self.1.folder.display())
+    }
+}
 
 #[uniffi::export]
 impl Device {
     /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date.
     #[uniffi::constructor(default(offline = false, beat = None))]
-    pub fn new(folder: &str, offline: bool, beat: Option<Duration>) -> Result<Self> {
-        let device = instep_device::Device::open_with(folder, Options { offline, beat, ..Options::default() })?;
+    pub fn new(folder: FilePath, offline: bool, beat: Option<Duration>) -> Result<Self> {
+        let device = instep_device::Device::open_with(&folder, Options { offline, beat, ..Options::default() })?;
         Ok(Self(device, Arc::new(Opening { folder: fs::canonicalize(folder)?, shut_down: OnceLock::new() })))
     }
 

@@ -1,10 +1,18 @@
 //! The plain values that cross into other languages, and their translations.
 
-use std::{fs::File, io};
+use std::{fs::File, io, path::PathBuf};
 
 use instep_device::{self as device, Heads, Selection};
 
 use crate::error::Result;
+
+/// A path. It crosses as text, and Python takes a `Path` for it too.
+pub type FilePath = PathBuf;
+uniffi::custom_type!(FilePath, String, {
+    remote,
+    lower: |path| path.to_string_lossy().into_owned(),
+    try_lift: |text| Ok(text.into()),
+});
 
 pub(crate) fn texts<T: ToString>(values: &[T]) -> Vec<String> {
     values.iter().map(T::to_string).collect()
@@ -30,13 +38,20 @@ pub enum Content {
     /// Opaque bytes, copied from a file without being whole in memory.
     File {
         /// The file.
-        path: String,
+        path: FilePath,
     },
     /// The mark that deletes an object.
     Tombstone,
 }
 
 impl Content {
+    pub(crate) fn into_row(self) -> Result<String> {
+        match self {
+            Self::Json { text } => Ok(text),
+            _ => Err(device::Error::Invalid("what is put under a name must be a JSON object".into()).into()),
+        }
+    }
+
     pub(crate) fn into_device(self) -> device::Content<'static> {
         match self {
             Self::Json { text } => device::Content::new(device::Kind::Patch, text),
@@ -49,7 +64,7 @@ impl Content {
 
 /// Opens at the first read, so that a batch of many files has one open at a time.
 struct LazyFile {
-    path: String,
+    path: FilePath,
     file: Option<File>,
 }
 
@@ -57,7 +72,7 @@ impl io::Read for LazyFile {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let file = self.file.take().map_or_else(|| File::open(&self.path), Ok);
         let read = file.and_then(|file| self.file.insert(file).read(buffer));
-        read.map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", self.path)))
+        read.map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", self.path.display())))
     }
 }
 
@@ -120,6 +135,15 @@ impl Written {
     pub(crate) fn into_device(self) -> Result<device::Written> {
         Ok(device::Written { id: self.id.parse()?, change: self.change.parse()?, parents: heads(&self.parents)? })
     }
+}
+
+/// What a batch of puts has done with one row.
+#[derive(uniffi::Record)]
+pub struct PutRow {
+    /// The object's last put, which may be an earlier one.
+    pub written: Written,
+    /// Whether the row was passed over, because it has changed and its object is deleted.
+    pub passed_over: bool,
 }
 
 pub(crate) type State = device::State;

@@ -1,8 +1,10 @@
 //! Reading and writing one space.
 
 use std::{
+    collections::HashMap,
+    fmt,
     io::{self, Read, Seek},
-    path::{Path, PathBuf},
+    path::PathBuf,
     process,
     str::FromStr,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
@@ -18,7 +20,7 @@ use crate::{
     ChangePage, ChangedPage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status,
     UnsavedPage, Write, Written,
     error::Result,
-    records::{State, heads, selection},
+    records::{FilePath, PutRow, State, heads, selection},
 };
 
 /// What a device's readers need to know of it, since they do not go through it.
@@ -30,7 +32,14 @@ pub(crate) struct Opening {
 
 /// A space that a device has joined.
 #[derive(uniffi::Object)]
+#[uniffi::export(Debug)]
 pub struct Space(pub(crate) instep_device::Space, pub(crate) Arc<Opening>);
+
+impl fmt::Debug for Space {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "<Space {} in {}>", self.0.id(), self.1.folder.display())
+    }
+}
 
 #[uniffi::export]
 impl Space {
@@ -69,10 +78,15 @@ impl Space {
     /// Starts or updates the object with this type and name, which has the same id on every device. `row` is a
     /// JSON object. Only the fields that differ from the earlier puts are written, so putting a row again undoes no edit.
     pub fn put_named(&self, type_name: &str, name: &str, row: Content) -> Result<Written> {
-        let Content::Json { text } = row else {
-            return Err(instep_device::Error::Invalid("what is put under a name must be a JSON object".into()).into());
-        };
-        Ok(self.0.put_named(type_name, name, &text)?.into())
+        Ok(self.0.put_named(type_name, name, &row.into_row()?)?.into())
+    }
+
+    /// `put_named` for each name and row, as one batch. A deleted object does not fail the others.
+    pub fn put_all_named(&self, type_name: &str, rows: HashMap<String, Content>) -> Result<HashMap<String, PutRow>> {
+        let rows = rows.into_iter().map(|(name, row)| Ok((name, row.into_row()?))).collect::<Result<Vec<_>>>()?;
+        let puts = self.0.put_all_named(type_name, &rows)?.into_iter();
+        let puts = puts.map(|put| PutRow { written: put.written.into(), passed_over: put.is_passed_over });
+        Ok(rows.into_iter().map(|(name, _)| name).zip(puts).collect())
     }
 
     /// The id of the object with this type and name, whether or not it exists.
@@ -228,6 +242,7 @@ pub(crate) fn parse<T: FromStr>(text: Option<String>) -> std::result::Result<Opt
 
 /// A payload's bytes, checked against its hash as they are read.
 #[derive(uniffi::Object)]
+#[uniffi::export(Debug)]
 pub struct PayloadReader {
     reader: Mutex<instep_device::PayloadReader>,
     size: u64,
@@ -259,6 +274,12 @@ impl PayloadReader {
     }
 }
 
+impl fmt::Debug for PayloadReader {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "<PayloadReader of {} bytes>", self.size)
+    }
+}
+
 #[uniffi::export]
 impl PayloadReader {
     /// The payload's length.
@@ -281,10 +302,10 @@ impl PayloadReader {
 
     /// Copies the payload to a file, which appears only once it is whole, and is durable on return. Links are followed,
     /// and a file that is replaced keeps its permissions. Nothing is written into the device's own folder.
-    pub fn save_to(&self, path: &str) -> Result<()> {
-        let (mut reader, path) = (self.reader_at(0)?, Path::new(path));
-        Ok(OutputFile::at(path, &self.opening.folder)?.write(None, PRIVATE, |mut file| {
-            io::copy(&mut *reader, &mut file).map(drop).map_err(|error| cannot_write(path, error))
+    pub fn save_to(&self, path: FilePath) -> Result<()> {
+        let mut reader = self.reader_at(0)?;
+        Ok(OutputFile::at(&path, &self.opening.folder)?.write(None, PRIVATE, |mut file| {
+            io::copy(&mut *reader, &mut file).map(drop).map_err(|error| cannot_write(&path, error))
         })?)
     }
 }
