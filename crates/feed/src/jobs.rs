@@ -157,6 +157,15 @@ impl<W: Work> Jobs<W> {
         self.waiting = self.waiters.values().map(Vec::len).sum();
     }
 
+    /// Drops whatever comes of the chosen pieces that are running. Those that are still wanted go first in line again.
+    pub fn redo(&mut self, is_chosen: impl Fn(&W::Key) -> bool) {
+        for job in &mut self.running {
+            if let Some(key) = job.key.take_if(|key| is_chosen(key)).filter(|key| self.waiters.contains_key(key)) {
+                self.line.push_front(key);
+            }
+        }
+    }
+
     fn take_waiters(&mut self, key: &W::Key) -> Vec<W::Waiter> {
         self.waiters.remove(key).inspect(|waiters| self.waiting -= waiters.len()).unwrap_or_default()
     }

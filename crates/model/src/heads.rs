@@ -205,6 +205,11 @@ impl Heads {
         }
     }
 
+    /// Whether they include the purge of `tree`. Anybody can work that id out, so only the signed change proves an erasure.
+    pub fn has_purge_of(&self, tree: TreeId) -> bool {
+        self.has(&tree.erased_head())
+    }
+
     /// [`Heads::advance`], for a change known by its parents and id.
     pub fn replace(&mut self, parents: &Heads, id: ChangeId) {
         parents.iter().for_each(|parent| self.remove(parent));

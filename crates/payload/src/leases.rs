@@ -7,6 +7,7 @@
 //! A crash can part a file from its record too. So a device notes each lease in a file under `leases/`, for the next opening.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     io,
     sync::{
@@ -16,7 +17,7 @@ use std::{
 };
 
 use instep_disk::Disk;
-use instep_model::{SpaceId, TypeName};
+use instep_model::{SpaceId, TreeId, TypeName};
 use instep_wire::PayloadKey;
 
 use crate::{
@@ -211,6 +212,20 @@ impl Sweep {
             true => Ok(()),
             false => self.remove_type(space, ty, |_| false),
         }
+    }
+
+    /// Durably removes the payloads of a type's chosen trees, whole or not. Says whether it has met any.
+    pub fn remove_trees(&self, space: SpaceId, ty: &TypeName, is_chosen: impl Fn(TreeId) -> bool) -> io::Result<bool> {
+        let has_met_any = Cell::new(false);
+        self.remove_type(space, ty, |key| {
+            let is_chosen = is_chosen(key.tree);
+            has_met_any.set(has_met_any.get() || is_chosen);
+            !is_chosen
+        })?;
+        if has_met_any.get() {
+            self.files.disk.sync_dir(&type_folder(space, ty))?;
+        }
+        Ok(has_met_any.get())
     }
 
     /// Removes all of a space's payloads, durably.

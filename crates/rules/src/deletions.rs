@@ -72,19 +72,28 @@ pub struct Deletions {
     cutoffs: BTreeMap<TypeName, BTreeMap<(u64, u64), Listing>>,
     purges: BTreeMap<(TreeId, u64), Listing>,
     departures: BTreeMap<Departure, Listing>,
+    last_purge_commit: Option<u64>,
 }
 
 impl Deletions {
     /// Takes in a deletion that is saved and indexed. A repeat changes nothing.
     pub fn add(&mut self, cause: Cause, listing: Listing) {
         match cause {
-            Cause::Signed(Deletion::Purge(tree)) => self.purges.entry((tree, listing.end)).or_insert(listing),
+            Cause::Signed(Deletion::Purge(tree)) => {
+                self.last_purge_commit = self.last_purge_commit.max(Some(listing.commit));
+                self.purges.entry((tree, listing.end)).or_insert(listing)
+            }
             Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
                 self.cutoffs.entry(ty).or_default().entry((end_ms, listing.end)).or_insert(listing)
             }
             Cause::Signed(Deletion::Space) => self.space.entry(listing.end).or_insert(listing),
             Cause::Departure(departure) => self.departures.entry(departure).or_insert(listing),
         };
+    }
+
+    /// The [`Listing::commit`] of the latest purge.
+    pub fn last_purge_commit(&self) -> Option<u64> {
+        self.last_purge_commit
     }
 
     /// The last time that the space has moved away.

@@ -53,7 +53,7 @@ fn bounds_of_record(view: View<'_>, start: Offset) -> Result<Bounds> {
 }
 
 impl DurableLog {
-    /// The change whose record has this `start`, checked against its checksum and its id.
+    /// The change whose record has this `start`, checked against its checksum and its id. A dead one is [`Error::Invalid`].
     pub fn change_at(&self, start: Offset) -> Result<(Logged, Change)> {
         let view = self.log.view();
         let bytes = view.record(start)?;
@@ -61,6 +61,9 @@ impl DurableLog {
         let Entry::Change(logged, body) = Entry::decode(&bytes[HEADER_BYTES..], view.origin(start), start, end)? else {
             return Err(Error::Damaged("a record is no change"));
         };
+        if self.is_record_dead(&logged) {
+            return Err(Error::Invalid("the record has been deleted"));
+        }
         let change = Change::new(logged.tree, body).ok().filter(|change| change.id() == logged.id);
         Ok((logged, change.ok_or(Error::Damaged("a change does not hash to its id"))?))
     }

@@ -18,6 +18,7 @@ use instep_rules::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 use crate::{
     DurableLog, Entry, Error, Logged, Offset, Result, Store, Stub, Tip,
     index::{Index, Section, TableId, last_number},
+    locked,
     log::{HEADER_BYTES, LOOKS},
     record::{put_type, read_type},
 };
@@ -87,6 +88,11 @@ impl Listed {
         matches!(cause, Cause::Departure(_)).then_some(Self { space, cause, record })
     }
 
+    /// Whether it covers one tree, and not whole types.
+    pub fn is_purge(&self) -> bool {
+        matches!(self.cause, Cause::Signed(Deletion::Purge(_)))
+    }
+
     fn encode(&self) -> Vec<u8> {
         let mut out = encode_cause(self.space, &self.cause);
         put_varint(&mut out, self.record.start);
@@ -112,9 +118,11 @@ type BySpace = HashMap<SpaceId, Deletions>;
 pub struct DeletionList {
     /// `None` while there are none, so that most nodes take no lock.
     committed: Option<Arc<RwLock<BySpace>>>,
-    /// The same in the order in which they were listed, and the marks of their commits.
+    /// The same in the order in which they were listed.
     in_order: Arc<Vec<Listed>>,
+    /// The marks of their commits, and of those among them that have more than purges.
     marks: Arc<Vec<u64>>,
+    marks_of_types: Arc<Vec<u64>>,
     /// Those of the commit that is being made, as they came and by space.
     uncommitted: Vec<Listed>,
     uncommitted_by_space: BySpace,
@@ -151,6 +159,9 @@ impl DeletionList {
             let mut spaces = self.committed.get_or_insert_default().write().unwrap_or_else(PoisonError::into_inner);
             for listed in &self.uncommitted {
                 listed.add_to(&mut spaces, mark);
+            }
+            if !self.uncommitted.iter().all(Listed::is_purge) {
+                Arc::make_mut(&mut self.marks_of_types).push(mark);
             }
             Arc::make_mut(&mut self.in_order).append(&mut self.uncommitted);
             Arc::make_mut(&mut self.marks).push(mark);
@@ -208,6 +219,22 @@ impl DurableLog {
     pub fn is_type_dead(&self, space: SpaceId, ty: &TypeName) -> bool {
         self.omissions.of_type(space, ty, Subject::NOT_LOGGED).is_some()
     }
+
+    /// The same for [`Store::is_tree_dead`].
+    pub fn is_tree_dead(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> bool {
+        let omission = |deletions: &Deletions| deletions.omission(content_of(ty, tree), self.omissions.durable);
+        self.omissions.ask(space, omission).flatten().is_some()
+    }
+
+    /// Whether a space has had a purge since [`Store::deletions_mark`] gave this `mark`.
+    pub fn has_purge_after(&self, space: SpaceId, mark: Option<u64>) -> bool {
+        self.omissions.ask(space, Deletions::last_purge_commit).flatten() > mark
+    }
+
+    /// Whether a deletion in the index covers a record, durably or not. Nobody is to be sent such a record.
+    pub(crate) fn is_record_dead(&self, logged: &Logged) -> bool {
+        self.omissions.ask(logged.space, |deletions| deletions.is_dead(subject(logged))).unwrap_or(false)
+    }
 }
 
 /// What `read` gives, or `None` if that is damage however often it is tried.
@@ -229,8 +256,11 @@ fn read_deletion(log: &DurableLog, start: Offset) -> Result<Option<Listed>> {
 }
 
 fn subject(logged: &Logged) -> Subject<'_> {
-    let is_purge = logged.is_extension && logged.id == logged.tree.erased_head();
-    Subject { ty: &logged.ty, tree: logged.tree, is_purge, end: logged.end }
+    Subject { ty: &logged.ty, tree: logged.tree, is_purge: logged.is_purge(), end: logged.end }
+}
+
+fn content_of(ty: &TypeName, tree: TreeId) -> Subject<'_> {
+    Subject { ty, tree, is_purge: false, end: Subject::NOT_LOGGED }
 }
 
 impl Store {
@@ -243,7 +273,7 @@ impl Store {
 
     /// Whether one covers all the content of a tree, and so its large payloads.
     pub fn is_tree_dead(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> bool {
-        self.side.deletions.is_dead(space, Subject { ty, tree, is_purge: false, end: Subject::NOT_LOGGED })
+        self.side.deletions.is_dead(space, content_of(ty, tree))
     }
 
     /// Whether one has deleted the space.
@@ -271,6 +301,11 @@ impl Store {
     /// A number that changes whenever further deletions have been durably indexed, or `None` while none has.
     pub fn deletions_mark(&self) -> Option<u64> {
         self.side.deletions.marks.iter().copied().rfind(|mark| *mark <= self.synced())
+    }
+
+    /// [`Store::deletions_mark`], for the deletions that cover whole types.
+    pub(crate) fn type_deletions_mark(&self) -> Option<u64> {
+        self.side.deletions.marks_of_types.iter().copied().rfind(|mark| *mark <= self.synced())
     }
 
     /// The last time that a space has moved away, by the index.
@@ -341,6 +376,9 @@ impl Store {
         let old = self.index.stub(number, id)?;
         let held = Tip { last: logged.tip.last, heads: logged.tip.heads.clone(), length: 1, ..Tip::default() };
         let created = old.as_ref().map_or(logged.end, |old| old.created);
+        if let Some(last) = old.as_ref().and_then(|old| old.held.last) {
+            locked(&self.side.erased).insert(last, (logged.space, logged.ty.clone(), id));
+        }
         let new = Stub { id, known: held.heads.clone(), held, created, changed: logged.end };
         self.put_root(number, id, root, old.is_some())?;
         self.index.put_stub(number, id, old.as_ref(), Some(new))

@@ -149,7 +149,12 @@ pub(crate) struct Seeker<'a, P> {
 impl<P: PlaceIndex> Seeker<'_, P> {
     /// See [`StoreOf::changes_since`].
     pub fn changes_since(&self, since: &Since, max_bytes: usize) -> Result<Lacking> {
+        let is_erased = self.tip.length == 1 && self.tip.heads.has_purge_of(TreeId(self.history.root().0));
         match since {
+            // A purge stands in for whatever the asker holds, so none of that is unknown.
+            _ if is_erased && *since != Since::Heads(self.tip.heads.clone()) => {
+                self.uncovered(&Heads::default(), max_bytes, REACH_FROM_HELD * self.long_history)
+            }
             Since::Heads(held) => self.uncovered(held, max_bytes, REACH_FROM_HELD * self.long_history),
             Since::Changes(ordinals) => self.stored(ordinals, max_bytes),
             Since::Guess(guess) => {

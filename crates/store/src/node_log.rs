@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Entry, Error, Layout, Logged, Offset, Record, Result, StoreOf, StoredChange, Stub, Ties, Tip,
-    census::Census,
+    census::{Census, ErasedHistories},
     copy::DRAFTS,
     deletions::{DeletionList, Omissions},
     folder::Folder,
@@ -43,6 +43,7 @@ pub struct NodeLog {
     pub(crate) log: Log<NodeFiles>,
     pub(crate) deletions: DeletionList,
     pub(crate) census: Arc<Mutex<Census>>,
+    pub(crate) erased: Arc<Mutex<ErasedHistories>>,
     /// Whether a pack omits records under a deletion that the log has lost.
     pub(crate) has_lost_a_deletion: bool,
     /// Whether an earlier version has repaired a history in it.
@@ -144,6 +145,7 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
             log,
             deletions,
             census: Arc::default(),
+            erased: Arc::default(),
             has_lost_a_deletion: false,
             has_repairs,
             marked,
@@ -217,8 +219,8 @@ impl Keeper for NodeLog {
 impl NodeLog {
     /// A copy for reading the histories of durable changes.
     pub(crate) fn durable_part(&self) -> Self {
-        let (deletions, census) = (self.deletions.clone(), self.census.clone());
-        Self { log: self.log.durable_part(), deletions, census, syncing: None, error: None, ..*self }
+        let (deletions, census, erased) = (self.deletions.clone(), self.census.clone(), self.erased.clone());
+        Self { log: self.log.durable_part(), deletions, census, erased, syncing: None, error: None, ..*self }
     }
 
     fn collect(&mut self) {

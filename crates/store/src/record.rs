@@ -92,6 +92,12 @@ pub struct Logged {
 }
 
 impl Logged {
+    /// Whether it erases its tree.
+    #[inline]
+    pub fn is_purge(&self) -> bool {
+        self.is_extension && self.id == self.tree.erased_head()
+    }
+
     /// Whether it is a further change of the tree of `earlier`, and brings no root. An extension stands alone.
     pub fn continues(&self, earlier: &Self) -> bool {
         let is_same_tree = self.tree == earlier.tree && (self.space, &self.ty) == (earlier.space, &earlier.ty);

@@ -1,6 +1,7 @@
 //! The feed itself, which holds all the other parts and passes on what each says has happened.
 
 mod asking;
+mod erasure;
 mod expiry;
 mod figures;
 mod outcomes;

@@ -160,10 +160,15 @@ impl Feed {
         self.now = now;
         match notice {
             Notice::Shown(shown) => {
+                let mut erased_in = BTreeSet::new();
                 for (space, ty, entry) in shown.entries {
+                    erased_in.extend(entry.is_purge.then_some(space));
                     if !self.relays.ends_for_holding(space) {
                         self.spaces.record(space, &ty, entry, now);
                     }
+                }
+                for space in erased_in {
+                    self.drop_erased(space);
                 }
                 self.spaces.large.extend(shown.large);
                 self.flush_by(Now::ZERO);

@@ -42,6 +42,18 @@ impl Chunk {
         self.order = self.entries.iter().enumerate().map(sort_key).collect();
         self.order.sort_unstable();
     }
+
+    /// The places of the entries that have the same tree as `entry`.
+    fn places_like(&self, entry: &Entry) -> Vec<usize> {
+        let is_alike = |place: &usize| self.entries[*place].tree == entry.tree;
+        if self.order.is_empty() {
+            return (0..self.entries.len()).filter(is_alike).collect();
+        }
+        let least = sort_key((0, entry));
+        let keys = self.order[self.order.partition_point(|key| *key < least)..].iter();
+        let places = keys.map(|key| (key - least) as usize).take_while(|place| *place < 1 << PLACE_BITS);
+        places.filter(is_alike).collect()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -71,6 +83,25 @@ impl Chunks {
         last.entries.push(entry);
         if last.entries.len() == 1 << PLACE_BITS || last.content_bytes >= CHUNK_CONTENT_BYTES {
             last.seal();
+        }
+    }
+
+    /// Leaves the entries that a `purge` erases without a way to their changes.
+    pub fn strip(&mut self, purge: &Entry) {
+        for (.., chunk) in &mut self.chunks {
+            for place in chunk.places_like(purge) {
+                if chunk.entries[place].is_purge {
+                    continue;
+                }
+                let chunk = Arc::make_mut(chunk);
+                let entry = &mut chunk.entries[place];
+                let before = entry.memory_bytes();
+                entry.start = None;
+                entry.change = None;
+                let freed = before - entry.memory_bytes();
+                chunk.memory_bytes -= freed;
+                self.memory_bytes -= freed;
+            }
         }
     }
 

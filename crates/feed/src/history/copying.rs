@@ -17,6 +17,7 @@ const HAS_HEADS: u8 = 8;
 const HAS_STEP: u8 = 16;
 const HAS_LARGE_PAYLOAD: u8 = 32;
 const IS_TIED: u8 = 64;
+const IS_PURGE: u8 = 128;
 
 /// Appends an entry, and its change unless that could not be read.
 pub(crate) fn copy_out(entry: &Entry, change: Option<&Change>, out: &mut Vec<u8>) {
@@ -29,6 +30,7 @@ pub(crate) fn copy_out(entry: &Entry, change: Option<&Change>, out: &mut Vec<u8>
         (HAS_STEP, matches!(entry.tips, Tips::Many(_))),
         (HAS_LARGE_PAYLOAD, entry.has_large_payload),
         (IS_TIED, entry.is_tied),
+(IS_PURGE, entry.is_purge),
     ];
     out.extend_from_slice(&[flags.iter().map(|&(flag, set)| flag * u8::from(set)).sum(), entry.replaced]);
     out.extend_from_slice(&entry.tree.0);
@@ -52,6 +54,7 @@ pub(crate) fn copy_in(input: &mut Reader<'_>) -> Result<Entry, Malformed> {
     let has = |flag: u8| flags & flag != 0;
     let mut entry = Entry { replaced, ..Entry::new(tree, (None, end), Tips::Unknown, has(AMBIGUOUS)) };
     (entry.has_large_payload, entry.is_tied) = (has(HAS_LARGE_PAYLOAD), has(IS_TIED));
+    entry.is_purge = has(IS_PURGE);
     if has(HAS_ROOT) {
         entry.root = Some(Arc::new((DeviceId(input.array()?), input.array()?)));
     }

@@ -30,6 +30,8 @@ pub(crate) struct Entry {
     /// Whether the change has a large payload, and whether its batch has others.
     pub has_large_payload: bool,
     pub is_tied: bool,
+    /// Whether it erases its tree.
+    pub is_purge: bool,
     /// Of a first change.
     pub root: Option<Arc<(DeviceId, Nonce)>>,
     /// On a relay, which has no store to read it from.
@@ -83,8 +85,8 @@ impl Tips {
 
 impl Entry {
     pub fn new(tree: TreeId, (start, end): (Option<Offset>, Offset), tips: Tips, ambiguous: bool) -> Self {
-        let (replaced, has_large_payload, is_tied, root, change) = Default::default();
-        Self { tree, start, end, tips, replaced, ambiguous, has_large_payload, is_tied, root, change }
+        let (replaced, has_large_payload, is_tied, is_purge, root, change) = Default::default();
+        Self { tree, start, end, tips, replaced, ambiguous, has_large_payload, is_tied, is_purge, root, change }
     }
 
     /// The entry for a change that is about to go into the index.
@@ -111,6 +113,7 @@ impl Entry {
             replaced,
             has_large_payload,
             is_tied,
+            is_purge: logged.is_purge(),
             root,
             ..Self::new(logged.tree, (logged.tip.last, logged.end), tips, ambiguous)
         }

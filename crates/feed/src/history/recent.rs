@@ -44,6 +44,8 @@ pub(crate) struct History {
     /// Every change after the first offset has a large payload. None after the second has one, or shares its batch.
     pub only_large_from: Offset,
     pub only_light_from: Offset,
+    /// Set by a purge, or a gap in which one may lie, until the runs that were made before it have been dropped.
+    pub has_erased: bool,
     pub(super) entries: Chunks,
     /// The type at each cut before which it changed, by where the last of those changes ends.
     pub(super) states: VecDeque<(Offset, TypeState)>,
@@ -52,9 +54,9 @@ pub(crate) struct History {
 impl History {
     /// An empty history of a type whose last change ends at `changed`.
     pub fn new(space: SpaceId, ty: TypeName, changed: Offset, is_copy: bool) -> Self {
-        let (entries, states) = Default::default();
+        let (has_erased, entries, states) = Default::default();
         let [from, content_from, only_large_from, only_light_from] = [changed; 4];
-        Self { space, ty, is_copy, from, content_from, changed, only_large_from, only_light_from, entries, states }
+        Self { space, ty, is_copy, from, content_from, changed, only_large_from, only_light_from, has_erased, entries, states }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -168,6 +170,7 @@ impl History {
     /// On a relay, begins anew at `offset`, since the entries just before that will not come.
     pub fn skip_to(&mut self, offset: Offset) {
         self.entries.drop_through(self.changed);
+        self.has_erased = true;
         self.changed = self.changed.max(offset);
         for bound in [&mut self.from, &mut self.content_from, &mut self.only_large_from, &mut self.only_light_from] {
             *bound = self.changed;
@@ -194,6 +197,10 @@ impl History {
             }
             if entry.has_large_payload || entry.is_tied {
                 self.only_light_from = entry.end;
+            }
+            if entry.is_purge {
+                self.entries.strip(&entry);
+                self.has_erased = true;
             }
             self.entries.push(entry);
         }

@@ -222,6 +222,21 @@ impl Runs {
         }
     }
 
+    /// Drops the content that was made of a type before one of its trees was erased. Whoever waits gets a run that is made anew.
+    pub fn drop_content(&mut self, space: SpaceId, place: usize) {
+        let is_chosen = |key: &Key| (key.space, key.place) == (space, place) && key.form.has_content();
+        self.stored.drop_content(is_chosen, (space, place));
+        self.jobs.redo(is_chosen);
+        for owed in std::mem::take(&mut self.owed) {
+            match is_chosen(&owed.key) {
+                true => self.stored.want(owed.key, Some(Asker::Relay(owed.relay, owed.request))),
+                false => self.owed.push_back(owed),
+            }
+        }
+        let dropped = self.kept.extract_if(.., |key, _| is_chosen(key));
+        self.memory_bytes -= dropped.map(|(_, run)| run.memory_bytes()).sum::<usize>();
+    }
+
     /// Drops the runs of the types that are chosen by their spaces and places.
     pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) {
         let has_key = |key: &Key| is_chosen(key.space, key.place);

@@ -114,6 +114,13 @@ impl Codebooks {
         });
     }
 
+    /// Stops using a type's codebook, which may have words of an erased tree. The next is learned as after a failed training.
+    pub fn retire(&mut self, space: SpaceId, ty: TypeName) {
+        if let Some(demand) = self.types.get_mut(&(space, ty)) {
+            demand.codebook = None;
+        }
+    }
+
     /// Drops those of the types that are chosen by their spaces and plain names.
     pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, &TypeName) -> bool) {
         self.retain(|(space, ty), _| !is_chosen(*space, ty));

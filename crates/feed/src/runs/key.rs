@@ -74,6 +74,11 @@ impl Form {
         matches!(self, Self::Page(..))
     }
 
+    /// Whether such a run has payloads, or parts of them.
+    pub fn has_content(self) -> bool {
+        !matches!(self, Self::Heads(_) | Self::Merged(..) | Self::Stubs(..))
+    }
+
     pub fn detail(self) -> Detail {
         match self {
             Self::Heads(_) | Self::Merged(..) | Self::Stubs(..) => Detail::Heads,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{Deletion, Extension, Kind, NeededRights, OWNERS, Payload, Right, SpaceId, limits::TYPES_PER_SPACE};
+use instep_model::{Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Payload, Right, Role, SpaceId, limits::TYPES_PER_SPACE};
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
@@ -35,7 +35,7 @@ fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -
     let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
     let edits_members =
         || ty.is_members() && matches!(Extension::of(change), Some(Ok(Extension::Grant { .. } | Extension::Label(_))));
-    change.kind == Kind::Extension && !deletes_space() && !edits_members() && !retention::is_edit(record)
+    change.kind == Kind::Extension && !change.is_purge() && !deletes_space() && !edits_members() && !retention::is_edit(record)
 }
 
 /// Batches that have had their round, or one whose large payloads have their second copies.
@@ -92,8 +92,9 @@ impl Intake {
             let plan = log.plan(space, batch, foresight.from(done));
             done += batch.len();
             // The log counts a dead change as held, but its author must not be told that it is saved.
+            let is_all_new = matches!(&plan, Ok(Plan::Fits(new)) if new.len() == batch.len());
             let outcome =
-                match !is_restore && batch.iter().any(|record| log.store.is_dead(space, &record.ty, &record.change)) {
+                match !is_restore && !is_all_new && batch.iter().any(|record| log.is_doomed(space, record)) {
                     true => self.verdict_on_dead(log, conn, space).map(Outcome::Then),
                     false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
                 };
@@ -102,7 +103,7 @@ impl Intake {
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
                     let is_lacking = |key: &_| self.restorers.lacks(conn, key);
-                    let live = batch.iter().filter(|it| !is_restore || !log.store.is_dead(space, &it.ty, &it.change));
+                    let live = batch.iter().filter(|it| !is_restore || !log.is_doomed(space, it));
                     let large = live.filter_map(|record| record.large_payload(space));
                     let large = Vec::from_iter(large.filter(|key| !is_lacking(key)));
                     let taken = if large.is_empty() || !second_copies.is_empty() {
@@ -207,6 +208,16 @@ impl Intake {
         };
         if !records().all(|record| is_permitted(record, Right::Write)) && !is_permitted_to_create() {
             return refuse(Refusal::NotPermitted);
+        }
+        if let Some(Record { ty, change: purge, .. }) = records().find(|record| record.change.is_purge()) {
+            let is_admin = |device: DeviceId| members.role(&device) == Some(Role::Admin);
+            if !members.is_valid(purge, ty) || !is_admin(purge.author) && !sender.is_some_and(is_admin) {
+                return refuse(Refusal::NotPermitted);
+            }
+            // It overtakes the rest of its log, which would tear a batch.
+            if new.len() > 1 {
+                return refuse(Refusal::Invalid);
+            }
         }
         // A change of the members stands alone, so that all of a batch is judged by the same members.
         let is_misplaced = |Record { change, .. }: &Record| {

@@ -249,10 +249,15 @@ impl Log {
             Fit::New => Placed::New(basis),
             Fit::MissingParents(_) => Placed::Orphan,
         };
-        let Some((unsaved, Logged { tip, .. })) = self.unsaved_of(space, ty, tree) else {
+        let Some((unsaved, newest @ Logged { tip, .. })) = self.unsaved_of(space, ty, tree) else {
             let prior = self.store.prior(space, ty, tree, foreseen)?;
             return Ok(placed(self.store.fit(space, ty, prior.tip(), change)?, Basis::Saved(prior)));
         };
+        // What is logged is finished, so the purge will come to cover it. Until then, two owners that had each logged a purge
+        // of the other's last change would wait for parents that neither can give.
+        if newest.is_purge() {
+            return Ok(Placed::Held);
+        }
         let basis = Basis::Unsaved(tip.clone());
         // A held change has no parent that is a head, and a saved one has none that is unsaved.
         let follows_a_head = parents.iter().any(|id| tip.heads.has(id));
@@ -265,6 +270,12 @@ impl Log {
         } else {
             placed(self.store.fit(space, ty, &self.saved_tip(space, ty, tree)?, change)?, basis)
         })
+    }
+
+    /// Whether a change is dead, or will be once a purge in the log is saved.
+    pub fn is_doomed(&self, space: SpaceId, Record { ty, change, .. }: &Record) -> bool {
+        let follows_purge = || self.unsaved_of(space, ty, change.tree()).is_some_and(|(_, newest)| newest.is_purge());
+        self.store.is_dead(space, ty, change) || follows_purge() && !change.is_purge()
     }
 
     /// Speeds up placing the records that are `coming`, once in every so many that are `done`.
@@ -565,10 +576,13 @@ fn a_dead_change_is_held_although_the_log_lacks_it_and_its_parent() {
     let late = record(Change::sign(&key, root.id(), parents, 0, Kind::Opaque, payload));
     let purge = record(Change::purge(&key, &root));
 
+    assert!(matches!(log.place(space, &late, None), Ok(Placed::Orphan)) && !log.is_doomed(space, &late));
     let Placed::New(basis) = log.place(space, &purge, None).unwrap() else { panic!("a purge fits any log") };
     log.append(space, &purge, &basis, None).unwrap();
     log.store.log_sync_job().unwrap().run();
-    assert!(matches!(log.place(space, &late, None), Ok(Placed::Orphan)), "an unsaved purge covers nothing");
+    assert!(matches!(log.place(space, &late, None), Ok(Placed::Held)), "nothing is logged after a purge");
+    assert!(log.is_doomed(space, &late) && !log.is_doomed(space, &purge));
+    assert!(!log.store.is_dead(space, &late.ty, &late.change), "an unsaved purge lets nothing be removed");
     let end = log.end();
     log.reveal(|_| end, (end, 0), |_, _| {}, &mut Default::default()).unwrap();
     assert!([late, purge].iter().all(|record| matches!(log.place(space, record, None), Ok(Placed::Held))));

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TypeName};
 use instep_payload::{Files, Sweep};
+use instep_store::DurableLog;
 use instep_wire::Now;
 
 use super::Payloads;
@@ -36,6 +37,17 @@ fn remove(files: &Files, sweep: &Sweep, is_dead: impl Fn(SpaceId, &TypeName) -> 
         }
         for ty in dead {
             sweep.remove_dead_type(space, ty)?;
+        }
+    }
+    Ok(has_found_any)
+}
+
+/// Removes those of erased trees, in the spaces that have had a purge `since` that mark.
+fn remove_erased(files: &Files, sweep: &Sweep, log: &DurableLog, since: Option<u64>) -> io::Result<bool> {
+    let mut has_found_any = false;
+    for space in files.spaces()?.into_iter().filter(|space| log.has_purge_after(*space, since)) {
+        for ty in files.types(space)? {
+            has_found_any |= sweep.remove_trees(space, &ty, |tree| log.is_tree_dead(space, &ty, tree))?;
         }
     }
     Ok(has_found_any)
@@ -81,11 +93,16 @@ impl Payloads {
         let left = BTreeSet::from_iter(ledger.dropped.keys().copied().filter(has_left));
         // The sweep spares whatever is stored from now on, as when a space comes back.
         let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
+        let is_repeat = removal.again_at.is_some_and(|at| now >= at);
+        let since = removal.deletions.filter(|_| !is_repeat);
         let (job, ticket) = Job::new("remove payloads", move || {
-            remove(&files, &sweep, |space, ty| left.contains(&space) || durable.is_type_dead(space, ty))
+            let of_types = remove(&files, &sweep, |space, ty| left.contains(&space) || durable.is_type_dead(space, ty));
+            Ok(remove_erased(&files, &sweep, &durable, since)? | of_types?)
         });
         ready.start(job);
-        *removal = Removal { deletions, job: Some(ticket), again_at: None };
+        let after_new = (deletions != removal.deletions).then_some(now + PAUSE);
+        let again_at = removal.again_at.filter(|_| !is_repeat).or(after_new);
+        *removal = Removal { deletions, job: Some(ticket), again_at };
         self.roll.prune();
         // Those that wait their turn are passed over when their records are read.
         self.untried.append(&mut self.stuck);

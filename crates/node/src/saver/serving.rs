@@ -129,6 +129,8 @@ impl Saver {
                 Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
                     self.serving.tell(&self.ledger, Notice::CutOff { space: *space, ty, end_ms });
                 }
+                // It hears of that as of any change.
+                Cause::Signed(Deletion::Purge(_)) => {}
                 _ => _ = reset.insert(*space),
             }
         }

@@ -6,7 +6,7 @@
 //!
 //! The exporter passes over whatever it cannot read. The importer accepts the copy only if the records are exactly the
 //! histories that the entries name, and if the entries add up to the exporter's sums: see [`Tally`].
-//! Only the types that are deleted meanwhile may leave records over. The deletion comes with the copy, and covers those.
+//! Only the types and trees that are deleted meanwhile may leave records over. The deletion comes with the copy, and covers those.
 
 mod draft;
 mod export;

@@ -114,6 +114,7 @@ impl Feed {
     fn take_event(&mut self, space: SpaceId, event: Event) {
         match event {
             Event::Advanced => {
+                self.drop_erased(space);
                 self.drop_relayed_periods(space);
                 self.flush_by(Now::ZERO);
             }

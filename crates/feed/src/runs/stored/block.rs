@@ -57,9 +57,10 @@ impl Block {
 }
 
 /// A damaged record gives `None`. It is left out, so the device's digest differs, and its pull tells the store of the damage.
+/// So does one that has been erased since it was found.
 pub(super) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
-        Err(Error::Damaged(_)) => Ok(None),
+        Err(Error::Damaged(_) | Error::Invalid(_)) => Ok(None),
         other => other.map(Some),
     }
 }

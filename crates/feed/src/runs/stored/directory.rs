@@ -55,6 +55,8 @@ struct Directory {
     block_bytes: usize,
     ambiguous: Arc<[Prefix]>,
     codebook: Option<Arc<Codebook>>,
+    /// Whether a tree has been erased since the last walk began, which may have learned from it.
+    has_erased: bool,
     used_at: Now,
 }
 
@@ -85,7 +87,7 @@ impl Directory {
         self.block_bytes += found.blocks.iter().map(Block::memory_bytes).sum::<usize>();
         self.blocks.extend(found.blocks.into_iter().map(|block| (block.to, block)));
         self.ambiguous = found.ambiguous.into();
-        self.codebook = self.codebook.take().or(found.codebook);
+        self.codebook = self.codebook.take().or(found.codebook.filter(|_| !self.has_erased));
     }
 
     fn memory_bytes(&self) -> usize {
@@ -200,6 +202,7 @@ impl Directories {
         }
         let ty = &spaces.peek(space)?.types.get(place)?.ty;
         let walk = Walk::new(store, space, ty, directory.gap_at(cursor, frontier), config);
+        directory.has_erased = false;
         self.walks_begun += 1;
         Some(Box::new(if self.codebook_of(key, spaces).is_some() { walk.without_codebook() } else { walk }))
     }
@@ -217,6 +220,14 @@ impl Directories {
             if self.memory_bytes > budget_bytes {
                 self.memory_bytes -= self.types.remove(&key).map_or(0, |directory| directory.memory_bytes());
             }
+        }
+    }
+
+    /// Follows a purge. The blocks stay, since a run leaves out the records that are dead.
+    pub fn drop_codebook(&mut self, key: TypeKey) {
+        if let Some(directory) = self.types.get_mut(&key) {
+            directory.codebook = None;
+            directory.has_erased = true;
         }
     }
 

@@ -321,6 +321,21 @@ impl Stored {
         StoredRuns { walks: self.directories.walks_begun, ..self.totals }
     }
 
+    /// Drops the chosen runs of one type, and that type's codebook. Those that are wanted are made or fetched anew.
+    pub fn drop_content(&mut self, is_chosen: impl Fn(&Key) -> bool + Copy, ty: (SpaceId, usize)) {
+        self.cache.forget(is_chosen);
+        self.reading.redo(is_chosen);
+        self.making.redo(is_chosen);
+        self.paging.jobs.redo(is_chosen);
+        self.uncached.extend(self.fetching.give_up(is_chosen));
+        self.directories.drop_codebook(ty);
+        for Done { key, askers, .. } in Vec::from_iter(self.done.extract_if(.., |done| is_chosen(&done.key))) {
+            for asker in askers {
+                self.want(key.clone(), Some(asker));
+            }
+        }
+    }
+
     /// Drops all that it has of the chosen types, which are named by space and place, and whatever comes of jobs for them. Gives
     /// those who waited, for the caller to see to.
     pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) -> Vec<Asker> {
