@@ -41,6 +41,9 @@ pub enum Error {
     /// A write to an object whose held history has a tombstone.
     #[error("the object {0} is deleted, and takes no more changes")]
     Deleted(TreeId),
+    /// A read of an erased object's content, or a write to it.
+    #[error("the object {0} has been erased, and its id and name cannot be used again")]
+    Erased(TreeId),
     /// The log of changed objects no longer reaches back to the cursor.
     #[error("the cursor is too old, or is not of this device's copy of the space: begin again without one")]
     CursorExpired,
@@ -86,6 +89,7 @@ impl Error {
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
             Self::Deleted(_) => "deleted",
+            Self::Erased(_) => "erased",
             Self::CursorExpired => "cursor_expired",
             Self::KeyReused(_) => "key_reused",
             Self::KeyRefused(..) => "refused",

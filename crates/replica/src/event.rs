@@ -86,6 +86,20 @@ pub enum Event {
         /// Why, and whether it may be saved all the same.
         reason: crate::Refusal,
     },
+    /// A local change that was unsaved or refused has been dropped, since its object is erased.
+    Dropped {
+        /// Its space.
+        space: SpaceId,
+        /// Its object.
+        object: TreeId,
+        /// The change.
+        change: ChangeId,
+    },
+    /// [`Replica::last_erasure`](crate::Replica::last_erasure) has moved.
+    Erasure {
+        /// The space.
+        space: SpaceId,
+    },
     /// The space's status changed: at once for its link, `in_step` and `index_complete`, and otherwise at most four
     /// times a second.
     Progress {

@@ -74,6 +74,10 @@ pub(crate) enum Table {
     /// The name of a period that has been dropped, and no value, until the log of changed objects has all its objects.
     /// Or no name and no value, until the keys of all dropped periods are removed.
     Expired = b'X',
+    /// An erased tree; its type, until its large payloads are removed.
+    Erased = b'E',
+    /// No name; a number that each erasure raises.
+    LastErasure = b'L',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -94,7 +98,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 24] = [
+    pub const OF_A_SPACE: [Self; 26] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -118,6 +122,8 @@ impl Table {
         Self::Names,
         Self::Deletion,
         Self::Expired,
+        Self::Erased,
+        Self::LastErasure,
         Self::Born,
     ];
 

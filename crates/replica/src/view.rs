@@ -310,3 +310,15 @@ pub struct Status {
     /// The age of the heads: how long ago they were all that was saved. In step that is up to a beat. `None` if unknown.
     pub time_behind: Option<Duration>,
 }
+
+impl Entry {
+    /// Whether an admin has erased the object. It keeps its id and type, and reading or writing it fails.
+    pub fn is_erased(&self) -> bool {
+        is_erased(self.id, &self.heads, &self.held_heads)
+    }
+}
+
+/// Content that is held stays readable until the signed purge is here.
+pub(crate) fn is_erased(tree: TreeId, heads: &Heads, held: &Heads) -> bool {
+    if held.is_empty() { heads } else { held }.has_purge_of(tree)
+}

@@ -247,7 +247,7 @@ impl Store {
         Job::new("count the log", move || {
             let mut census = locked(&census);
             let is_done = census.walk_erased(&log, &erased)
- && census.count_packs(&log, occasion)?
+                && census.count_packs(&log, occasion)?
                 && census.count_segments(&log, is_aged(&log, &folder, recent_bytes))?;
             Ok(is_done.then(|| census.sum_up(&log)))
         })

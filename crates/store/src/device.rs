@@ -3,6 +3,7 @@
 use instep_disk::Job;
 use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
+pub use crate::wiping::Wiped;
 use crate::{
     Error, Layout, Offset, Result, StoreOf, StoredChange, Stub, Tip,
     content::record,
@@ -10,6 +11,7 @@ use crate::{
     index::{Index, TypeState},
     log::View,
     side::Keeper,
+    wiping::Wiping,
 };
 
 /// Room for the content of one commit, so that it seldom has to move as it grows.
@@ -20,19 +22,22 @@ const NO_TYPE: Error = Error::Invalid("there is no such type");
 pub type Store = StoreOf<ContentFiles>;
 
 /// A device's side of a store: a file for each type, written inside commits.
-#[derive(Debug)]
-pub struct ContentFiles;
+#[derive(Debug, Default)]
+pub struct ContentFiles {
+    pub(crate) wiping: Wiping,
+}
 
 impl Keeper for ContentFiles {
     const LAYOUT: Layout = Layout::Device;
 
     fn open(_: &Folder, open_index: impl FnOnce() -> Result<(Index, bool)>) -> Result<Store> {
         let (index, has_lost_commit) = open_index()?;
-        let mut store = Store::resume(index, Self, has_lost_commit);
+        let mut store = Store::resume(index, Self::default(), has_lost_commit);
         if has_lost_commit {
             store.suspect_lost_commit();
         }
         store.recall_losses()?;
+        store.recall_wiping();
         store.shorten_segments().map(|()| store)
     }
 
@@ -129,6 +134,7 @@ impl Store {
         (content.start, content.end, summary.present) = (start, start, 0);
         recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
         self.index.drop_dictionary(number);
+        self.index.set_strays(number, true);
         self.free_content_before(number, start);
         kept.into_iter().try_for_each(|(history, stub)| self.store_again(space, ty, stub, &history))
     }
@@ -159,6 +165,7 @@ impl Store {
     pub fn copy_content(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<()> {
         let Some(stub) = self.stub(space, ty, tree)? else { return Ok(()) };
         let history = self.history_to_keep(space, ty, &stub)?;
+        self.note_strays(space, ty);
         self.store_again(space, ty, stub, &history)
     }
 
@@ -181,14 +188,20 @@ impl Store {
     }
 
     /// Newest first. Empty if it is damaged.
-    fn history_to_keep(&self, space: SpaceId, ty: &TypeName, stub: &Stub) -> Result<Vec<StoredChange>> {
+    pub(crate) fn history_to_keep(&self, space: SpaceId, ty: &TypeName, stub: &Stub) -> Result<Vec<StoredChange>> {
         match self.history(space, ty, stub.id, &stub.held).collect() {
             Err(Error::Damaged(_)) => Ok(Vec::new()),
             history => history,
         }
     }
 
-    fn store_again(&mut self, space: SpaceId, ty: &TypeName, stub: Stub, history: &[StoredChange]) -> Result<()> {
+    pub(crate) fn store_again(
+        &mut self,
+        space: SpaceId,
+        ty: &TypeName,
+        stub: Stub,
+        history: &[StoredChange],
+    ) -> Result<()> {
         let mut held = Tip::default();
         history.iter().rev().try_for_each(|stored| self.append(space, ty, &mut held, &stored.change))?;
         self.update(space, ty, &Stub { held, ..stub })

@@ -33,7 +33,7 @@ pub struct StoredChange {
 /// A record that a walk has read.
 pub(crate) struct Visited {
     pub offset: Offset,
-    end: Offset,
+    pub end: Offset,
     pub link: Link,
     pub rest: Rest,
 }

@@ -41,6 +41,7 @@ mod sweep;
 mod table;
 mod upgrade;
 mod verify;
+mod wiping;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

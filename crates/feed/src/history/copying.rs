@@ -30,7 +30,7 @@ pub(crate) fn copy_out(entry: &Entry, change: Option<&Change>, out: &mut Vec<u8>
         (HAS_STEP, matches!(entry.tips, Tips::Many(_))),
         (HAS_LARGE_PAYLOAD, entry.has_large_payload),
         (IS_TIED, entry.is_tied),
-(IS_PURGE, entry.is_purge),
+        (IS_PURGE, entry.is_purge),
     ];
     out.extend_from_slice(&[flags.iter().map(|&(flag, set)| flag * u8::from(set)).sum(), entry.replaced]);
     out.extend_from_slice(&entry.tree.0);

@@ -56,7 +56,19 @@ impl History {
     pub fn new(space: SpaceId, ty: TypeName, changed: Offset, is_copy: bool) -> Self {
         let (has_erased, entries, states) = Default::default();
         let [from, content_from, only_large_from, only_light_from] = [changed; 4];
-        Self { space, ty, is_copy, from, content_from, changed, only_large_from, only_light_from, has_erased, entries, states }
+        Self {
+            space,
+            ty,
+            is_copy,
+            from,
+            content_from,
+            changed,
+            only_large_from,
+            only_light_from,
+            has_erased,
+            entries,
+            states,
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Payload, Right, Role, SpaceId, limits::TYPES_PER_SPACE};
+use instep_model::{
+    Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Payload, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
+};
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
@@ -35,7 +37,11 @@ fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -
     let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
     let edits_members =
         || ty.is_members() && matches!(Extension::of(change), Some(Ok(Extension::Grant { .. } | Extension::Label(_))));
-    change.kind == Kind::Extension && !change.is_purge() && !deletes_space() && !edits_members() && !retention::is_edit(record)
+    change.kind == Kind::Extension
+        && !change.is_purge()
+        && !deletes_space()
+        && !edits_members()
+        && !retention::is_edit(record)
 }
 
 /// Batches that have had their round, or one whose large payloads have their second copies.
@@ -93,11 +99,10 @@ impl Intake {
             done += batch.len();
             // The log counts a dead change as held, but its author must not be told that it is saved.
             let is_all_new = matches!(&plan, Ok(Plan::Fits(new)) if new.len() == batch.len());
-            let outcome =
-                match !is_restore && !is_all_new && batch.iter().any(|record| log.is_doomed(space, record)) {
-                    true => self.verdict_on_dead(log, conn, space).map(Outcome::Then),
-                    false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
-                };
+            let outcome = match !is_restore && !is_all_new && batch.iter().any(|record| log.is_doomed(space, record)) {
+                true => self.verdict_on_dead(log, conn, space).map(Outcome::Then),
+                false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
+            };
             match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),

@@ -58,6 +58,8 @@ pub(crate) struct Core {
     pub room: DiskRoom,
     /// A catch-up has the processor and the disk to itself until then.
     pub catching_up_until: Now,
+    /// Whether the device is about to be closed, so that wiping takes no pauses.
+    pub is_closing: bool,
     pub outputs: VecDeque<Output>,
 }
 
@@ -97,6 +99,7 @@ impl Core {
             durability: Durability::default(),
             room,
             catching_up_until: Now::ZERO,
+            is_closing: false,
             outputs: VecDeque::new(),
         })
     }

@@ -94,6 +94,9 @@ impl Local {
     fn new_records<'a>(&self, core: &Core, fetched: &'a Fetched) -> Result<Option<Vec<&'a Record>>> {
         let Fetched { ty, tree, heads, records } = fetched;
         let stub = self.trees.look_up(core, ty, TreeRef::Id(*tree))?.unwrap_or_default();
+        if heads.has_purge_of(*tree) || stub.known.has_purge_of(*tree) || stub.held.heads.has_purge_of(*tree) {
+            return Ok(None);
+        }
         let (mut new, mut ids) = (Vec::new(), HashSet::default());
         let is_beyond_held = |id: &ChangeId, ids: &HashSet<ChangeId>| {
             ids.contains(id) || self.outbox.find(id).is_some_and(|(_, queued)| queued.tree == *tree)

@@ -125,6 +125,7 @@ impl Local {
             // The first write may still be waiting for its fsync.
             Some((object, change)) => {
                 core.check_disk()?;
+                self.check_not_erased(core, ty, object)?;
                 // The cluster shows no object without its first change. Once that is no head, nothing else here tells
                 // an application that waits for it.
                 if !self.outbox.seqs.contains_key(&change)
@@ -201,6 +202,7 @@ impl Local {
                 Err(Error::NotFound(_)) => continue,
                 located => located?,
             };
+            self.check_not_erased(core, &period, object)?;
             return match self.first_change(core, &period, object, stub.as_ref())? {
                 Some(first) => Ok(Some((object, first))),
                 None if object == makes => Ok(None),

@@ -30,6 +30,8 @@ pub(crate) struct Local {
     pub(super) reclaim: Reclaim,
     /// Where the search for the keys of expired objects goes on.
     pub(super) next_expired_key: Option<Vec<u8>>,
+    /// The trees with queued or refused changes of which the open commit has heard that they are erased.
+    pub(super) maybe_erased: BTreeSet<TreeId>,
     /// Memory does not match the store, and reading it again has failed.
     pub(super) must_reload: bool,
     /// The cluster has said for good that the device is no member.
@@ -53,6 +55,7 @@ impl Local {
             retired: Vec::new(),
             reclaim: Reclaim::default(),
             next_expired_key: None,
+            maybe_erased: BTreeSet::new(),
             must_reload: false,
             is_denied: false,
             newly_saved: Vec::new(),
@@ -84,7 +87,14 @@ impl Local {
 
     /// Retires what the index has come to cover, and commits.
     pub fn commit(&mut self, core: &mut Core) -> Result<()> {
-        self.refresh_overlays(core, true)?;
+        // A purge that retires erases its tree too.
+        loop {
+            self.drop_erased(core)?;
+            self.refresh_overlays(core, true)?;
+            if self.maybe_erased.is_empty() {
+                break;
+            }
+        }
         self.trees.finish_commit(core)?;
         core.seal()?;
         self.retired = Vec::new();
@@ -201,7 +211,11 @@ impl Local {
             }
             Gain::Entry { tree, known } => {
                 self.outbox.note_entry(tree);
-                if self.refused.has_tree(tree) {
+                let has_refused = self.refused.has_tree(tree);
+                if (has_refused || self.outbox.trees.contains_key(&tree)) && known.has_purge_of(tree) {
+                    self.maybe_erased.insert(tree);
+                }
+                if has_refused {
                     known.iter().try_for_each(|head| self.pardon(core, *head))?;
                 }
             }
@@ -327,10 +341,14 @@ impl Local {
     /// Frees a slice of what unpinned trees have left, and says whether it did.
     pub fn free_remains(&mut self, core: &mut Core) -> bool {
         let moved = if self.must_reload { None } else { self.trees.free_remains(core) };
-        for tree in moved.iter().flatten() {
+        moved.inspect(|trees| self.note_stored_anew(trees)).is_some()
+    }
+
+    /// Follows the store's copying these trees' content to another place.
+    pub fn note_stored_anew(&mut self, trees: &[TreeId]) {
+        for tree in trees {
             self.outbox.note_entry(*tree);
         }
-        moved.is_some()
     }
 }
 

@@ -7,6 +7,7 @@
 mod batches;
 mod buried;
 mod confirming;
+mod dead;
 mod discards;
 mod expired;
 mod fetched;

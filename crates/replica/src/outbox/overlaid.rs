@@ -15,7 +15,7 @@ use instep_store::Stub;
 use instep_wire::PayloadKey;
 
 use super::Local;
-use crate::{Counts, Entry, Error, PayloadReader, Result, core::Core, stage::Source};
+use crate::{Counts, Entry, Error, PayloadReader, Result, core::Core, stage::Source, view::is_erased};
 
 /// The most missing payloads that reads note before healing takes them.
 const LOST_PAYLOADS: usize = 1024;
@@ -64,8 +64,33 @@ impl Local {
         Ok(queued.map(|edited| (edited.ty.clone(), None)))
     }
 
+    /// [`Local::locate`], for a read of content.
+    pub fn locate_content(&self, core: &Core, tree: TreeId) -> Result<(TypeName, Option<Stub>)> {
+        let (ty, stub) = self.locate(core, tree)?;
+        if self.is_erased(tree, stub.as_ref()) { Err(Error::Erased(tree)) } else { Ok((ty, stub)) }
+    }
+
+    pub(super) fn check_not_erased(&self, core: &Core, ty: &TypeName, tree: TreeId) -> Result<()> {
+        if self.is_erased(tree, core.store.stub(self.id, ty, tree)?.as_ref()) {
+            Err(Error::Erased(tree))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn is_erased(&self, tree: TreeId, stub: Option<&Stub>) -> bool {
+        match self.outbox.trees.get(&tree) {
+            Some(edited) => is_erased(tree, &edited.overlay.heads, &edited.overlay.held),
+            None => stub.is_some_and(|stub| is_erased(tree, &stub.known, &stub.held.heads)),
+        }
+    }
+
     pub fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
         let (heads, held_heads) = match self.outbox.trees.get(&id) {
+            // The purge is on its way back to a restored cluster, and follows all that is there.
+            Some(edited) if edited.overlay.held.has_purge_of(id) => {
+                (Heads::one(id.erased_head()), Heads::one(id.erased_head()))
+            }
             Some(edited) => (edited.overlay.heads.clone(), edited.overlay.held.clone()),
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };

@@ -92,6 +92,9 @@ impl Local {
     }
 
     pub fn reclaim_payloads(&mut self, core: &mut Core) {
+        if !self.must_reload {
+            self.trees.remove_erased_payloads(core);
+        }
         let reclaim = &mut self.reclaim;
         reclaim.has_remains = self.trees.has_remains();
         if let Some(running) = &reclaim.running {
@@ -148,7 +151,7 @@ impl Local {
 
     /// Whether any disk space is waiting to be given back.
     pub fn is_reclaiming(&self) -> bool {
-        !self.reclaim.is_idle()
+        !self.reclaim.is_idle() || self.trees.is_removing_erased_payloads()
     }
 
     fn remove_skipped_payloads(&mut self, core: &mut Core) {

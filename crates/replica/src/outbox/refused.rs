@@ -44,9 +44,10 @@ pub(crate) enum Reason {
     InDoubt = 10,
     SpaceDeleted = 11,
     Named = 12,
+    Expired = 13,
 }
 
-const REASONS: [(Reason, &str); 13] = [
+const REASONS: [(Reason, &str); 14] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space, or to make such a change to this type"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
@@ -60,6 +61,7 @@ const REASONS: [(Reason, &str); 13] = [
     (Reason::InDoubt, "damage on this device has left it unknown whether it was refused or discarded before"),
     (Reason::SpaceDeleted, "its space has been deleted"),
     (Reason::Named, "its type has retention, and so takes no named objects"),
+    (Reason::Expired, "its object has expired"),
 ];
 
 /// What the application is told of a refusal.
@@ -409,11 +411,16 @@ impl Local {
 
     /// Lets each listed change of a batch stand alone.
     pub(super) fn split_refused(&mut self, core: &mut Core, last: Seq) -> Result<()> {
+        self.place_refused(core, last, |place| Place::alone(place.seq))
+    }
+
+    /// Puts the listed changes of a batch in `smaller` ones.
+    pub(super) fn place_refused(&mut self, core: &mut Core, last: Seq, smaller: impl Fn(Place) -> Place) -> Result<()> {
         let members = Vec::from_iter(self.refused.members(last).map(|(id, it)| (id, it.ruling, it.place)));
         for (id, ruling, place) in members.into_iter().filter(|(.., place)| place.changes != 1) {
             let record = RefusedList::read(&core.store, self.id, id)?;
-            RefusedList::store(&mut core.store, self.id, &record, ruling, Place::alone(place.seq))?;
-            self.refused.add(self.id, &record, ruling, Place::alone(place.seq));
+            RefusedList::store(&mut core.store, self.id, &record, ruling, smaller(place))?;
+            self.refused.add(self.id, &record, ruling, smaller(place));
         }
         Ok(())
     }
@@ -422,6 +429,8 @@ impl Local {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
         let commit = core.transact_freeing(|core| {
             store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
+            // Nothing would tell later that its object has been erased.
+            core.store.wipe_outbox();
             let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
             Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)

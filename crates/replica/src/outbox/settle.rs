@@ -378,8 +378,10 @@ impl Local {
             let is_kept = has_room || stub.held.last.is_some() || self.outbox.of_tree(tree).nth(1).is_some();
             if !self.trees.wants(ty, tree) {
                 self.reclaim.note(ty, large.is_some());
+                core.store.note_strays(self.id, ty);
             } else if is_released {
                 self.reclaim.note_payload(large.as_deref());
+                core.store.note_strays(self.id, ty);
             } else if stub.held.heads.has(&id) || stub.is_present() {
                 is_dropped = false;
             } else if *overlaid && is_kept && large.as_ref().is_none_or(|key| core.files.has(key)) {

@@ -166,7 +166,7 @@ impl Local {
 
     /// Succeeds if the cluster has shown this change of an object, which is then saved.
     pub fn check_shown(&self, core: &Core, object: TreeId, change: ChangeId) -> Result<()> {
-        let (ty, stub) = self.locate(core, object)?;
+        let (ty, stub) = self.locate_content(core, object)?;
         if self.is_shown(core, &ty, stub.as_ref(), change)? {
             return Ok(());
         }

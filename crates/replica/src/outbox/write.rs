@@ -13,7 +13,7 @@ use instep_wire::Record;
 use super::{Lane, Overlay, Queued, Seq, Unconfirmed, batches::Binder, encode_record, put_record};
 use crate::{
     Commit, Content, Edit, Error, Event, Result, Target, Written, core::Core, meta::undamaged, outbox::Local,
-    stage::Signed,
+    stage::Signed, view::is_erased,
 };
 
 /// A write in the making. The outbox learns nothing of it until it is committed.
@@ -151,7 +151,9 @@ impl Local {
                 self.sign_on(core, tree, Heads::one(change), &mut content, time_ms)?
             }
         };
+        // A key or a name can start an object that has existed before.
         if record.change.is_first() && record.change.mark.is_some() {
+            self.check_not_erased(core, &record.ty, record.change.tree())?;
             self.check_second_start(core, &record.ty, record.change.tree())?;
         }
         if record.change.has_name() {
@@ -269,7 +271,9 @@ impl Local {
                 entry.insert((ty, queued.unwrap_or_else(|| Overlay::of(stub.as_ref()))))
             }
         };
-        if overlay.held.is_empty() {
+        if is_erased(tree, &overlay.heads, &overlay.held) {
+            return Err(Error::Erased(tree));
+        } else if overlay.held.is_empty() {
             return Err(Error::NotHeld("the object's content has not arrived yet"));
         }
         let Some(parents) = chosen else {

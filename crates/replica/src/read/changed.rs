@@ -84,8 +84,10 @@ pub struct Changed {
     pub ty: TypeName,
     /// Its known heads; empty if it no longer exists. If it is pending, it is reported again when its content arrives.
     pub heads: Heads,
-    /// Whether the held history has a tombstone.
+    /// Whether the held history has a tombstone, or the object is erased.
     pub deleted: bool,
+    /// Whether an admin has erased it. Remove whatever was copied from it.
+    pub erased: bool,
     /// Whether the device no longer keeps it: it was narrowed away or unpinned, it has expired, or its creation was refused.
     pub gone: bool,
 }
@@ -259,8 +261,17 @@ impl Reader<'_> {
     fn as_changed(&self, ty: TypeName, id: TreeId) -> Result<Changed> {
         let stub = self.core.store.stub(self.local.id(), &ty, id)?;
         let deleted = self.is_deleted(&ty, id, stub.as_ref().map_or(&Tip::default(), |stub| &stub.held))?;
-        let heads = self.local.entry(ty.clone(), id, stub).heads;
+        let entry = self.local.entry(ty.clone(), id, stub);
+        let (erased, heads) = (entry.is_erased(), entry.heads);
         let gone = heads.is_empty() || !self.local.trees().wants(&ty, id);
-        Ok(Changed { space: self.local.id(), id, ty: ty.plain(), heads, deleted: deleted && !gone, gone })
+        Ok(Changed {
+            space: self.local.id(),
+            id,
+            ty: ty.plain(),
+            heads,
+            deleted: (deleted || erased) && !gone,
+            erased,
+            gone,
+        })
     }
 }

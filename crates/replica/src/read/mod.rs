@@ -76,7 +76,7 @@ impl Reader<'_> {
 
     pub fn prepare_history(&self, object: TreeId) -> Result<u64> {
         let Self { core, local, .. } = *self;
-        let (ty, stub) = local.locate(core, object)?;
+        let (ty, stub) = local.locate_content(core, object)?;
         stub.map_or(Ok(0), |stub| Replay::prepare(*self, &ty, &stub))
     }
 
@@ -88,7 +88,7 @@ impl Reader<'_> {
         limit: usize,
     ) -> Result<Page<ChangeInfo, ChangeId>> {
         let Self { core, local, .. } = *self;
-        let (ty, stub) = local.locate(core, object)?;
+        let (ty, stub) = local.locate_content(core, object)?;
         let Entry { held_heads: heads, .. } = local.entry(ty.clone(), object, stub.clone());
         let mut replay = Replay::new(*self, &ty, object, stub.as_ref(), &heads)?;
         if replay.len() == 0 {
@@ -170,7 +170,7 @@ impl Reader<'_> {
         if let Some(record) = record {
             return local.open_payload(core, &record.ty, &record.change);
         }
-        let (ty, stub) = local.locate(core, object)?;
+        let (ty, stub) = local.locate_content(core, object)?;
         let entry = local.entry(ty.clone(), object, stub.clone());
         if change == object.as_change() && !entry.held_heads.is_empty() {
             return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });

@@ -310,6 +310,7 @@ impl Replica {
         for id in due {
             self.take_turn(id);
         }
+        self.wipe();
         self.download();
         self.upload();
         self.renew_credit();

@@ -5,6 +5,7 @@ mod drive;
 mod heal;
 mod leave;
 mod reads;
+mod wiping;
 mod writes;
 
 use std::{
@@ -42,6 +43,7 @@ pub struct Replica {
     memos: Memos,
     leavings: Vec<Leaving>,
     scrub: Scrub,
+    wiping: wiping::Wiping,
     agenda: Agenda,
     /// Whether there has been input since the spaces last took their turn.
     stirred: bool,
@@ -97,6 +99,7 @@ impl Replica {
             memos: Memos::default(),
             leavings: Vec::new(),
             scrub,
+            wiping: Default::default(),
             agenda: Agenda::default(),
             stirred: true,
             is_applying: false,

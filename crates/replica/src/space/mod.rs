@@ -427,6 +427,12 @@ impl Space {
         });
     }
 
+    /// See [`Local::note_stored_anew`].
+    pub fn note_stored_anew(&mut self, core: &mut Core, trees: &[TreeId]) {
+        self.local.note_stored_anew(trees);
+        self.settle(core);
+    }
+
     /// Acts on the damage that the store has told of.
     pub fn take_damage(&mut self, core: &mut Core, damages: &[Damage]) {
         self.local.note_damage(damages);

@@ -146,6 +146,7 @@ impl Space {
                 let (uploader, mut io, outbox) = space.uploading(core);
                 match uploader.take_verdict(&mut io, outbox, &mut answers, outbox.last_of(seq), verdict)? {
                     Outcome::Open => {}
+                    Outcome::Gone(last) => space.local.note_gone(last),
                     Outcome::Saved(last) => outbox.confirm(last),
                     Outcome::SavedAgain(seqs) => space.local.note_saved_again(seqs),
                     Outcome::Refused(seqs, reason) => space.local.refuse(core, seqs, reason)?,

@@ -275,6 +275,7 @@ fn doubtful_move(
             Told::Difference(difference) => difference.apply(&stub.known)?,
             _ => return None,
         };
-        (heads != stub.known).then_some((stub, heads))
+        // A purge covers all.
+        (heads != stub.known && !heads.has_purge_of(stub.id)).then_some((stub, heads))
     }))
 }

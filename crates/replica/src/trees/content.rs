@@ -44,7 +44,7 @@ impl Trees {
         change: Change,
         source: Source,
     ) -> Result<()> {
-        let has_room = core.room.level() == Level::Content || ty.is_members();
+        let has_room = core.room.level() == Level::Content || ty.is_members() || change.is_purge();
         let outcome = if has_room { self.try_change(core, ty, stub, &change, source)? } else { Outcome::NotNeeded };
         if source == Source::Content && !matches!(outcome, Outcome::Stored | Outcome::Held) {
             self.downloads.note_unstored(ty, stub.id, matches!(outcome, Outcome::NeedsParents));
@@ -75,6 +75,17 @@ impl Trees {
         if !self.members.is_valid(change, ty) {
             // Either the grant is still on its way and the tree is pulled after it, or the change is invalid.
             return Ok(Outcome::NotNeeded);
+        }
+        // A purge may overtake a change on its way, and a first change would fit any history.
+        if !change.parents.iter().any(|parent| stub.held.heads.has(parent)) {
+            let purge = stub.id.erased_head();
+            if change.id() != purge && (stub.known.has(&purge) || stub.held.heads.has(&purge)) {
+                return Ok(Outcome::NotNeeded);
+            } else if change.id() == purge && !stub.known.has(&purge) {
+                // Only the feed moves heads. A sync that has paused it would wait in vain for the content of the old ones.
+                self.downloads.note_overtaken(ty);
+                return Ok(Outcome::NotNeeded);
+            }
         }
         let was_present = stub.is_present();
         if was_present && source != Source::Feed {
@@ -109,6 +120,9 @@ impl Trees {
     pub fn store_change(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub, change: &Change) -> Result<()> {
         assert_eq!(change.tree(), stub.id, "a change goes to its own tree");
         debug_assert!(self.wants(ty, stub.id), "only what is kept has content");
+        if change.is_purge() {
+            self.erase(core, ty, stub)?;
+        }
         core.store.append(self.space, ty, &mut stub.held, change)?;
         if ty.is_members() {
             self.members.apply(change);
@@ -146,6 +160,9 @@ impl Trees {
             self.downloads.drop_stashed(core, |_, tree| tree == key.tree);
             return Ok(false);
         };
+        if stub.held.heads.has_purge_of(key.tree) {
+            self.erased_payloads.add(key.tree, key.ty.clone());
+        }
         self.drain_stash(core, &key.ty, &mut stub)?;
         self.move_heads(core, &key.ty, Move::Update(&stub))?;
         if !stub.is_present() {

@@ -45,15 +45,15 @@ impl Trees {
                 core.store.insert_hashed(stub.id, root, stub.known.clone())?;
                 let own_root = (root.author == core.config.key.id()).then(|| Box::new(root.clone()));
                 self.gains.push_back(Gain::Tree { tree: stub.id, own_root });
-                self.note_entry(core, ty, stub);
+                self.note_entry(core, ty, stub)?;
             }
             Move::Update(stub) => {
                 core.store.update(self.space, ty, stub)?;
-                self.note_entry(core, ty, stub);
+                self.note_entry(core, ty, stub)?;
             }
             Move::Known { found, heads } => {
                 let Some(stub) = core.store.set_known(found, heads)? else { return Ok(false) };
-                self.note_entry(core, ty, &stub);
+                self.note_entry(core, ty, &stub)?;
             }
             Move::Run(run) => {
                 if !core.store.install_heads(run)? {
@@ -61,7 +61,7 @@ impl Trees {
                 }
                 let is_selected = self.selects(ty);
                 for &(id, head) in run.trees() {
-                    self.note_entry(core, ty, &Stub { id, known: Heads::one(head), ..Stub::default() });
+                    self.note_entry(core, ty, &Stub { id, known: Heads::one(head), ..Stub::default() })?;
                     if is_selected || self.pins.has(id) {
                         self.downloads.note_pending(ty, id);
                     }
@@ -82,16 +82,18 @@ impl Trees {
 
     /// Writes a stub without its content, for a caller that changes memory itself once that is committed. No head moves.
     pub(super) fn drop_content(&self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
-        Ok(core.store.update(self.space, ty, &Stub { held: Tip::default(), ..stub.clone() })?)
+        core.store.update(self.space, ty, &Stub { held: Tip::default(), ..stub.clone() })?;
+        self.heed_erased_head(core, ty, stub)
     }
 
-    fn note_entry(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) {
+    fn note_entry(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
         self.note_changed(ty, stub.id);
         self.pins.note(stub.id, Some(stub));
         if stub.is_present() {
             self.downloads.note_present(core, ty, stub.id);
         }
         self.gains.push_back(Gain::Entry { tree: stub.id, known: stub.known.clone() });
+        self.heed_erased_head(core, ty, stub)
     }
 
     /// Applies an item. A pending tree takes a change that does not move its heads only if those `cover` it.
@@ -103,6 +105,9 @@ impl Trees {
         cover: impl FnOnce(&Stub, &Change) -> bool,
     ) -> Result<()> {
         let told = Some(told).filter(|_| source != Source::Content);
+        // Once a tree is erased, its root comes only in its purge.
+        let purged = change.as_ref().and_then(|change| change.purged_root());
+        let root = root.or(purged.as_ref().filter(|root| (root.space, &root.ty) == (self.space, ty)));
         let first_heads = || match told.as_ref()? {
             Told::Heads(heads) => Some(heads.clone()),
             _ => change.as_ref().map(|first| Heads::one(first.id())),
@@ -123,6 +128,7 @@ impl Trees {
         let heads = match (told, &change) {
             (Some(Told::Heads(heads)), _) => Some(heads),
             (Some(Told::Difference(difference)), _) => difference.apply(&stub.known),
+            (Some(_), Some(change)) if purged.is_some() => Some(Heads::one(change.id())),
             (Some(told), Some(change)) => told.advance(&stub.known, &change.parents, change.id()),
             _ => None,
         };
@@ -132,7 +138,7 @@ impl Trees {
         }
         let shown = change.as_ref().filter(|_| is_covered).map(|change| (change.id(), change.parents.clone()));
         if let Some(change) = change.filter(|_| is_wanted)
-            && (is_covered || stub.is_present() || cover(&stub, &change))
+            && (is_covered || stub.is_present() || purged.is_some() || cover(&stub, &change))
         {
             self.take_change(core, ty, &mut stub, change, source)?;
         }

@@ -6,6 +6,7 @@
 //! | `content` | which changes are stored; `downloads` and `stash` have those that have to wait |
 //! | `selection` | which trees are kept: the selected types and the `pins`; `remains` frees the rest |
 //! | `expiry` | dropping the periods that have expired |
+//! | `erasure` | what a purge takes away |
 //! | `changed_log` | the stored log of changed objects |
 //! | `trust` | whether the index can be believed after damage |
 //!
@@ -15,6 +16,7 @@
 mod changed_log;
 mod content;
 mod downloads;
+mod erasure;
 mod expiry;
 mod heads;
 mod likely;
@@ -37,7 +39,7 @@ pub(crate) use self::{
     heads::{Item, Move},
     selection::Unpinned,
 };
-use self::{expiry::Expiry, likely::LikelyTypes, pins::Pins, remains::Remains, trust::Trust};
+use self::{erasure::ErasedPayloads, expiry::Expiry, likely::LikelyTypes, pins::Pins, remains::Remains, trust::Trust};
 use crate::{
     Error, Event, Result,
     core::Core,
@@ -64,6 +66,7 @@ pub(crate) struct Trees {
     joined: Joined,
     pins: Pins,
     remains: Remains,
+    erased_payloads: ErasedPayloads,
     members: Members,
     expiry: Expiry,
     stored_name: Option<String>,
@@ -83,6 +86,7 @@ impl Trees {
             joined,
             pins: Pins::default(),
             remains: Remains::default(),
+            erased_payloads: ErasedPayloads::default(),
             members: Members::new(space, core.config.map.admin),
             expiry: Expiry::default(),
             stored_name: None,
@@ -110,6 +114,7 @@ impl Trees {
         }
         self.remains = Remains::load(store, space)?;
         self.pins.load(store, space)?;
+        self.erased_payloads.load(store, space)?;
         let members = TypeName::members();
         if let Some(stub) = undamaged(store.stub(space, &members, self.members.tree()))?.flatten() {
             for record in self.held_records(core, &members, &stub)? {

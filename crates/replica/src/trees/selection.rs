@@ -115,7 +115,11 @@ impl Trees {
             core.txn.write_at_once();
             for ty in &dropped {
                 let kept = pinned.iter().filter(|(of, _)| keeps_pinned && of == ty).map(|(_, tree)| *tree);
+                let may_await_purge = self.pending(core, ty) > 0;
                 core.store.narrow(self.space, ty, &Vec::from_iter(kept))?;
+                if may_await_purge {
+                    self.wipe_strays(core, ty)?;
+                }
             }
             for ty in moved.iter().filter(|ty| self.remains.has(ty)) {
                 Remains::store(&mut core.store, self.space, ty, None)?;

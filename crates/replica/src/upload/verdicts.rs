@@ -26,6 +26,8 @@ pub(crate) enum Outcome {
     SavedAgain(Vec<Seq>),
     /// These changes are to be listed, with all that goes with them.
     Refused(Vec<Seq>, Reason),
+    /// This batch has a dead change. It rests until the deletion has come.
+    Gone(Seq),
 }
 
 /// What one message of verdicts has shown of its node.
@@ -109,7 +111,11 @@ impl Uploader {
                 self.told_standing = Some((io.standing(), standing));
                 self.send_again(last);
             }
-            Verdict::ParentMissing | Verdict::Gone => self.put_to_rest(last),
+            Verdict::ParentMissing => self.put_to_rest(last),
+            Verdict::Gone => {
+                self.put_to_rest(last);
+                return Ok(Outcome::Gone(last));
+            }
             Verdict::Refused(Refusal::NotPermitted) if !sent.membership_agreed => self.put_to_rest(last),
             Verdict::Refused(refusal) => {
                 if is_upload {
@@ -158,7 +164,7 @@ impl Uploader {
                 self.awaits_members = true;
                 self.probing.note_failed(sent);
             }
-            (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_), _) => {
+            (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Gone, _) => {
                 self.awaits_members = false;
                 self.probing.note_decided();
             }

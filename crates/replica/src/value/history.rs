@@ -118,7 +118,7 @@ impl<'a> History<'a> {
     pub fn open(lend: Lend<'a>, id: SpaceId, tree: TreeId) -> Result<(Self, Vec<Item>)> {
         borrow(lend, id, |space, replica| {
             let (core, memos) = (replica.core(), replica.memos());
-            let (ty, stub) = space.locate(core, tree)?;
+            let (ty, stub) = space.locate_content(core, tree)?;
             let mut tip = stub.as_ref().map(|stub| stub.held.clone()).unwrap_or_default();
             let (mut loose, mut room_bytes) = (Vec::new(), AT_HAND_BYTES);
             if !core.store.is_indexed(&tip) {

@@ -2,6 +2,9 @@
 //!
 //! A job learns it from the payloads that are stored once the type has grown. All later records depend on it, so it is in the
 //! metadata, which is kept twice.
+//!
+//! It has parts of those payloads, so it notes their trees. If one of them is erased, all of the type is stored again. Until
+//! that is done, the *former* dictionary serves the earlier records.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,12 +13,15 @@ use std::{
 };
 
 use instep_disk::{Job, Ticket};
-use instep_model::codec::{Reader, put_varint};
+use instep_model::{
+    TreeId,
+    codec::{Reader, put_varint},
+};
 use zstd::zstd_safe::{self, CCtx, CDict, DCtx, DDict};
 
 use crate::{
     Error, Offset, Result,
-    index::{Index, Section, TableId},
+    index::{Index, Section, TableId, counted, put_counted},
     locked,
 };
 
@@ -39,15 +45,33 @@ fn block_header(len: usize) -> [u8; 3] {
     header
 }
 
+/// The start of a tree's id. A chance match only has a type stored again in vain.
+type TreeTag = [u8; 4];
+
+fn tag_of(tree: TreeId) -> TreeTag {
+    tree.0.as_chunks().0[0]
+}
+
 struct Dictionary {
+    /// It serves the records from here on.
+    start: Offset,
+    sampled: Vec<TreeTag>,
     bytes: Vec<u8>,
     for_writing: OnceLock<Option<CDict<'static>>>,
     for_reading: OnceLock<Option<DDict<'static>>>,
 }
 
 impl Dictionary {
-    fn new(bytes: Vec<u8>) -> Self {
-        Self { bytes, for_writing: OnceLock::new(), for_reading: OnceLock::new() }
+    fn decode(value: &[u8]) -> Option<Self> {
+        let input = &mut Reader::new(value);
+        let (start, sampled) = (input.varint().ok()?, counted(input).ok()?.as_chunks().0.to_vec());
+        Some(Self {
+            start,
+            sampled,
+            bytes: input.rest().to_vec(),
+            for_writing: OnceLock::new(),
+            for_reading: OnceLock::new(),
+        })
     }
 
     /// The block for a payload, in `frame`, if that is shorter.
@@ -72,21 +96,21 @@ struct Sample {
     start: Offset,
     payloads: Vec<u8>,
     lens: Vec<usize>,
+    trees: BTreeSet<TreeTag>,
 }
 
 impl Sample {
     /// What the metadata gets, unless it would save next to nothing.
-    fn train(&self, end: Offset) -> Option<Vec<u8>> {
+    fn train(&self) -> Option<Vec<u8>> {
         let most_bytes = (self.payloads.len() / SAMPLE_BYTES_PER_DICTIONARY_BYTE).max(LEAST_DICTIONARY_BYTES);
         let is_noise = zstd::bulk::compress(&self.payloads, LEVEL).ok()?.len() * 10 >= self.payloads.len() * 9;
         if is_noise {
             return None;
         }
         let dictionary = zstd::dict::from_continuous(&self.payloads, &self.lens, most_bytes).ok()?;
-        // A dictionary has parts of the payloads in this range, which erasing one of them has to know.
         let mut value = Vec::new();
         put_varint(&mut value, self.start);
-        put_varint(&mut value, end);
+        put_counted(&mut value, &Vec::from_iter(self.trees.iter().flatten().copied()));
         value.extend_from_slice(&dictionary);
         Some(value)
     }
@@ -99,8 +123,8 @@ enum Learning {
 
 #[derive(Default)]
 pub struct Dictionaries {
-    /// What the metadata has, by type.
-    cached: Mutex<BTreeMap<u64, Arc<Dictionary>>>,
+    /// What the metadata has, by its keys.
+    cached: Mutex<BTreeMap<[u8; 9], Arc<Dictionary>>>,
     learning: BTreeMap<u64, Learning>,
     /// The types whose payloads do not compress, until the next opening.
     declined: BTreeSet<u64>,
@@ -127,7 +151,13 @@ impl Dictionaries {
     }
 
     /// Adds a payload to a type's sample. Gives what the metadata gets, once a job has made that.
-    fn learn(&mut self, number: u64, offset: Offset, payload: &[u8], sample_bytes: usize) -> Option<Vec<u8>> {
+    fn learn(
+        &mut self,
+        (number, tree): (u64, TreeId),
+        offset: Offset,
+        payload: &[u8],
+        sample_bytes: usize,
+    ) -> Option<Vec<u8>> {
         if self.learning.len() >= MOST_SAMPLES && !self.learning.contains_key(&number) {
             // Types that have fallen quiet must not keep the others out.
             let size = |(number, learning): (&u64, &Learning)| match learning {
@@ -142,9 +172,10 @@ impl Dictionaries {
             Learning::Sampling(sample) => {
                 sample.payloads.extend_from_slice(payload);
                 sample.lens.push(payload.len());
+                sample.trees.insert(tag_of(tree));
                 if sample.payloads.len() >= sample_bytes && sample.lens.len() >= FEWEST_SAMPLED {
                     let sample = std::mem::take(sample);
-                    let (job, ticket) = Job::new("train a dictionary", move || sample.train(offset + 1));
+                    let (job, ticket) = Job::new("train a dictionary", move || sample.train());
                     locked(&self.jobs).push(job);
                     self.learning.insert(number, Learning::Training(ticket));
                 }
@@ -163,35 +194,36 @@ impl Dictionaries {
 }
 
 impl Index {
-    fn dictionary(&self, number: u64) -> Result<Option<Arc<Dictionary>>> {
-        if let Some(dictionary) = locked(&self.dictionaries.cached).get(&number) {
+    fn dictionary(&self, section: Section, number: u64) -> Result<Option<Arc<Dictionary>>> {
+        let key = section.key(number);
+        if let Some(dictionary) = locked(&self.dictionaries.cached).get(&key) {
             return Ok(Some(dictionary.clone()));
         }
-        let read = |value: &[u8]| {
-            let input = &mut Reader::new(value);
-            let _sampled = input.varint().ok()?..input.varint().ok()?;
-            Some(Arc::new(Dictionary::new(input.rest().to_vec())))
-        };
-        let stored = self.table(TableId::Meta).get(&Section::Dictionary.key(number), read)?.flatten();
+        let stored = self.table(TableId::Meta).get(&key, Dictionary::decode)?.flatten().map(Arc::new);
         if let Some(dictionary) = &stored {
             let mut cached = locked(&self.dictionaries.cached);
             if cached.len() >= MOST_CACHED {
                 cached.pop_first();
             }
-            cached.insert(number, dictionary.clone());
+            cached.insert(key, dictionary.clone());
         }
         Ok(stored)
     }
 
     /// The block for the payload of a record at `offset`, if its type has a dictionary and that pays.
-    pub(super) fn compress(&mut self, number: u64, offset: Offset, payload: &[u8]) -> Result<Option<&[u8]>> {
+    pub(super) fn compress(
+        &mut self,
+        (number, tree): (u64, TreeId),
+        offset: Offset,
+        payload: &[u8],
+    ) -> Result<Option<&[u8]>> {
         let sample_bytes = (self.folder.overlay_bytes / OVERLAY_BYTES_PER_SAMPLE_BYTE).max(LEAST_SAMPLE_BYTES);
         let content_bytes = self.catalog.get(number).map_or(0, |state| offset - state.content.start);
         if payload.is_empty() || content_bytes < sample_bytes as u64 || self.dictionaries.declined.contains(&number) {
             return Ok(None);
         }
-        let Some(dictionary) = self.dictionary(number)? else {
-            if let Some(value) = self.dictionaries.learn(number, offset, payload, sample_bytes) {
+        let Some(dictionary) = self.dictionary(Section::Dictionary, number)? else {
+            if let Some(value) = self.dictionaries.learn((number, tree), offset, payload, sample_bytes) {
                 self.put(TableId::Meta, &Section::Dictionary.key(number), Some(&value));
             }
             return Ok(None);
@@ -200,10 +232,13 @@ impl Index {
         Ok(dictionary.compress(compressor.get_or_insert_with(CCtx::create), payload, frame))
     }
 
-    /// The payload of `len` bytes that a block stands for.
-    pub(super) fn decompress(&self, number: u64, block: &[u8], len: usize) -> Result<Vec<u8>> {
+    /// The payload of `len` bytes that the block of a record at `offset` stands for.
+    pub(super) fn decompress(&self, number: u64, offset: Offset, block: &[u8], len: usize) -> Result<Vec<u8>> {
         const DAMAGED: Error = Error::Damaged("a payload does not decompress");
-        let dictionary = self.dictionary(number)?.ok_or(DAMAGED)?;
+        let dictionary = match self.dictionary(Section::Dictionary, number)? {
+            Some(dictionary) if dictionary.start <= offset => dictionary,
+            _ => self.dictionary(Section::FormerDictionary, number)?.ok_or(DAMAGED)?,
+        };
         let prepared = dictionary.for_reading.get_or_init(|| DDict::try_create(&dictionary.bytes));
         let frame = [&FRAME_HEADER[..], &block_header(block.len()), block].concat();
         let (mut payload, mut context) = (Vec::with_capacity(len), locked(&self.dictionaries.decompressor));
@@ -212,10 +247,32 @@ impl Index {
         Ok(payload)
     }
 
-    /// Removes the dictionary of a type that has no content left.
+    /// Keeps a tree out of any later dictionary, and says whether the present one may have parts of it.
+    pub fn unlearn(&mut self, number: u64, tree: TreeId) -> Result<bool> {
+        if !matches!(self.dictionaries.learning.get(&number), Some(Learning::Sampling(it)) if !it.trees.contains(&tag_of(tree)))
+        {
+            self.dictionaries.learning.remove(&number);
+        }
+        Ok(self.dictionary(Section::Dictionary, number)?.is_some_and(|it| it.sampled.contains(&tag_of(tree))))
+    }
+
+    /// Makes a type's dictionary the former one.
+    pub fn retire_dictionary(&mut self, number: u64) -> Result<()> {
+        let value = self.table(TableId::Meta).get(&Section::Dictionary.key(number), <[u8]>::to_vec)?;
+        self.drop_dictionary(number);
+        self.put(TableId::Meta, &Section::FormerDictionary.key(number), value.as_deref());
+        Ok(())
+    }
+
+    pub fn drop_former_dictionary(&mut self, number: u64) {
+        self.put(TableId::Meta, &Section::FormerDictionary.key(number), None);
+        self.dictionaries.forget();
+    }
+
+    /// Removes the dictionaries of a type that has no content left.
     pub fn drop_dictionary(&mut self, number: u64) {
         self.put(TableId::Meta, &Section::Dictionary.key(number), None);
         self.dictionaries.learning.remove(&number);
-        self.dictionaries.forget();
+        self.drop_former_dictionary(number);
     }
 }

@@ -67,7 +67,7 @@ pub fn put(
     }
     change.encode_tail(out);
     if let Payload::Inline(payload) = &change.payload
-        && let Some(block) = index.compress(number, offset, payload)?
+        && let Some(block) = index.compress((number, change.tree()), offset, payload)?
     {
         flags |= COMPRESSED;
         out.truncate(out.len() - payload.len());
@@ -151,7 +151,7 @@ impl Unchecked {
         let (kind, mark) = Body::decode_kind(len_and_kind, input)?;
         let signature = Signature(input.array()?);
         let len = Some(len_and_kind >> 2).filter(|len| *len <= limits::INLINE_PAYLOAD_BYTES as u64).ok_or(DAMAGED)?;
-        let payload = Payload::Inline(index.decompress(number, input.rest(), len as usize)?.into());
+        let payload = Payload::Inline(index.decompress(number, self.offset, input.rest(), len as usize)?.into());
         Ok(Body { parents, author, time_ms, kind, mark, payload, signature })
     }
 }

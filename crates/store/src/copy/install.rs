@@ -125,7 +125,11 @@ impl Import {
         let has_deletion = |space: &SpaceId| self.deletions.iter().any(|listed| listed.space == *space);
         let may_have_remains = !self.with_remains.is_empty() && self.with_remains.iter().all(has_deletion);
         let purges = self.deletions.iter().filter(|listed| listed.is_purge()).count() as u64;
-        if (all_trees..=all_trees + purges).contains(&self.histories.count()) || may_have_remains { Ok(types) } else { Err(MISMATCH) }
+        if (all_trees..=all_trees + purges).contains(&self.histories.count()) || may_have_remains {
+            Ok(types)
+        } else {
+            Err(MISMATCH)
+        }
     }
 
     fn write_roots(&self, first_number: u64, run: &mut RunWriter) -> Result<()> {

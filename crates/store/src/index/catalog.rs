@@ -25,6 +25,8 @@ const USUAL_EDITS: usize = 256;
 /// The flags in a type's stored state.
 const HAS_TWINS: u8 = 1;
 const HAS_NAMES: u8 = 2;
+/// Earlier formats lack it, and may have some.
+const HAS_NO_STRAYS: u8 = 4;
 
 /// What the store keeps up to date about a type. Always in memory.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -97,6 +99,8 @@ pub struct TypeState {
     pub has_twins: bool,
     /// Whether it has ever had a named object.
     pub has_names: bool,
+    /// On a device, whether some file may have content of it that no history leads to.
+    pub has_strays: bool,
     /// In memory only while it differs from the stored one.
     pub hash: Option<LazyHash>,
     /// Set whenever `hash` is not in memory.
@@ -116,6 +120,7 @@ impl TypeState {
             summary,
             has_twins: false,
             has_names: false,
+            has_strays: false,
             hash: Some(LazyHash::default()),
             digest,
             content,
@@ -133,7 +138,9 @@ impl TypeState {
         put_type(&mut out, self.space, &self.ty);
         out.extend_from_slice(&self.digest().0);
         let Summary { trees, present, changed } = self.summary;
-        let flags = if self.has_twins { HAS_TWINS } else { 0 } | if self.has_names { HAS_NAMES } else { 0 };
+        let flags = if self.has_twins { HAS_TWINS } else { 0 }
+            | if self.has_names { HAS_NAMES } else { 0 }
+            | if self.has_strays { 0 } else { HAS_NO_STRAYS };
         for number in [trees, present, changed, self.content.start, self.content.end, flags.into()] {
             put_varint(&mut out, number);
         }
@@ -154,6 +161,7 @@ impl TypeState {
             summary,
             has_twins: flags & HAS_TWINS != 0,
             has_names: flags & HAS_NAMES != 0,
+            has_strays: flags & HAS_NO_STRAYS == 0,
             hash: None,
             digest,
             content,

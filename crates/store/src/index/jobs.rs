@@ -1,6 +1,11 @@
 //! The index's background work: flushing overlays to runs, merging runs, syncing commits, and deleting files.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use instep_disk::{Job, Ticket};
 
@@ -15,6 +20,7 @@ use super::{
 use crate::{
     Error, Offset, Result,
     folder::Folder,
+    locked,
     log::{Files, Log, Segments, View},
     table::{LiveTypes, Remains, Rewrite, Run, Table},
 };
@@ -187,6 +193,8 @@ pub struct Jobs {
     /// How much content has been written since any was last synced, and the job that does that between flushes.
     unsynced_content_bytes: usize,
     syncing_content: SyncJob,
+    /// A job that has taken that place, and has yet to be given out.
+    unstarted: Mutex<Option<Job>>,
     flush_wanted: bool,
     /// Whether the caller wants it.
     is_flush_owed: bool,
@@ -492,6 +500,9 @@ impl Index {
     /// It never runs beside a flush, whose fsync could then succeed although this one had met a lost write.
     fn content_job(&mut self) -> Option<Job> {
         let jobs = &mut self.jobs;
+        if let Some(job) = locked(&jobs.unstarted).take() {
+            return Some(job);
+        }
         let due = jobs.unsynced_content_bytes > self.folder.overlay_bytes / CONTENT_SYNCS_PER_OVERLAY;
         if !due || jobs.flush.is_some() || jobs.syncing_content.is_some() {
             return None;
@@ -500,6 +511,29 @@ impl Index {
         let content = jobs.content.clone();
         let sync = move || content.into_values().try_for_each(|(files, range)| files.sync(range));
         Some(start("sync content", &self.folder, &mut jobs.syncing_content, sync))
+    }
+
+    /// Where the commits end that the checkpoint covers, unless a job is out that fsyncs content.
+    pub fn settled_flush(&self) -> Option<Offset> {
+        (self.jobs.flush.is_none() && self.jobs.syncing_content.is_none()).then_some(self.jobs.flushed)
+    }
+
+    /// The generation of the last flush that has begun.
+    pub fn last_generation(&self) -> u64 {
+        self.jobs.generation
+    }
+
+    /// Has a job do `work`, which fsyncs content. [`Index::settled_flush`] must allow that.
+    pub fn start_wiping(&mut self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
+        assert!(self.settled_flush().is_some(), "the system reports a lost write to one fsync only");
+        *locked(&self.jobs.unstarted) = Some(start("wipe", &self.folder, &mut self.jobs.syncing_content, work));
+    }
+
+    /// Has the runs of the metadata up to this `generation` become one, which drops old values. Says whether they have.
+    pub fn merge_metadata(&mut self, generation: u64) -> bool {
+        let table = &mut self.tables[TableId::Meta as usize];
+        self.jobs.runs_changed |= std::mem::replace(&mut table.merge_through, generation) != generation;
+        !table.owes_merge()
     }
 
     fn chore_job(&mut self) -> Option<Job> {

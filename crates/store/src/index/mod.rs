@@ -46,7 +46,7 @@ pub use look_ahead::{Candidates, Foreseen, LookAhead, StubRange, TreesAhead};
 use operation::{Draft, Operation};
 pub use operation::{counted, put_counted};
 use outbox_files::OutboxFiles;
-pub use outbox_files::is_outbox_key;
+pub use outbox_files::{Evacuation, is_outbox_key};
 use prior::AtHand;
 pub use prior::Prior;
 use recent::Recent;
@@ -107,6 +107,8 @@ pub enum Section {
     Deletion = 11,
     OutboxEnd = 16,
     Dictionary = 17,
+    Wiping = 18,
+    FormerDictionary = 19,
 }
 
 impl Section {
@@ -237,7 +239,20 @@ impl Index {
     /// Replaces `old`, the stored stub of `id`, and keeps the catalog true.
     pub fn put_stub(&mut self, number: u64, id: TreeId, old: Option<&Stub>, new: Option<Stub>) -> Result<()> {
         self.revision += 1;
+        if old.is_some_and(|old| old.held.last.is_some()) && new.as_ref().is_none_or(|new| new.held.last.is_none()) {
+            self.set_strays(number, true);
+        }
         self.advance_stub(number, id, old, new)
+    }
+
+    /// Sets [`TypeState::has_strays`].
+    pub fn set_strays(&mut self, number: u64, has_strays: bool) {
+        if self.catalog.get(number).is_some_and(|state| state.has_strays != has_strays)
+            && let Some(state) = self.edit(number)
+        {
+            state.has_strays = has_strays;
+            self.settle_next();
+        }
     }
 
     /// [`Index::put_stub`], for a node's change that has become the tree's last.

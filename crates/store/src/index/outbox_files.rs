@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
@@ -265,7 +266,74 @@ impl DeadFiles {
     }
 }
 
+/// Moving the live records out of the files that also have dead ones, so that a flush deletes those.
+#[derive(Debug)]
+pub struct Evacuation {
+    files: BTreeSet<u64>,
+    next_key: Vec<u8>,
+}
+
+impl OutboxFiles {
+    /// Whether it has ever had a record.
+    pub fn is_used(&self) -> bool {
+        self.end > 0
+    }
+
+    pub fn begin_evacuation(&mut self) -> Result<Evacuation> {
+        let mut files = BTreeSet::new();
+        for &file in self.files.keys() {
+            let least = |file| Reference { offset: file * STRIDE_BYTES, len: 0, skipped: 0, holder: 0 };
+            let mut gapless_end = file * STRIDE_BYTES;
+            for reference in self.live.range(least(file)..least(file + 1)) {
+                if reference.offset == gapless_end {
+                    gapless_end = reference.end();
+                }
+            }
+            for copy in &self.copies {
+                files.extend((copy.end_of(file)? > gapless_end).then_some(file));
+            }
+        }
+        self.is_last_closed |= files.contains(&(self.end / STRIDE_BYTES));
+        Ok(Evacuation { files, next_key: Vec::new() })
+    }
+
+    /// The step, for any thread, that makes sure that the files are gone for good once a flush has followed.
+    pub fn burial(&self, Evacuation { files, .. }: &Evacuation) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let dead = Vec::from_iter(files.iter().copied().filter(|file| !self.files.contains_key(file)));
+        let copies = self.copies.clone();
+        move || {
+            for copy in copies.iter().filter(|_| !dead.is_empty()) {
+                dead.iter().try_for_each(|file| copy.drop_segment(*file))?;
+                copy.sync_names()?;
+            }
+            Ok(())
+        }
+    }
+}
+
 impl Index {
+    /// Looks at up to `most` further records. Says whether it has found the files empty, and written nothing.
+    pub fn evacuate(&mut self, Evacuation { files, next_key }: &mut Evacuation, most: usize) -> Result<bool> {
+        if files.iter().all(|file| self.outbox.files.get(file).is_none_or(|live_bytes| *live_bytes == 0)) {
+            return Ok(true);
+        }
+        let mut references = self.references(next_key).take(most + 1).collect::<Result<Vec<_>>>()?;
+        *next_key = references.split_off(most.min(references.len())).pop().map(|(key, _)| key).unwrap_or_default();
+        for (key, _) in references.into_iter().filter(|(_, reference)| files.contains(&reference.file())) {
+            self.store_outbox_record_again(&key)?;
+        }
+        Ok(false)
+    }
+
+    fn store_outbox_record_again(&mut self, key: &[u8]) -> Result<()> {
+        if let Some(stored) = self.table(TableId::Meta).get(key, <[u8]>::to_vec)?
+            && let Some(value) = self.outbox_record(key, stored)?
+        {
+            self.put_outbox_record(key, Some(&value))?;
+        }
+        Ok(())
+    }
+
     /// The references from the key `from` on.
     fn references(&self, from: &[u8]) -> impl Iterator<Item = Result<(Vec<u8>, Reference)>> {
         let salt = self.folder.salt;
@@ -474,13 +542,9 @@ impl Index {
             let is_sparse = files.get(&reference.file()).is_some_and(|bytes| SPARSE_RATIO * bytes < *file_bytes);
             let is_closed = reference.file() < end / STRIDE_BYTES;
             let was_mended = locked(&self.outbox.mended).remove(&key);
-            if may_move
-                && (was_mended || is_sparse && is_closed)
-                && self.folder.disk.room().free_bytes > 4 * file_bytes
-                && let Some(stored) = self.table(TableId::Meta).get(&key, <[u8]>::to_vec)?
-                && let Some(value) = self.outbox_record(&key, stored)?
+            if may_move && (was_mended || is_sparse && is_closed) && self.folder.disk.room().free_bytes > 4 * file_bytes
             {
-                self.put_outbox_record(&key, Some(&value))?;
+                self.store_outbox_record_again(&key)?;
             }
         }
         let Some((key, _)) = next else { return Ok(true) };

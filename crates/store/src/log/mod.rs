@@ -333,6 +333,16 @@ impl<F: Files> Log<F> {
 }
 
 impl Log<Segments> {
+    /// The step, for any thread, that leaves nothing of the records before `offset` in either copy.
+    pub fn wiper(&self, offset: Offset) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let shared = self.shared.clone();
+        move || {
+            let _writing = locked(&shared.writing);
+            shared.note(shared.segments.wipe_before(offset))?;
+            shared.spare.as_ref().map_or(Ok(()), |spare| spare.wipe_before(offset))
+        }
+    }
+
     /// Writes, without syncing, what is not yet durable, if that needs no further file to be opened.
     pub fn write_last(&self) -> io::Result<()> {
         let _writing = locked(&self.shared.writing);

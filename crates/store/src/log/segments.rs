@@ -368,6 +368,32 @@ impl Segments {
         Ok(())
     }
 
+    /// Makes the removal of segments durable.
+    pub fn sync_names(&self) -> io::Result<()> {
+        self.disk.sync_dir(&self.dir)
+    }
+
+    /// Writes zeros over whatever else the files have in `range`. It adds to no file.
+    pub fn zero(&self, range: Range<u64>) -> io::Result<()> {
+        const ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
+        let mut start = range.start;
+        while start < range.end {
+            let end = (start + 1).next_multiple_of(PAGE_BYTES).min(range.end);
+            let zeros = &ZEROS[..(end - start) as usize];
+            if !self.has(start, zeros) {
+                self.write(start, zeros)?;
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// Where the file of one segment ends.
+    pub fn end_of(&self, segment: u64) -> io::Result<u64> {
+        let len = self.file(segment, false)?.map_or(Ok(0), |file| file.len())?;
+        Ok(segment * self.segment_bytes + len.min(self.segment_bytes))
+    }
+
     /// Where the first file begins, if there is one.
     pub fn stored_start(&self) -> io::Result<Option<u64>> {
         Ok(self.stored()?.first().map(|first| first * self.segment_bytes))
@@ -376,8 +402,7 @@ impl Segments {
     /// Where the last file ends.
     pub fn stored_end(&self) -> io::Result<u64> {
         let Some(&last) = self.stored()?.last() else { return Ok(self.extents_end()) };
-        let len = self.file(last, false)?.map_or(Ok(0), |file| file.len())?;
-        Ok(self.extents_end().max(last * self.segment_bytes + len.min(self.segment_bytes)))
+        Ok(self.extents_end().max(self.end_of(last)?))
     }
 
     /// Durably cuts off all from `end` on.
@@ -448,6 +473,14 @@ impl Segments {
         drop(closing);
         locked(&self.named).retain(|&segment| segment >= first);
         self.stored()?.range(..first).try_for_each(|&segment| self.disk.remove(&self.path(segment)))
+    }
+
+    /// Leaves nothing of the bytes before `offset`: the segment that has it gets zeros, durably.
+    pub fn wipe_before(&self, offset: u64) -> io::Result<()> {
+        self.drop_before(offset)?;
+        let range = offset - offset % self.segment_bytes..offset;
+        self.zero(range.clone())?;
+        self.sync(range)
     }
 
     /// Deletes all segments, and their folder.

@@ -122,6 +122,13 @@ impl Spare {
         self.flushed.store(end - end % PAGE_BYTES, Ordering::Release);
     }
 
+    /// [`Segments::wipe_before`].
+    pub fn wipe_before(&self, offset: Offset) -> io::Result<()> {
+        let written = &mut *locked(&self.written);
+        // A failed fsync may have dropped what was written.
+        self.files.wipe_before(offset).inspect_err(|_| written.end = written.synced)
+    }
+
     /// Has the record at `offset` fsynced here too, before it counts as durable.
     pub fn insist_on(&self, offset: Offset) {
         self.wanted.fetch_max(offset + 1, Ordering::AcqRel);

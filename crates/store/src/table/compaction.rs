@@ -222,6 +222,11 @@ impl Table {
         Remains { _runs: replaced, _overlay: frozen }
     }
 
+    /// Whether several runs have generations up to [`Table::merge_through`].
+    pub fn owes_merge(&self) -> bool {
+        self.runs.iter().rev().nth(1).is_some_and(|second| second.generations.0 <= self.merge_through)
+    }
+
     /// The merge that is due, if any. `live_entries` is how many keys have values, where that is known.
     pub fn plan_merge(&self, live_entries: Option<u64>, live: LiveTypes) -> Option<Rewrite> {
         // No checkpoint counts the growing run, so none would count a run that was made from it.
@@ -239,7 +244,7 @@ impl Table {
                     || 4 * dead_groups > total(|run| run.top.len() as u64)
             }
         };
-        let count = if known_holes > 0 || self.is_worn() || (wasteful && runs.len() > 1) {
+        let count = if known_holes > 0 || self.is_worn() || self.owes_merge() || (wasteful && runs.len() > 1) {
             runs.len()
         } else if runs.len() > self.shape.most_runs {
             // The newest runs, up to one that is much larger than they are.

@@ -97,6 +97,8 @@ impl Shape {
 
 #[derive(Debug)]
 pub struct Table {
+    /// The runs up to this generation are to become one, whatever that gains.
+    pub merge_through: u64,
     shape: Arc<Shape>,
     overlay: Shards,
     /// The previous overlay, while a job writes it out.
@@ -149,7 +151,14 @@ impl Table {
             disk.sync_dir(&shape.dir)?;
             stale.iter().flat_map(|path| shape.copies(path)).try_for_each(|path| disk.remove(&path))?;
         }
-        Ok(Self { overlay: Shards::new(shape.is_split), shape: Arc::new(shape), frozen: None, runs, growing: None })
+        Ok(Self {
+            overlay: Shards::new(shape.is_split),
+            shape: Arc::new(shape),
+            frozen: None,
+            runs,
+            growing: None,
+            merge_through: 0,
+        })
     }
 
     /// The memory that the overlay takes, without one that is set aside.

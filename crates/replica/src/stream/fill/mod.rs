@@ -302,6 +302,7 @@ impl Filler {
                 self.end_parts(tree, requests);
                 self.hints.remove(&tree);
             }
+            Demand::Overtaken { .. } => {}
             Demand::Unknown { .. } => {
                 for tree in Vec::from_iter(self.parts.keys().copied()) {
                     self.end_parts(tree, requests);

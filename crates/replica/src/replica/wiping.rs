@@ -1,0 +1,79 @@
+//! Pacing the store as it wipes erased content, and telling the spaces what that has moved.
+
+use std::time::Duration;
+
+use instep_model::SpaceId;
+use instep_store::{Damage, device::Wiped};
+use instep_wire::Now;
+
+use super::Replica;
+use crate::{
+    Error, Result,
+    core::{Level, Purpose},
+};
+
+/// The pause after a round, or a failure.
+const PAUSE: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(super) struct Wiping {
+    next_at: Now,
+    /// The last step's. A quota shows in no other way.
+    failure: Option<Error>,
+}
+
+impl Replica {
+    /// A number that changes whenever an object is erased of which the device may have shown content. It is 0 before that.
+    pub fn last_erasure(&self, space: SpaceId) -> Result<u64> {
+        self.space(space)?.local().trees().last_erasure(&self.core)
+    }
+
+    /// Whether erased content is still being taken off the disk, and the disk lets that go on.
+    pub fn is_wiping(&self) -> bool {
+        let has_payloads = || self.spaces.values().any(|space| space.local().trees().is_removing_erased_payloads());
+        self.core.check_disk().is_ok()
+            && (self.core.store.is_wiping() && self.wiping.failure.is_none() || has_payloads())
+    }
+
+    /// Has that go on without pauses, since the device is about to be closed.
+    pub fn hurry_wiping(&mut self, now: Now) {
+        self.stir(now);
+        self.core.is_closing = true;
+        self.agenda.stir_all();
+    }
+
+    pub(super) fn wipe(&mut self) {
+        let Self { core, wiping, .. } = self;
+        let is_hurried = core.is_closing && wiping.failure.is_none();
+        // The end of a job brings the next turn, and the scrub goes first since it may drop what is in the way.
+        if !core.store.is_wiping() || core.is_backlogged() || !(is_hurried || core.clock.due(wiping.next_at)) {
+            return;
+        } else if core.store.needs_scrub() {
+            return core.clock.wake(core.clock.now + PAUSE);
+        }
+        let has_room =
+            !matches!(wiping.failure.take(), Some(Error::StorageFull)) && core.room.level() == Level::Content;
+        let wiped = core.commit(|core| {
+            core.txn.set_purpose(Purpose::Clearing);
+            Ok(core.store.wipe(has_room)?)
+        });
+        match wiped {
+            Ok(Wiped::Nothing) => return,
+            Ok(Wiped::Some) => {}
+            Ok(Wiped::Moved(space, trees)) => {
+                self.spaces.entry(space).and_modify(|space| space.note_stored_anew(core, &trees));
+            }
+            Ok(Wiped::Dropped(space, ty)) => {
+                tracing::warn!(%ty, "the disk has no room to wipe erased content, so all of this type is fetched again");
+                self.spaces.entry(space).and_modify(|it| it.take_damage(core, &[Damage::Content { space, ty }]));
+                self.agenda.stir(space);
+            }
+            Ok(Wiped::Round) => wiping.next_at = core.clock.now + PAUSE,
+            Err(error) => {
+                tracing::warn!(%error, "cannot wipe erased content yet");
+                *wiping = Wiping { next_at: core.clock.now + PAUSE, failure: Some(error) };
+            }
+        }
+        core.clock.again();
+    }
+}

@@ -1,0 +1,111 @@
+//! One round of clearing, for all trees that are ready for it.
+//!
+//! Opening writes content again from the commit log, so the zeros have to wait for a flush that covers the erased records.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use instep_model::codec::Reader;
+
+use super::{Kind, STEP_RECORDS, Task, Wiped};
+use crate::{
+    Offset, Result,
+    index::{Evacuation, Index},
+};
+
+const MOST_TASKS: usize = 16_384;
+
+/// Each stage ends by what the index shows, so a commit that fails only has its step taken again.
+#[derive(Debug)]
+enum Stage {
+    Evacuating,
+    /// Until the checkpoint lies beyond this end of the commits.
+    Flushing(Offset),
+    /// The job says whether it has succeeded.
+    Zeroing(Arc<OnceLock<bool>>),
+}
+
+#[derive(Debug)]
+pub(super) struct Round {
+    tasks: Vec<Task>,
+    /// By the numbers of their types.
+    records: BTreeMap<u64, Vec<Range<Offset>>>,
+    evacuation: Evacuation,
+    stage: Stage,
+}
+
+impl Round {
+    pub fn begin(index: &mut Index) -> Result<Self> {
+        let (mut tasks, mut records) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for entry in Task::all(index).take(MOST_TASKS) {
+            let (task @ Task { kind: Kind::Clear | Kind::ClearAndMerge, .. }, value) = entry? else { break };
+            let input = &mut Reader::new(&value);
+            while let (Ok(start), Ok(end)) = (input.varint(), input.varint()) {
+                records.entry(task.number).or_default().push(start..end);
+            }
+            tasks.push(task);
+        }
+        Ok(Self { tasks, records, evacuation: index.outbox.begin_evacuation()?, stage: Stage::Evacuating })
+    }
+
+    pub fn go_on(&mut self, index: &mut Index) -> Result<Wiped> {
+        match &self.stage {
+            Stage::Evacuating => {
+                if index.evacuate(&mut self.evacuation, STEP_RECORDS)? {
+                    self.stage = Stage::Flushing(index.commits.end());
+                }
+            }
+            Stage::Flushing(end) => match index.settled_flush() {
+                Some(flushed) if flushed > *end => self.zero(index, flushed),
+                Some(_) if index.is_flush_due(true) => index.flush_next(),
+                _ => return Ok(Wiped::Nothing),
+            },
+            Stage::Zeroing(outcome) => match outcome.get() {
+                None => return Ok(Wiped::Nothing),
+                Some(false) => return Err(io::Error::other("cannot write zeros over erased records").into()),
+                Some(true) => return Ok(self.end(index)),
+            },
+        }
+        Ok(Wiped::Some)
+    }
+
+    fn zero(&mut self, index: &mut Index, flushed: Offset) {
+        let files_of = |number| index.catalog.get(number)?.files.clone();
+        let records = std::mem::take(&mut self.records).into_iter();
+        let content = Vec::from_iter(records.filter_map(|(number, records)| Some((files_of(number)?, records))));
+        let (wipe_commits, bury_files) = (index.commits.wiper(flushed), index.outbox.burial(&self.evacuation));
+        let work = move || {
+            for (files, records) in content {
+                let (mut start, mut end) = (Offset::MAX, 0);
+                for record in records {
+                    start = start.min(record.start);
+                    end = end.max(record.end);
+                    files.zero(record)?;
+                }
+                files.sync(start..end)?;
+            }
+            wipe_commits().and_then(|()| bury_files())
+        };
+        let outcome = Arc::new(OnceLock::new());
+        self.stage = Stage::Zeroing(outcome.clone());
+        index.start_wiping(move || {
+            let result = work();
+            outcome.get_or_init(|| result.is_ok());
+            result
+        });
+    }
+
+    fn end(&self, index: &mut Index) -> Wiped {
+        for task in &self.tasks {
+            task.remove(index);
+        }
+        if self.tasks.iter().any(|task| task.kind == Kind::ClearAndMerge) {
+            Task { kind: Kind::Merge, number: 0, offset: index.last_generation() }.put(index, &[]);
+        }
+        Wiped::Round
+    }
+}
