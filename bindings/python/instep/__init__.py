@@ -118,6 +118,7 @@ def _error(name: str) -> type[InstepError]:
 Closed = _error("Closed")
 CursorExpired = _error("CursorExpired")
 Deleted = _error("Deleted")
+Erased = _error("Erased")
 EventsMissed = _error("EventsMissed")
 Invalid = _error("Invalid")
 Io = _error("Io")
@@ -136,6 +137,7 @@ UnsavedWrites = _error("UnsavedWrites")
 
 ChangedEvent = _native.UniffiEnumVariantEventChanged
 ConnectedEvent = _native.UniffiEnumVariantEventConnected
+DroppedEvent = _native.UniffiEnumVariantEventDropped
 FetchingEvent = _native.UniffiEnumVariantEventFetching
 InStepEvent = _native.UniffiEnumVariantEventInStep
 RefusedEvent = _native.UniffiEnumVariantEventRefused
@@ -154,8 +156,10 @@ __all__ = [
     "CursorExpired",
     "Deleted",
     "Device",
+    "DroppedEvent",
     "Entry",
     "EntryPage",
+    "Erased",
     "Event",
     "EventPage",
     "EventsMissed",

@@ -282,11 +282,21 @@ pub struct Entry {
     /// If its type has retention, the earliest time at which it can expire, in milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_ms: Option<u64>,
+    /// Whether an admin has erased it. It is there only if true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub erased: bool,
 }
 
 impl From<device::Entry> for Entry {
     fn from(entry: device::Entry) -> Self {
-        Self { id: entry.id, ty: entry.ty, state: entry.state, heads: entry.heads, expires_ms: entry.expires_ms }
+        Self {
+            erased: entry.is_erased(),
+            id: entry.id,
+            ty: entry.ty,
+            state: entry.state,
+            heads: entry.heads,
+            expires_ms: entry.expires_ms,
+        }
     }
 }
 
@@ -296,7 +306,7 @@ pub struct Listed {
     /// Its id, type, state and heads.
     #[serde(flatten)]
     pub entry: Entry,
-    /// Whether a tombstone is held. It is there only if `with=deleted` asked for it.
+    /// Whether a tombstone is held, or it is erased. It is there only if `with=deleted` asked for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted: Option<bool>,
 }
@@ -519,15 +529,18 @@ pub struct Changed {
     /// Its current heads; empty if it no longer exists. If it is pending, it is listed again when its content arrives.
     #[schema(value_type = Vec<Id>)]
     pub heads: Heads,
-    /// Whether a tombstone is held.
+    /// Whether a tombstone is held, or it is erased.
     pub deleted: bool,
+    /// Whether an admin has erased it, so that whatever was copied from it should go too. It is there only if true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub erased: bool,
     /// Whether the device no longer keeps it: it was narrowed away or unpinned, or its creation was refused.
     pub gone: bool,
 }
 
 impl From<device::Changed> for Changed {
-    fn from(device::Changed { id, ty, heads, deleted, gone, .. }: device::Changed) -> Self {
-        Self { id, ty, heads, deleted, gone }
+    fn from(device::Changed { id, ty, heads, deleted, erased, gone, .. }: device::Changed) -> Self {
+        Self { id, ty, heads, deleted, erased, gone }
     }
 }
 
@@ -540,7 +553,7 @@ pub struct ChangedInSpace {
     /// Its id, type and heads, and whether it is deleted or gone.
     #[serde(flatten)]
     pub changed: Changed,
-    /// With `with=value`, unless it is gone. A `pending` object has an older value or none, and is listed again.
+    /// With `with=value`, unless it is gone or erased. A `pending` object has an older value or none, and is listed again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<StateName>, nullable = false)]
     pub state: Option<State>,

@@ -31,6 +31,8 @@ pub enum Code {
     NotHeld,
     /// A write to an object that is deleted.
     Deleted,
+    /// A read of an erased object's content, or a write to it.
+    Erased,
     /// The device no longer knows what has changed since the cursor.
     CursorExpired,
     /// The key has already created an object of that type, with another payload.
@@ -61,7 +63,7 @@ impl Code {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NotHeld | Self::TimedOut | Self::KeyReused | Self::UnsavedWrites => StatusCode::CONFLICT,
-            Self::Deleted | Self::CursorExpired => StatusCode::GONE,
+            Self::Deleted | Self::Erased | Self::CursorExpired => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BadRange => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Internal | Self::Unconfirmed => StatusCode::INTERNAL_SERVER_ERROR,
@@ -111,6 +113,7 @@ impl From<Error> for ApiError {
             Error::NotFound(_) => Code::NotFound,
             Error::NotJoined(_) => return Code::NotFound.because(format!("{error}; a PUT of its `types` joins it")),
             Error::Deleted(_) => Code::Deleted,
+            Error::Erased(_) => Code::Erased,
             Error::CursorExpired(_) => Code::CursorExpired,
             Error::KeyReused(_) => Code::KeyReused,
             Error::UnsavedWrites(_) => Code::UnsavedWrites,

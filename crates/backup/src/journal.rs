@@ -10,7 +10,7 @@ use std::{
 };
 
 use instep_disk::durable;
-use instep_model::{ChangeId, DeviceId, Grant, Members, Role, SpaceId, TypeName, TypeRights};
+use instep_model::{ChangeId, DeviceId, Grant, Members, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
 use serde::{Deserialize, Serialize};
 
 /// In the cluster's folder.
@@ -70,6 +70,10 @@ pub enum Intent {
         /// That time.
         until_ms: u64,
     },
+    /// The objects with these roots are erased.
+    Erase(Vec<Root>),
+    /// These objects have been restored to a time before their erasure.
+    KeepObjects(Vec<TreeId>),
 }
 
 /// The entries of each space, oldest first.
@@ -196,7 +200,28 @@ impl Journal {
         self.retention(space).any(|entry| entry.intent == *intent)
     }
 
-    /// What has to be signed afresh in a space that has these `members`, from these `edits`. It never gives a right.
+    /// The objects of a space that are erased, each with its root and the time of that.
+    pub fn erased(&self, space: SpaceId) -> BTreeMap<TreeId, (&Root, u64)> {
+        let mut erased = BTreeMap::new();
+        for Entry { intent, time_ms, .. } in self.0.get(&space).into_iter().flatten() {
+            match intent {
+                Intent::Erase(roots) => {
+                    for root in roots {
+                        erased.entry(root.id()).or_insert((root, *time_ms));
+                    }
+                }
+                Intent::KeepObjects(objects) => {
+                    for object in objects {
+                        erased.remove(object);
+                    }
+                }
+                _ => {}
+            }
+        }
+        erased
+    }
+
+    /// What else has to be signed afresh in a space that has these `members`, from these `edits`. It never gives a right.
     pub fn lacking(&self, space: SpaceId, members: &Members, edits: &BTreeSet<ChangeId>) -> Vec<Intent> {
         let mut limits = BTreeMap::new();
         let mut is_deleted = false;
@@ -210,6 +235,7 @@ impl Journal {
                 Intent::DeleteSpace => is_deleted = true,
                 Intent::KeepSpace => is_deleted = false,
                 Intent::Retain { .. } | Intent::CutOff { .. } | Intent::KeepPeriods { .. } => {}
+                Intent::Erase(_) | Intent::KeepObjects(_) => {}
             }
         }
         let mut by_grant = BTreeMap::<_, Vec<_>>::new();

@@ -57,7 +57,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let (code, hint) = match code_of(&error) {
         Some(Code::Invalid | Code::TooLarge | Code::KeyReused) => (2, None),
         Some(Code::UnsavedWrites) => (1, Some("`instep unsaved` and `instep refused` list them")),
-        Some(Code::NotFound | Code::Deleted | Code::CursorExpired) => (3, None),
+        Some(Code::NotFound | Code::Deleted | Code::Erased | Code::CursorExpired) => (3, None),
         Some(Code::NotHeld) => (
             4,
             Some(

@@ -124,6 +124,12 @@ impl Device {
                 changed.deleted = false;
                 return Ok(None);
             }
+            Err(Error::Erased(_)) => {
+                changed.heads = instep_model::Heads::one(changed.id.erased_head());
+                changed.deleted = true;
+                changed.erased = true;
+                return Ok(None);
+            }
             Err(error) => return Err(error),
         };
         changed.heads = object.entry.heads;

@@ -99,11 +99,13 @@ impl Device {
             folder::sync_once(&unsynced)?;
         }
         let (id, admin) = (replica.id(), replica.map().admin);
-        let derivations = Derivations::new(dir.as_ref())?;
+        let derivations = Arc::new(Derivations::new(dir.as_ref())?);
         if !options.read_only {
             derivations.keep_only(&replica.spaces())?;
+            derivations.drop_erased(&replica)?;
         }
         let driver = Arc::new(Driver::start(replica, endpoint, waiting, derivations, options)?);
+        driver.derivations.belong_to(&driver);
         Ok(Self { driver, id, admin, unsynced })
     }
 

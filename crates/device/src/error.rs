@@ -33,6 +33,9 @@ pub enum Error {
     /// A write to an object that the device knows to be deleted.
     #[error("{0}")]
     Deleted(String),
+    /// A read of an erased object's content, or a write to it.
+    #[error("{0}")]
+    Erased(String),
     /// The device no longer knows what has changed since the cursor. Begin again without one.
     #[error("{0}")]
     CursorExpired(String),
@@ -105,6 +108,7 @@ impl Error {
             Self::NotHeld(_) => "not_held",
             Self::NotFound(_) | Self::NotJoined(_) => "not_found",
             Self::Deleted(_) => "deleted",
+            Self::Erased(_) => "erased",
             Self::CursorExpired(_) => "cursor_expired",
             Self::KeyReused(_) => "key_reused",
             Self::UnsavedWrites(_) => "unsaved_writes",
@@ -157,6 +161,7 @@ impl From<instep_replica::Error> for Error {
             Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),
             Cause::NotFound(_) => Self::NotFound(text),
             Cause::Deleted(_) => Self::Deleted(text),
+            Cause::Erased(_) => Self::Erased(text),
             Cause::CursorExpired => Self::CursorExpired(text),
             Cause::KeyReused(_) => Self::KeyReused(text),
             Cause::KeyRefused(_, refusal) => Self::Refused(Refusal { reason: text, ..refusal }),

@@ -55,6 +55,13 @@ pub enum Event {
         #[serde(flatten)]
         reason: Refusal,
     },
+    /// A local change that was unsaved or refused has been dropped, since its object is erased.
+    Dropped {
+        /// Its object.
+        object: TreeId,
+        /// The change.
+        change: ChangeId,
+    },
     /// Fetching has moved on. The last of a run has nothing pending.
     Progress(Progress),
     /// [`Status::connected`](crate::Status::connected) changed.

@@ -7,15 +7,15 @@ use instep_replica::{Put, Puts};
 
 use crate::{ChangeInfo, Entry, Error, Result, Space, Written, batch::Batch};
 
-/// How often a batch is prepared again because one of its new objects has just come from elsewhere.
+/// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;
 
 /// What has become of one row of [`Space::put_all_named`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PutRow {
-    /// The object's last put, which may be an earlier one.
+    /// The object's last put, which may be an earlier one. For an erased object it is its one head.
     pub written: Written,
-    /// Whether the row was passed over, because it has changed and its object is deleted.
+    /// Whether the row was passed over, because its object is erased, or it has changed and its object is deleted.
     pub is_passed_over: bool,
 }
 
@@ -30,14 +30,18 @@ impl Space {
     ///
     /// It writes only the fields that differ from the earlier puts that this device holds, and removes those that the row
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
-    /// fails with [`Error::Deleted`] if its object is deleted.
+    /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
         let PutRow { written, is_passed_over } = self.put_all_named(ty, &[(name, row)])?.remove(0);
-        if is_passed_over { Err(instep_replica::Error::Deleted(written.id).into()) } else { Ok(written) }
+        match is_passed_over {
+            true if written.change == written.id.erased_head() => Err(instep_replica::Error::Erased(written.id).into()),
+            true => Err(instep_replica::Error::Deleted(written.id).into()),
+            false => Ok(written),
+        }
     }
 
     /// [`Space::put_named`] for each name and row, as one [batch](Space::batch). Of rows with one name, the last counts.
-    /// A deleted object does not fail the others.
+    /// A deleted or erased object does not fail the others.
     pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
         let ty: TypeName = ty.parse()?;
         let names = rows.iter().map(|(name, _)| parse_name(name.as_ref())).collect::<Result<Vec<_>>>()?;
@@ -45,8 +49,10 @@ impl Space {
         let lasts = names.iter().zip(rows).enumerate().filter(|(at, (name, _))| last_places[name] == *at);
         let lasts = Vec::from_iter(lasts.map(|(_, (name, (_, row)))| (name, row.to_string())));
         for _ in 0..TRIES {
-            if let Some(written) = self.try_puts(&ty, &lasts)? {
-                return Ok(names.iter().map(|name| written[name].clone()).collect());
+            match self.try_puts(&ty, &lasts) {
+                Ok(Some(written)) => return Ok(names.iter().map(|name| written[name].clone()).collect()),
+                Ok(None) | Err(Error::Erased(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         Err(Error::NotHeld("objects with these names keep arriving; try again after a sync".into()))
@@ -61,7 +67,13 @@ impl Space {
         let (mut changed, mut new) = (Vec::new(), Vec::new());
         for (name, row) in rows {
             let object = Root::named(space, ty.clone(), name).id();
-            let is_new = !is_held(&driver.read(|replica| replica.entries(space, ty, &[object]))?[0]);
+            let entry = driver.read(|replica| replica.entries(space, ty, &[object]))?.remove(0);
+            if entry.as_ref().is_some_and(Entry::is_erased) {
+                let purge = Written { id: object, change: object.erased_head(), parents: Default::default() };
+                written.insert(*name, PutRow { written: purge, is_passed_over: true });
+                continue;
+            }
+            let is_new = !is_held(&entry);
             let earlier = if is_new { Puts::default() } else { self.puts_of(object)? };
             if row.len() > instep_model::limits::INLINE_PAYLOAD_BYTES {
                 batch.expect_large_payload()?;

@@ -249,7 +249,10 @@ impl Space {
                 SaveState::Unknown => Ok(check_shown().map(|()| None)?),
                 SaveState::Refused(refusal) if recorded_object.is_some() => Err(Error::Refused(refusal)),
                 // Nothing watches a discarded change, which may have been in doubt.
-                SaveState::Refused(reason) => check_shown().map(|()| None).map_err(|_| Error::Refused(reason)),
+                SaveState::Refused(reason) => check_shown().map(|()| None).map_err(|error| match error {
+                    instep_replica::Error::Erased(_) => error.into(),
+                    _ => Error::Refused(reason),
+                }),
                 SaveState::Unsaved => {
                     self.driver.ensure_writable().map(|()| Some(core.waiters.begin(Topic::Saved(written.change))))
                 }
@@ -437,7 +440,7 @@ impl Space {
                         items.push(object)
                     }
                     // It has gone since it was listed, or is damaged and so turns pending.
-                    Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_)) => {}
+                    Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Erased(_)) => {}
                     Err(error) => return Err(error),
                 }
                 if items.len() == limit {

@@ -50,6 +50,9 @@ pub enum InstepError {
     /// A write to an object that is deleted.
     #[error("{0}")]
     Deleted(String),
+    /// A read of an erased object's content, or a write to it.
+    #[error("{0}")]
+    Erased(String),
     /// The key has already created an object of that type, with another payload.
     #[error("{0}")]
     KeyReused(String),
@@ -73,6 +76,7 @@ impl<E: Into<Error>> From<E> for InstepError {
             Error::NotHeld(_) => Self::NotHeld,
             Error::NotFound(_) | Error::NotJoined(_) => Self::NotFound,
             Error::Deleted(_) => Self::Deleted,
+            Error::Erased(_) => Self::Erased,
             Error::CursorExpired(_) => Self::CursorExpired,
             Error::KeyReused(_) => Self::KeyReused,
             Error::UnsavedWrites(_) => Self::UnsavedWrites,

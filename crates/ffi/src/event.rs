@@ -32,6 +32,13 @@ pub enum Event {
         /// Whether it may yet turn up saved.
         in_doubt: bool,
     },
+    /// A local change that was unsaved or refused has been dropped, since its object is erased.
+    Dropped {
+        /// Its object.
+        id: String,
+        /// The change.
+        change: String,
+    },
     /// Fetching has moved on. The last of a run has nothing pending.
     Fetching {
         /// How far it has come.
@@ -59,6 +66,9 @@ impl Event {
             }
             device::Event::Refused { object, change, reason: device::Refusal { reason, in_doubt } } => {
                 Self::Refused { id: object.to_string(), change: change.to_string(), reason, in_doubt }
+            }
+            device::Event::Dropped { object, change } => {
+                Self::Dropped { id: object.to_string(), change: change.to_string() }
             }
             device::Event::Progress(progress) => Self::Fetching { progress: progress.into() },
             device::Event::Connected { connected } => Self::Connected { connected },

@@ -199,6 +199,9 @@ pub struct Entry {
     /// If its type has retention, the earliest time at which it can expire, in milliseconds since 1970.
     #[uniffi(default = None)]
     pub expires_ms: Option<u64>,
+    /// Whether an admin has erased it.
+    #[uniffi(default = false)]
+    pub erased: bool,
 }
 
 impl From<device::Entry> for Entry {
@@ -211,6 +214,7 @@ impl From<device::Entry> for Entry {
             held_heads: texts(&entry.held_heads),
             pinned: entry.pinned,
             expires_ms: entry.expires_ms,
+            erased: entry.is_erased(),
         }
     }
 }
@@ -331,15 +335,17 @@ pub struct ChangedObject {
     pub type_name: String,
     /// Its current heads; empty if it no longer exists. If it is pending, it is listed again when its content arrives.
     pub heads: Vec<String>,
-    /// Whether a tombstone is held.
+    /// Whether a tombstone is held, or it is erased.
     pub deleted: bool,
+    /// Whether an admin has erased it, so that whatever was copied from it should go too.
+    pub erased: bool,
     /// Whether the device no longer keeps it: it was narrowed away or unpinned, or its creation was refused.
     pub gone: bool,
 }
 
 impl From<device::Changed> for ChangedObject {
-    fn from(device::Changed { id, ty, heads, deleted, gone, .. }: device::Changed) -> Self {
-        Self { id: id.to_string(), type_name: ty.to_string(), heads: texts(&heads), deleted, gone }
+    fn from(device::Changed { id, ty, heads, deleted, erased, gone, .. }: device::Changed) -> Self {
+        Self { id: id.to_string(), type_name: ty.to_string(), heads: texts(&heads), deleted, erased, gone }
     }
 }
 

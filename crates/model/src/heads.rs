@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use trie::{LEAF_IDS, Leaves, Trie};
 
 use crate::{
-    Change, ChangeId,
+    Change, ChangeId, TreeId,
     codec::{Malformed, Reader, put_varint},
 };
 

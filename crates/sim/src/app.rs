@@ -413,7 +413,12 @@ impl World {
                 }
                 self.note_refused(change);
             }
-            Event::StorageFailed { .. } | Event::Changed { .. } | Event::Progress { .. } | Event::Left { .. } => {}
+            Event::Dropped { change, .. } => self.note_gone(change, host),
+            Event::StorageFailed { .. }
+            | Event::Erasure { .. }
+            | Event::Changed { .. }
+            | Event::Progress { .. }
+            | Event::Left { .. } => {}
         }
     }
 

@@ -78,7 +78,8 @@ impl World {
             let batch = written.batch.filter(|_| !self.record.cluster_restored);
             let batch = batch.and_then(|first| self.record.batches.get(&first));
             let parents = written.parents.iter().filter(|parent| **parent != written.tree.as_change());
-            let lacking = parents.chain(batch.into_iter().flatten()).find(|other| !held.contains(other));
+            let is_covered = |id: &ChangeId| held.contains(id) || self.record.is_erased(self.record.changes[id].tree);
+            let lacking = parents.chain(batch.into_iter().flatten()).find(|other| !is_covered(other));
             assert_eq!(lacking, None, "the backup has {id:?} without its parent, or the rest of its batch");
         }
         held
@@ -115,8 +116,9 @@ impl World {
     /// Whether two owners have a change, payload and all.
     pub fn has_two_copies(&self, change: ChangeId) -> bool {
         let owners = self.owners(self.record.changes[&change].author.space);
-        [Self::has_record, Self::has_large_payload]
-            .iter()
-            .all(|has| owners.iter().filter(|owner| has(self, change, **owner)).count() >= 2)
+        [Self::has_record, Self::has_large_payload].iter().all(|has| {
+            owners.iter().filter(|owner| has(self, change, **owner) || self.has_deletion_of(change, **owner)).count()
+                >= 2
+        })
     }
 }

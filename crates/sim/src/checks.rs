@@ -299,6 +299,9 @@ impl World {
 
     /// The held history is complete, parents first, with the bytes that were written and the value that others show.
     fn check_whole(&mut self, tablet: Tablet, entry: &Entry) {
+        if entry.is_erased() {
+            return self.check_answers_erased(tablet, entry.id);
+        }
         let (replica, name) = (self.replica(tablet), self.name(tablet));
         let (mut listed, mut after) = (BTreeSet::new(), None);
         loop {

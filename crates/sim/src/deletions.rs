@@ -10,18 +10,26 @@ use memchr::memmem;
 use crate::{Host, World, secs};
 
 /// The scrub finds the last dead records, with a rest of 30 s before it and as long after a job that has failed.
-const FREED_WITHIN: Duration = secs(120);
+pub(crate) const FREED_WITHIN: Duration = secs(120);
 
 impl World {
     /// The change with which the operator has deleted this one, saved or not.
     pub(crate) fn deletion_of(&self, change: ChangeId) -> Option<ChangeId> {
-        let tree = &self.record.trees[&self.record.changes.get(&change)?.tree];
-        self.record.deletions.get(&tree.space).copied().filter(|_| !tree.ty.is_members())
+        self.deletions_of(change).next()
+    }
+
+    /// All such changes, oldest first.
+    fn deletions_of(&self, change: ChangeId) -> impl Iterator<Item = ChangeId> {
+        self.record.changes.get(&change).into_iter().flat_map(move |written| {
+            let tree = &self.record.trees[&written.tree];
+            let purge = self.record.erased.get(&written.tree).map(|tree| tree.erased_head()).filter(|it| *it != change);
+            purge.into_iter().chain(self.record.deletions.get(&tree.space).copied().filter(|_| !tree.ty.is_members()))
+        })
     }
 
     /// Whether a node durably has the deletion that stands in for a change.
     pub(crate) fn has_deletion_of(&self, change: ChangeId, node: Host) -> bool {
-        self.deletion_of(change).is_some_and(|deletion| self.has_record(deletion, node))
+        self.deletions_of(change).any(|deletion| self.has_record(deletion, node))
     }
 
     /// Takes a node's word that a deletion covers a change.

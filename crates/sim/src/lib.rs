@@ -13,6 +13,7 @@ mod checks;
 mod command;
 mod deletions;
 mod durability;
+mod erasure;
 mod faults;
 mod fetches;
 mod keyed;

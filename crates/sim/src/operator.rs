@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{
     Change, ChangeId, ClusterMap, Extension, Heads, Kind, MemberEdit, Members, NodeIndex, NodeInfo, Nonce, Payload,
-    Role, Root, SpaceId, TypeName,
+    Role, Root, SpaceId, TreeId, TypeName,
 };
 use instep_node::{AdminReply, AdminRequest, LossId};
 use instep_wire::{ConnId, Now, Record, ToDevice, ToNode, Verdict, decode, encode};
@@ -31,6 +31,7 @@ pub(crate) struct Operator {
     unopened: Vec<LossId>,
     /// All edits of memberships so far.
     edits: Vec<(SpaceId, Record)>,
+    purges: Vec<(SpaceId, Record)>,
     /// Counts attempts, and names the connection of the current one.
     attempt: u64,
     next_attempt_at: Now,
@@ -138,6 +139,28 @@ impl World {
             }
         }
         id
+    }
+
+    /// Starts to erase an object, which some device must have offered. Returns the purge.
+    pub fn erase(&mut self, object: TreeId) -> ChangeId {
+        let root = self.record.roots[&object].clone();
+        let change = Change::purge(&self.admin, &root).expect("it is an object");
+        let (id, space) = (change.id(), root.space);
+        self.trace(OPERATOR, format_args!("ERASE {object:?} with {id:?}"));
+        self.record.add(Tablet { host: OPERATOR, space }, &root.ty, (object, id, Heads::default()), None).required =
+            true;
+        self.record.erased.insert(object);
+        let record = Record { ty: root.ty, nonce: None, change };
+        self.instruct_operator(|operator| {
+            operator.purges.push((space, record.clone()));
+            operator.unsaved.push((space, record));
+        });
+        id
+    }
+
+    /// Offers all purges again, as the journal does after a restore.
+    pub fn repeat_erasures(&mut self) {
+        self.instruct_operator(|operator| operator.unsaved.extend_from_slice(&operator.purges));
     }
 
     /// The operator offers the edit, with the key of `author`.

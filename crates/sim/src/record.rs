@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Heads, Role, Signature, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, Role, Root, Signature, SpaceId, TreeId, TypeName};
 
 use crate::{Host, Tablet, keyed::Slot};
 
@@ -13,7 +13,7 @@ pub(crate) struct Written {
     pub(crate) author: Tablet,
     pub(crate) tree: TreeId,
     pub(crate) parents: Heads,
-    /// `None` for a membership edit.
+    /// `None` for a membership edit or a purge.
     pub(crate) payload: Option<Bytes>,
     /// How many changes were saved when it was made.
     pub(crate) saved_before: usize,
@@ -61,6 +61,10 @@ pub(crate) struct Record {
     pub(crate) limited: BTreeSet<Tablet>,
     /// The changes with which the operator has deleted spaces.
     pub(crate) deletions: BTreeMap<SpaceId, ChangeId>,
+    /// The trees that it has begun to erase.
+    pub(crate) erased: BTreeSet<TreeId>,
+    /// Those of the trees whose first changes have been offered.
+    pub(crate) roots: BTreeMap<TreeId, Root>,
     /// The first value that any device showed for these held heads.
     pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.
@@ -112,11 +116,23 @@ impl Record {
                 next.extend(change.unwrap_or_else(|| panic!("nobody wrote {id:?} to {tree:?}")).parents.iter());
             }
         }
+        // A purge covers all, even what comes after it.
+        if self.erased.contains(&tree) && history.contains(&tree.erased_head()) {
+            history.extend(&self.trees[&tree].changes);
+        }
         history
+    }
+
+    /// Whether a tree's purge is saved.
+    pub(crate) fn is_erased(&self, tree: TreeId) -> bool {
+        self.erased.contains(&tree) && self.changes[&tree.erased_head()].saved.is_some()
     }
 
     /// The heads of a tree's saved changes.
     pub(crate) fn saved_heads(&self, tree: TreeId) -> Heads {
+        if self.is_erased(tree) {
+            return Heads::one(tree.erased_head());
+        }
         let saved = self.trees[&tree].changes.iter().filter(|id| self.changes[id].saved.is_some());
         let parents: BTreeSet<_> = saved.clone().flat_map(|id| self.changes[id].parents.iter()).collect();
         saved.filter(|id| !parents.contains(id)).copied().collect()

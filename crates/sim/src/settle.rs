@@ -66,6 +66,7 @@ impl World {
         for space in Vec::from_iter(self.record.deletions.keys().copied()) {
             self.check_deleted(space, limit);
         }
+        self.wait_until_erased();
         took
     }
 
@@ -156,7 +157,7 @@ impl World {
     }
 
     /// The tablets that have joined `space` and may read it.
-    fn readers(&self, space: SpaceId) -> Vec<Tablet> {
+    pub(crate) fn readers(&self, space: SpaceId) -> Vec<Tablet> {
         if self.record.deletions.contains_key(&space) { Vec::new() } else { self.members_of(space) }
     }
 

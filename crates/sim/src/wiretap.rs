@@ -138,9 +138,9 @@ impl World {
     }
 
     fn overhear_offer(&mut self, device: Host, node: Host, space: SpaceId, records: &Bytes) {
-        for Record { change, .. } in
-            Offered::decode(records, space, limits::OFFER_CHANGES).expect("an offer holds records").records
-        {
+        for record in Offered::decode(records, space, limits::OFFER_CHANGES).expect("an offer holds records").records {
+            self.record.roots.extend(record.root(space).map(|root| (record.change.tree(), root)));
+            let Record { change, .. } = record;
             let id = change.id();
             self.trace(device, format_args!("-> {} offers {id:?} of {:?}", self.name(node), change.tree()));
             let Some(written) = self.record.changes.get(&id) else {

@@ -4,7 +4,7 @@ use std::{
     fs, io,
     path::PathBuf,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError, RwLock,
+        Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -23,8 +23,10 @@ use crate::{
 };
 
 /// The database comes last, so that its log is never left without it.
-const FILES: [&str; 3] = ["rows.sqlite-shm", "rows.sqlite-wal", FILE];
+const FILES: [&str; 4] = [COPY, "rows.sqlite-shm", "rows.sqlite-wal", FILE];
 const FILE: &str = "rows.sqlite";
+/// It takes the place of the database, after an erasure.
+const COPY: &str = "rows.copy";
 /// Each holds up to 2 MB of pages.
 const IDLE_READERS: usize = 2;
 
@@ -108,16 +110,27 @@ impl Database {
     }
 
     fn discard(&self) -> instep_device::Result<()> {
+        self.remove_files(&FILES).map(drop)
+    }
+
+    fn replace_with_live_rows(&self, space: &Space) -> instep_device::Result<()> {
+        let copy = self.folder.join(COPY);
+        self.mending(|connections| self.write(connections, |writer| writer.copy_live_rows(space, &copy)))?;
+        let _alone = self.remove_files(&FILES[1..])?;
+        Ok(fs::rename(copy, self.folder.join(FILE))?)
+    }
+
+    fn remove_files(&self, names: &[&str]) -> instep_device::Result<RwLockWriteGuard<'_, Connections>> {
         let mut connections = self.connections.write().unwrap_or_else(PoisonError::into_inner);
         self.ensure_open()?;
         *connections = Connections::default();
-        for name in FILES {
+        for name in names {
             match fs::remove_file(self.folder.join(name)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
             }
         }
-        Ok(())
+        Ok(connections)
     }
 
     fn ensure_open(&self) -> instep_device::Result<()> {
@@ -126,6 +139,11 @@ impl Database {
 }
 
 impl Derived for Database {
+    fn wipe(&self, space: &Space) -> instep_device::Result<()> {
+        // A copy takes room, and removing the database does not.
+        self.replace_with_live_rows(space).or_else(|_| self.discard())
+    }
+
     fn close(&self) {
         self.is_closed.store(true, Relaxed);
         *self.connections.write().unwrap_or_else(PoisonError::into_inner) = Connections::default();

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs::File,
     io,
     path::{Path, PathBuf},
     sync::{
@@ -138,6 +139,17 @@ impl Writer {
             self.saves = Some(saves);
         }
         Ok(())
+    }
+
+    /// Writes a database with only the rows of now to a new `file`. This one has old ones in free space and in its search indexes.
+    pub fn copy_live_rows(&mut self, space: &Space, file: &Path) -> Result<()> {
+        self.catch_up(space)?;
+        for (ty, _) in self.built.iter().filter(|(_, table)| !table.search.is_empty()) {
+            let search = quoted(&schema::search_table(ty));
+            self.connection.execute(&format!("INSERT INTO {search} ({search}) VALUES ('rebuild')"), [])?;
+        }
+        self.connection.execute("VACUUM INTO ?", [file.to_str()])?;
+        Ok(File::options().write(true).open(file)?.sync_all()?)
     }
 
     /// Gives the database exactly these tables, in one commit.
@@ -281,7 +293,7 @@ fn read_live(space: &Space, id: TreeId) -> Result<Option<Object>> {
     let is_live = |it: &Object| !it.deleted && !it.entry.held_heads.is_empty() && it.entry.state != State::Skipped;
     match space.get(id) {
         // One that is damaged turns pending, and is listed as changed when it is back.
-        Err(Error::NotFound(_) | Error::NotHeld(_)) => Ok(None),
+        Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Erased(_)) => Ok(None),
         object => Ok(Some(object?).filter(is_live)),
     }
 }

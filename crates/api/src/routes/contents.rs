@@ -48,6 +48,10 @@ pub async fn list_contents(space: Joined, filter: Query<Filter>, paging: Query<P
             let content = match content(&space, entry) {
                 // Its creation has been refused since it was listed.
                 Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
+                Err(error) if error.error == Code::Erased => {
+                    let device::Entry { ty, state, .. } = space.entry(id)?;
+                    Content { id, ty, state, deleted: true, json: None, bytes: None }
+                }
                 content => content?,
             };
             carried += content.json.as_ref().map_or(0, |json| json.0.len());

@@ -41,7 +41,7 @@ const FAILURES: [(Code, &str); 10] = [
     (Code::NotPermitted, "`type_not_selected` or `not_permitted`"),
     (Code::NotFound, "`not_found`"),
     (Code::NotHeld, "`not_held`, `timed_out`, `key_reused` or `unsaved_writes`"),
-    (Code::Deleted, "`deleted` or `cursor_expired`"),
+    (Code::Deleted, "`deleted`, `erased` or `cursor_expired`"),
     (Code::TooLarge, "`too_large`"),
     (Code::Internal, "`internal` or `unconfirmed`"),
     (Code::Unavailable, "`unavailable`"),

@@ -115,7 +115,9 @@ impl Changed {
 }
 
 fn describe(object: &bodies::Changed) -> String {
-    let mark = if object.gone {
+    let mark = if object.erased {
+        "  (erased)"
+    } else if object.gone {
         "  (gone)"
     } else if object.deleted {
         "  (deleted)"

@@ -93,7 +93,11 @@ impl Action for List {
         let request = space.get("/objects").query_if("type", self.ty).query_if("state", self.state);
         space.each_page(request.query("with", "deleted").query("limit", PAGE_ITEMS), |page: Entries| {
             listing.add(&page.objects, |Listed { entry, deleted }| {
-                let mark = if *deleted == Some(true) { "  (deleted)" } else { "" };
+                let mark = match deleted {
+                    _ if entry.erased => "  (erased)",
+                    Some(true) => "  (deleted)",
+                    _ => "",
+                };
                 format!("{}  {}  {}{mark}", entry.id, entry.state, entry.ty)
             })
         })?;

@@ -60,6 +60,7 @@ fn describe(name: &str, event: &Value) -> String {
         "refused" => {
             format!("refused   {}  {}  {}", text(&event["object"]), text(&event["change"]), text(&event["reason"]))
         }
+        "dropped" => format!("dropped   {}  {}", text(&event["object"]), text(&event["change"])),
         "progress" => format!("fetched   {} objects, {} pending", event["done"], event["pending"]),
         "connected" if event["connected"] == true => "connected".into(),
         "connected" => "not connected".into(),

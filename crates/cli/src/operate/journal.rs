@@ -1,6 +1,6 @@
 //! Writing the journal of revocations and deletions, and signing afresh what a restored cluster lacks of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Intent, Journal};
 use instep_disk::durable;
-use instep_model::{ChangeId, Extension, Members, SpaceId};
+use instep_model::{ChangeId, Extension, Members, Root, SpaceId, TreeId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms, read_key};
 use instep_wire::Refusal;
 
@@ -84,6 +84,24 @@ pub fn read(folder: &ClusterFolder) -> Result<Journal> {
     Journal::read(&folder.0).context("cannot read the journal of revocations; mend or remove that entry")
 }
 
+/// What the cluster lacks of [`Journal::erased`].
+pub async fn unerased<'a>(
+    client: &Client,
+    journal: &'a Journal,
+    space: SpaceId,
+) -> Result<BTreeMap<TreeId, (&'a Root, u64)>> {
+    let mut objects = journal.erased(space);
+    if !objects.is_empty() {
+        let found = match client.find_objects(space, &objects.keys().copied().collect()).await {
+            Err(ClientError::NoSuchSpace) => BTreeMap::new(),
+            Err(ClientError::Deleted(_)) => return Ok(BTreeMap::new()),
+            found => found.with_context(|| format!("space {space}"))?,
+        };
+        objects.retain(|object, _| !found.get(object).is_some_and(|found| found.is_erased));
+    }
+    Ok(objects)
+}
+
 /// Repeats what the `chosen` spaces lack.
 pub async fn replay(folder: &ClusterFolder, client: &Client, chosen: impl Fn(&SpaceId) -> bool) -> Result<()> {
     let journal = read(folder)?;
@@ -99,7 +117,11 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
     let Some(Membership { members, edits }) = membership(client, space).await? else { return Ok(()) };
     let mut names = journal.0[&space].iter().map(|entry| entry.name.as_str()).chain(members.name());
     let name = names.find(|name| SpaceId::named(&client.id(), name) == space);
-    let lacking = journal.lacking(space, &members, &edits);
+    let mut lacking = journal.lacking(space, &members, &edits);
+    let unerased = Vec::from_iter(unerased(client, journal, space).await?.into_values().map(|(root, _)| root.clone()));
+    if !unerased.is_empty() {
+        lacking.insert(0, Intent::Erase(unerased));
+    }
     // With no name it cannot be made. It is closed when it comes back, and this is run again then.
     let Some(name) = name.filter(|_| !lacking.is_empty()) else { return Ok(()) };
     if members.name().is_none() {
@@ -125,7 +147,11 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
                     change => (vec![change?], format!("expired old objects of {ty:?} in")),
                 }
             }
-            Intent::KeepSpace | Intent::KeepPeriods { .. } => continue,
+            Intent::Erase(roots) => {
+                client.erase(space, roots).await?;
+                (Vec::new(), format!("erased {} in", count(roots.len() as u64, "object")))
+            }
+            Intent::KeepSpace | Intent::KeepPeriods { .. } | Intent::KeepObjects(_) => continue,
         };
         note(format_args!("from the journal: {what} {name:?} again"));
         JournalFolder::At(folder.0.clone()).record(space, name, intent, changes)?;

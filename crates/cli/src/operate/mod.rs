@@ -4,6 +4,7 @@ mod cluster;
 mod connections;
 mod demo;
 mod device_list;
+mod erase;
 mod journal;
 mod node;
 mod process;

@@ -82,6 +82,12 @@ pub enum Command {
         #[command(flatten)]
         access: Access,
     },
+    /// Erase objects for good, from every node and device
+    #[command(
+        after_help = "Only their ids and types stay, and those ids and names can never be used again. Unsaved writes to them are dropped.\n\n\
+                      Example:\n  instep space erase north \"$CUSTOMER\" --cluster cluster.toml --admin admin.key"
+    )]
+    Erase(super::erase::Erase),
     /// Have a type's objects expire some time after their creation, or show a space's retention
     #[command(after_help = "Objects go only when `instep cluster expire` runs, so run that from a timer.\n\n\
                       Example:\n  instep space retain north --type reading --keep 30d --cluster cluster.toml --admin admin.key")]
@@ -165,6 +171,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { whom, access } => set_grant(&access, whom, None, false).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
+        Command::Erase(erase) => erase.run().await,
         Command::Retain(retain) => super::retain::run(retain).await,
         Command::Move { space, to, access } => {
             let client = access.client()?;

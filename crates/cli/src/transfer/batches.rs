@@ -105,7 +105,8 @@ impl<'a> Batches<'a> {
             match self.space.client.write_json::<BatchWritten>(keyed.clone(), &self.batch) {
                 Ok(answer) => {
                     for name in answer.passed_over.iter().filter_map(|at| self.batch.writes.get(*at)?.name.as_ref()) {
-                        self.bar.suspend(|| note(format_args!("passed over {name:?}, whose object is deleted")));
+                        self.bar
+                            .suspend(|| note(format_args!("passed over {name:?}, whose object is deleted or erased")));
                         self.passed_over += 1;
                     }
                     return Ok(());

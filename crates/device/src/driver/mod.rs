@@ -65,6 +65,9 @@ const CALL_GAP: Duration = Duration::from_micros(50);
 /// How long a write waits before it looks again at a disk that is behind, and how long in all.
 pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
+/// The same for closing, while erased content is being wiped.
+const WIPING_PAUSE: Duration = Duration::from_millis(5);
+const WIPING_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stop {
@@ -84,7 +87,7 @@ pub(crate) struct Driver {
     read_only: bool,
     pub(crate) stager: Stager,
     pub(crate) events: Arc<EventLog>,
-    pub(crate) derivations: Derivations,
+    pub(crate) derivations: Arc<Derivations>,
 }
 
 struct Shared {
@@ -110,6 +113,8 @@ struct Signal {
     waiting: Arc<AtomicUsize>,
     /// The fsyncs that have ended since the last slice began. Writers wait to hear of them.
     unseen_fsyncs: AtomicUsize,
+    /// They have to hear of erasures.
+    derivations: Arc<Derivations>,
 }
 
 impl Signal {
@@ -153,7 +158,7 @@ impl Driver {
         replica: Replica,
         endpoint: Endpoint,
         waiting: Arc<AtomicUsize>,
-        derivations: Derivations,
+        derivations: Arc<Derivations>,
         options: Options,
     ) -> Result<Self> {
         let mut builder = Builder::new_current_thread();
@@ -165,7 +170,7 @@ impl Driver {
         let runtime = OwnRuntime(Some(runtime));
         let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
         let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
-        let signal = Arc::new(Signal { waiting, ..Signal::default() });
+        let signal = Arc::new(Signal { waiting, derivations: derivations.clone(), ..Signal::default() });
         let waiters = Waiters::new(options.observer, events.clone(), signal.clone());
         let core = Core::new(replica, links, waiters, Jobs::new(signal.clone()));
         let (core, (calls, is_overflowing, app_jobs)) = (FairLock::new(Some(core)), Default::default());
@@ -325,6 +330,20 @@ impl Driver {
         })
     }
 
+    /// A device may stay closed for long, so it takes a little time to get erased content off its disk first.
+    fn finish_wiping(&self) -> Result<()> {
+        self.ensure_writable()?;
+        let began = Instant::now();
+        while self.read(|replica| Ok(replica.is_wiping()))? && began.elapsed() < WIPING_PATIENCE {
+            self.update(|core, now| {
+                core.replica.hurry_wiping(now);
+                Ok(())
+            })?;
+            thread::sleep(WIPING_PAUSE);
+        }
+        self.inspect(|core, _| self.derivations.drop_erased(&core.replica))
+    }
+
     /// Returns once the folder is unlocked.
     pub(crate) fn stop(&self, how: Stop) -> Result<()> {
         self.ensure_unforked()?;
@@ -332,6 +351,8 @@ impl Driver {
         let may_wait = thread::current().id() != self.thread_id;
         if may_wait {
             self.derivations.close();
+            // It fails only where nothing can be written, and the next opening goes on with it.
+            let _ = (how == Stop::Cleanly).then(|| self.finish_wiping());
         }
         self.shared.signal.stop(how);
         if !may_wait {

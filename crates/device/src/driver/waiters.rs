@@ -133,6 +133,11 @@ impl Waiters {
                 self.publish(space, Event::Refused { object, change, reason: reason.clone() });
                 self.end(Topic::Saved(change), || Err(Error::Refused(reason.clone())));
             }
+            Told::Dropped { space, object, change } => {
+                self.publish(space, Event::Dropped { object, change });
+                self.end(Topic::Saved(change), || Err(instep_replica::Error::Erased(object).into()));
+            }
+            Told::Erasure { space } => self.signal.derivations.note_erasure(space),
             Told::Progress { space } => {
                 if let Ok(status) = replica.status(space, now) {
                     self.report_status(space, &status);

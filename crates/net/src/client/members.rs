@@ -15,7 +15,7 @@ use super::{Attempts, Client, ClientError, Session};
 
 /// How long one node may take for each step of reading a membership tree.
 pub(super) const STEP: Duration = Duration::from_secs(8);
-const CHANNEL: Channel = 1;
+pub(super) const CHANNEL: Channel = 1;
 /// Each has its device before it, and some bytes for lengths.
 const LABELS_PER_EDIT: usize = INLINE_PAYLOAD_BYTES / (size_of::<DeviceId>() + LABEL_BYTES + 4);
 

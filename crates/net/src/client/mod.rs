@@ -1,5 +1,6 @@
 //! A client with no store: it gets signed changes saved, and manages spaces and their members.
 
+mod erase;
 mod members;
 mod offer;
 mod retention;
@@ -8,6 +9,7 @@ mod session;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+pub use erase::FoundObject;
 use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
 pub use members::{Edited, clock_ms};

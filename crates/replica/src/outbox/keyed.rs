@@ -125,7 +125,9 @@ impl Local {
             // The first write may still be waiting for its fsync.
             Some((object, change)) => {
                 core.check_disk()?;
-                self.check_not_erased(core, ty, object)?;
+                if let Some((period, _)) = self.locate_in(core, ty, object)? {
+                    self.check_not_erased(core, &period, object)?;
+                }
                 // The cluster shows no object without its first change. Once that is no head, nothing else here tells
                 // an application that waits for it.
                 if !self.outbox.seqs.contains_key(&change)

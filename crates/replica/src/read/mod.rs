@@ -193,7 +193,8 @@ impl Reader<'_> {
         limit: usize,
     ) -> Result<Page<(Entry, bool), TreeId>> {
         self.list_as(filter, after, limit, |entry, ty, held| {
-            self.is_deleted(ty, entry.id, held).map(|is_deleted| (entry, is_deleted))
+            let is_deleted = entry.is_erased() || self.is_deleted(ty, entry.id, held)?;
+            Ok((entry, is_deleted))
         })
     }
 

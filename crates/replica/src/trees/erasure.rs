@@ -14,7 +14,7 @@ use instep_model::{SpaceId, TreeId, TypeName};
 use instep_store::{Stub, device::Store};
 use instep_wire::Now;
 
-use super::Trees;
+use super::{Trees, pins::Holder};
 use crate::{
     Event, Result,
     core::Core,
@@ -142,7 +142,7 @@ impl Trees {
     pub fn await_purge(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
         if !self.pins.has(stub.id) {
             Table::Pins.put(&mut core.store, self.space, &stub.id.0, ty)?;
-            self.pins.add(stub.id, ty.clone(), Some(stub));
+            self.pins.add(stub.id, ty.clone(), Some(stub), Holder::App);
             self.note_changed(ty, stub.id);
         }
         self.downloads.want(core, ty, stub.id);

@@ -31,7 +31,7 @@ impl Run {
         }
     }
 
-    fn go_on_among_crashes(&mut self, steps: usize) {
+    pub(super) fn go_on_among_crashes(&mut self, steps: usize) {
         for _ in 0..steps {
             let tablet = self.pick(&self.tablets.clone());
             let node = self.pick(&self.world.owners(tablet.space));

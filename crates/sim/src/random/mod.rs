@@ -6,6 +6,7 @@
 mod backups;
 mod behind;
 mod deletions;
+mod erasure;
 mod maps;
 mod payloads;
 mod pledged;
@@ -187,6 +188,9 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     }
     if seed % 7 == 5 {
         run.limit_rights();
+    }
+    if seed / 2 % 3 == 0 {
+        run.erase_among_faults(backup.as_ref());
     }
     if let Some(dest) = &backup {
         run.lose_the_cluster_and_restore(dest);

@@ -16,7 +16,7 @@ struct Backups {
 }
 
 impl World {
-    pub(super) fn nodes_in_map(&self) -> Vec<Host> {
+    pub(crate) fn nodes_in_map(&self) -> Vec<Host> {
         self.nodes.iter().copied().filter(|node| self.is_in_map(*node)).collect()
     }
 

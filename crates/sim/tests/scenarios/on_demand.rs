@@ -65,6 +65,7 @@ fn a_pinned_photo_can_be_changed_and_outlasts_its_pin_until_that_is_saved() {
     world.isolate(tablet);
     world.edit(tablet, photo);
     world.edit(office, photo);
+    world.sync(office);
     pin(&mut world, tablet, photo, false);
     world.edit(tablet, photo);
     world.reconnect(tablet);

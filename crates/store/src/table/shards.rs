@@ -64,7 +64,14 @@ impl Table {
     /// A table for the keys of one shard, which takes that shard's overlay along until [`Table::take_back`].
     pub fn lend(&mut self, shard: usize) -> Self {
         let overlay = Shards(vec![std::mem::take(&mut self.overlay.0[shard])]);
-        Self { shape: self.shape.clone(), overlay, frozen: self.frozen.clone(), runs: self.runs.clone(), growing: None }
+        Self {
+            shape: self.shape.clone(),
+            overlay,
+            frozen: self.frozen.clone(),
+            runs: self.runs.clone(),
+            growing: None,
+            merge_through: 0,
+        }
     }
 
     pub fn take_back(&mut self, shard: usize, lent: &mut Self) {
@@ -73,6 +80,13 @@ impl Table {
 
     /// A table with nothing in it.
     pub fn blank(&self) -> Self {
-        Self { shape: self.shape.clone(), overlay: Shards::new(false), frozen: None, runs: Vec::new(), growing: None }
+        Self {
+            shape: self.shape.clone(),
+            overlay: Shards::new(false),
+            frozen: None,
+            runs: Vec::new(),
+            growing: None,
+            merge_through: 0,
+        }
     }
 }

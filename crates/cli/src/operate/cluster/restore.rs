@@ -116,6 +116,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     let restored = restored.await.context("the restore has stopped, and can be run again")?;
     if let Some(until_ms) = restore.until {
         undo_later_deletions(&folder, &journal, &spaces, until_ms)?;
+        undo_later_erasures(&folder, &client, &journal, &spaces, until_ms).await?;
     }
     journal::replay(&folder, &client, |space| spaces.contains(space)).await?;
     Unfinished::clear(&folder)?;
@@ -235,6 +236,26 @@ fn undo_later_deletions(
         if let Some(entry) = later.find(|it| matches!(it.intent, Intent::Retain { .. } | Intent::CutOff { .. })) {
             let undo = Intent::KeepPeriods { until_ms };
             JournalFolder::At(folder.0.clone()).record(entry.space, &entry.name, undo, Vec::new())?;
+        }
+    }
+    Ok(())
+}
+
+/// The same for objects. Where the cluster still has an erasure, that stands, and so stays in the journal.
+async fn undo_later_erasures(
+    folder: &ClusterFolder,
+    client: &Client,
+    journal: &Journal,
+    spaces: &BTreeSet<SpaceId>,
+    until_ms: u64,
+) -> Result<()> {
+    for &space in spaces {
+        let unerased = journal::unerased(client, journal, space).await?.into_iter();
+        let back = Vec::from_iter(unerased.filter(|(_, (_, time_ms))| *time_ms > until_ms).map(|(object, _)| object));
+        if !back.is_empty() {
+            note(format_args!("undid the erasure of {} in space {space}", count(back.len() as u64, "object")));
+            let name = &journal.0[&space][0].name;
+            JournalFolder::At(folder.0.clone()).record(space, name, Intent::KeepObjects(back), Vec::new())?;
         }
     }
     Ok(())

@@ -1,6 +1,8 @@
 //! What a crate above this one derives from a space, such as SQL tables. It is kept in the device's folder, closes before
 //! that is unlocked, and goes when the space is left.
 
+mod erasure;
+
 use std::{
     any::Any,
     collections::{HashMap, hash_map::Entry},
@@ -19,18 +21,30 @@ const FOLDER: &str = "derived";
 pub trait Derived: Any + Send + Sync {
     /// Ends all work in its folder, for good. It may wait for calls on the device.
     fn close(&self);
+
+    /// Returns once none of its files has anything of the objects that were erased before the call.
+    ///
+    /// While nothing is open, the files whose names begin with `rows.` are removed instead. No others may have content.
+    fn wipe(&self, space: &Space) -> Result<()>;
 }
 
 /// Those of all spaces.
+#[derive(Default)]
 pub(crate) struct Derivations {
     folder: PathBuf,
+    wiper: erasure::Wiper,
     /// `None` once the device is closing.
     open: Mutex<Option<HashMap<SpaceId, Arc<dyn Derived>>>>,
 }
 
 impl Derivations {
     pub fn new(device_folder: &Path) -> io::Result<Self> {
-        Ok(Self { folder: std::path::absolute(device_folder)?.join(FOLDER), open: Mutex::new(Some(HashMap::new())) })
+        let folder = std::path::absolute(device_folder)?.join(FOLDER);
+        Ok(Self { folder, open: Mutex::new(Some(HashMap::new())), ..Self::default() })
+    }
+
+    fn folder_of(&self, space: SpaceId) -> PathBuf {
+        self.folder.join(space.to_string())
     }
 
     /// Finishes for the spaces whose leaving a crash has cut short.
@@ -50,7 +64,7 @@ impl Derivations {
         if let Some(derived) = open.as_mut().and_then(|open| open.remove(&space)) {
             derived.close();
         }
-        match fs::remove_dir_all(self.folder.join(space.to_string())) {
+        match fs::remove_dir_all(self.folder_of(space)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         }
@@ -73,8 +87,8 @@ impl Space {
         let mut all = locked(&derivations.open);
         let all = all.as_mut().ok_or(Error::Closed)?;
         if let Entry::Vacant(entry) = all.entry(self.id()) {
-            self.driver.read(|replica| replica.members(self.id()).map(drop))?;
-            entry.insert(Arc::new(open(derivations.folder.join(self.id().to_string()))));
+            derivations.prepare(self.id(), self.driver.read(|replica| replica.last_erasure(self.id()))?)?;
+            entry.insert(Arc::new(open(derivations.folder_of(self.id()))));
         }
         let derived: Arc<dyn Any + Send + Sync> = all[&self.id()].clone();
         Ok(derived.downcast().expect("only one kind of thing is derived"))

@@ -1,0 +1,91 @@
+//! The checks that an erased object says so, and leaves every file.
+//!
+//! A payload may be compressed, but it never goes anywhere without its change's signature, which cannot be.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use instep_disk::{Disk, SimDisk};
+use instep_model::TreeId;
+use instep_replica::Error;
+use memchr::memmem;
+
+use crate::{Host, Tablet, World, deletions::FREED_WITHIN, secs};
+
+/// So many bytes of a payload are its own, since all are made of random numbers.
+const MARKER_BYTES: usize = 24;
+
+impl World {
+    pub(crate) fn check_answers_erased(&self, tablet: Tablet, object: TreeId) {
+        let (replica, machine) = (self.replica(tablet), &self.machines[tablet.host.0]);
+        let changes = &self.record.trees[&object].changes;
+        let payloads = changes.iter().step_by(changes.len() / 8 + 1).filter(|id| **id != object.erased_head());
+        let reads = [replica.object(tablet.space, object).err(), replica.history(tablet.space, object, None, 1).err()];
+        for error in payloads.map(|id| replica.payload(tablet.space, object, *id).err()).chain(reads) {
+            let is_excused = error.is_some() && (machine.corrupted || machine.disk.has_crashed());
+            assert!(
+                matches!(error, Some(Error::Erased(_))) || is_excused,
+                "{} answers a read of the erased {object:?} with {error:?}",
+                machine.name
+            );
+        }
+    }
+
+    fn markers_of(&self, objects: &[TreeId]) -> Vec<Bytes> {
+        let changes = objects.iter().flat_map(|object| &self.record.trees[object].changes);
+        let mut markers = Vec::new();
+        for written in changes.map(|id| &self.record.changes[id]) {
+            let Some(payload) = &written.payload else { continue };
+            markers.extend(written.signature.map(|signature| Bytes::copy_from_slice(&signature.0)));
+            markers.extend((payload.len() >= MARKER_BYTES).then(|| payload.slice(..MARKER_BYTES)));
+        }
+        markers
+    }
+
+    /// The files of a disk that have a record, or the beginning of a payload, of one of these objects.
+    pub fn files_with(&self, disk: &SimDisk, objects: &[TreeId]) -> Vec<String> {
+        let (markers, disk) = (self.markers_of(objects), disk.snapshot());
+        let has_marker = |path: &String| {
+            let bytes = disk.read(path).ok().flatten().unwrap_or_default();
+            markers.iter().any(|marker| memmem::find(&bytes, marker).is_some())
+        };
+        disk.files().into_iter().map(|(path, _)| path).filter(has_marker).collect()
+    }
+
+    /// A file of a machine with something of an erased object that it can know of.
+    pub fn file_with_erased(&self, host: impl Into<Host>) -> Option<String> {
+        let host = host.into();
+        let can_know = |object: &TreeId| {
+            let space = self.record.trees[object].space;
+            self.record.is_erased(*object)
+                && (self.nodes.contains(&host) || self.readers(space).contains(&Tablet { host, space }))
+        };
+        let objects = Vec::from_iter(self.record.erased.iter().copied().filter(can_know));
+        let mut files = self.files_with(self.disk(host), &objects).into_iter();
+        files.find(|path| !self.record.copied_into_caches.contains_key(&(host, path.clone())))
+    }
+
+    /// Waits until no running machine has such a file.
+    #[track_caller]
+    pub fn wait_until_erased(&mut self) {
+        if self.record.erased.is_empty() {
+            return;
+        }
+        let deadline = self.now + FREED_WITHIN;
+        let hosts = BTreeSet::from_iter(self.apps.keys().map(|tablet| tablet.host).chain(self.nodes_in_map()));
+        while let Some((host, path)) =
+            hosts.iter().filter(|host| self.is_up(**host)).find_map(|host| Some((*host, self.file_with_erased(*host)?)))
+        {
+            let has = |object: &&TreeId| self.files_with(self.disk(host), &[**object]).contains(&path);
+            let objects = || Vec::from_iter(self.record.erased.iter().filter(has));
+            assert!(
+                self.now < deadline,
+                "{} keeps in {path} the erased {:?}\n{}",
+                self.name(host),
+                objects(),
+                self.describe()
+            );
+            self.run_for(secs(3));
+        }
+    }
+}
