@@ -413,7 +413,7 @@ impl World {
                 }
                 self.note_refused(change);
             }
-            Event::Dropped { change, .. } => self.note_gone(change, host),
+            Event::Dropped { object, .. } => self.note_saved(object.erased_head(), host),
             Event::StorageFailed { .. }
             | Event::Erasure { .. }
             | Event::Changed { .. }

@@ -1,6 +1,6 @@
 //! The world's own account of what is dead, and the checks that it goes and stays away.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use instep_disk::Disk;
 use instep_model::{ChangeId, SpaceId};
@@ -32,10 +32,16 @@ impl World {
         self.deletions_of(change).any(|deletion| self.has_record(deletion, node))
     }
 
-    /// Takes a node's word that a deletion covers a change.
+    /// Takes a node's word that a deletion covers a change, or another of its batch.
     pub(crate) fn note_gone(&mut self, change: ChangeId, node: Host) {
-        let deletion = self.deletion_of(change);
-        self.note_saved(deletion.unwrap_or_else(|| panic!("{} calls the live {change:?} gone", self.name(node))), node);
+        let batch = self.record.changes[&change].batch.and_then(|first| self.record.batches.get(&first));
+        let batch = batch.into_iter().flatten().chain([&change]);
+        let mut deletions = BTreeSet::from_iter(batch.filter_map(|id| self.deletion_of(*id)));
+        let deletion =
+            deletions.pop_first().unwrap_or_else(|| panic!("{} calls the live {change:?} gone", self.name(node)));
+        if deletions.is_empty() {
+            self.note_saved(deletion, node);
+        }
     }
 
     /// Whether a pack may leave out a record: its node has the deletion, or has not owned the space at some time since.

@@ -147,7 +147,8 @@ impl Record {
                 self.saved.push(id);
                 next.extend(change.parents.iter());
                 let batch = change.batch.filter(|first| batches.insert(*first)).and_then(|it| self.batches.get(&it));
-                next.extend(batch.into_iter().flat_map(|batch| batch.iter()));
+                // Its device may have dropped those of erased trees.
+                next.extend(batch.into_iter().flatten().filter(|id| !self.is_erased(self.changes[id].tree)));
             }
         }
         self.saved[known..].to_vec()

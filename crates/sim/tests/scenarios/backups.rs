@@ -369,3 +369,35 @@ fn a_pass_that_omits_what_is_deleted_after_its_barrier_brings_that_deletion() {
     let held = world.changes_in_backup(&dest);
     assert!(held.len() == 3 && held.contains(&deletion.unwrap()));
 }
+
+#[test]
+fn an_erasure_can_be_undone_from_the_backup_until_its_object_leaves_that_too() {
+    let (mut world, space, _, writer, dest) = site(Options::small(14));
+    let order = || Target::Create("order".parse().unwrap());
+    let batch =
+        world.write_batch(writer, vec![(order(), None), (Target::After(0), Some(20_000)), (order(), None)]).unwrap();
+    let object = batch[0].object;
+    world.sync(writer);
+    run(&mut world, &dest, 0);
+    crate::erasure::erase(&mut world, object);
+    world.settle();
+    run(&mut world, &dest, 1);
+    let unpruned = dest.snapshot();
+    assert_eq!([7, 8].map(|day| prune(&dest, day).changes), [0, 2]);
+    assert_eq!([&unpruned, &dest].map(|disk| world.files_with(disk, &[object]).len()), [2, 0]);
+
+    world.crash(writer, Crash::Kill);
+    for (source, until_ms, head) in [
+        (&unpruned, 0, batch[1].change),
+        (&unpruned, u64::MAX, object.erased_head()),
+        (&dest, u64::MAX, object.erased_head()),
+    ] {
+        let nodes = world.rebuild(3);
+        let restored = restore_until(&mut world, &[source], until_ms).unwrap();
+        world.run_for(secs(1));
+        assert!(restored.incomplete.is_empty() && restored.lacking_payloads.is_empty(), "{restored:?}");
+        let stub = world.node(nodes[0]).store().stub(space, &"order".parse().unwrap(), object).unwrap().unwrap();
+        assert!(stub.known[..] == [head] && world.has_two_copies(batch[2].change));
+        assert_eq!(world.file_with_erased(nodes[0]).is_some(), until_ms == 0);
+    }
+}

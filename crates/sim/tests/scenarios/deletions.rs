@@ -8,12 +8,12 @@ use instep_wire::{End, ToDevice};
 use crate::{cluster, fill};
 
 /// Nodes that pack all but the very end of their logs, and ship them from the disk.
-fn packing(seed: u64) -> Options {
+pub fn packing(seed: u64) -> Options {
     Options { segment_bytes: Some(3000), shipment_bytes: Some(0), recent_bytes: Some(0), ..Options::small(seed) }
 }
 
 /// A tablet that has saved small objects, a long history and large payloads.
-fn filled(world: &mut World, space: SpaceId) -> Tablet {
+pub fn filled(world: &mut World, space: SpaceId) -> Tablet {
     let tablet = world.join(space, &["order", "photo"]);
     let orders = fill(world, tablet, "order", 20, None);
     for _ in 0..20 {
@@ -214,7 +214,7 @@ fn a_crash_at_any_write_of_freeing_a_space_loses_nothing_and_frees_it_all_the_sa
 }
 
 /// Writes until the cluster takes no more.
-fn fill_up(world: &mut World, tablet: Tablet) {
+pub fn fill_up(world: &mut World, tablet: Tablet) {
     for _ in 0..2000 {
         for _ in 0..4 {
             world.try_create(tablet, "order", Some(15_000)).unwrap();

@@ -10,6 +10,7 @@ mod comparing;
 mod copying;
 mod dead_ends;
 mod deletions;
+mod erasure;
 mod far_behind;
 mod fetching;
 mod field_cases;

@@ -151,3 +151,18 @@ impl HotSpace {
         panic!("the change of map does not end");
     }
 }
+
+#[test]
+fn an_erasure_goes_through_relays_and_moves_no_reader() {
+    let mut hot = HotSpace::new();
+    let moves = hot.moves.borrow().len();
+    for object in hot.objects.drain(..2) {
+        crate::erasure::erase(&mut hot.world, object);
+    }
+    hot.write_for(2);
+    assert!(hot.moves.borrow().len() == moves && !hot.relayed().is_empty());
+    for reader in &hot.readers {
+        assert_eq!(hot.world.file_with_erased(*reader), None);
+    }
+    hot.world.settle();
+}

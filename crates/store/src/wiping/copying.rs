@@ -17,6 +17,7 @@ impl Store {
     pub(super) fn begin_copying(&mut self, task: Task) -> Result<()> {
         task.remove(&mut self.index);
         let Some((space, ty)) = self.type_of(task) else { return Ok(()) };
+        self.cut_off_uncommitted(task.number)?;
         if self.content_bytes(space, &ty) == 0 {
             return self.drop_type(task, space, &ty);
         }

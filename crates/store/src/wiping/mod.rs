@@ -20,7 +20,7 @@ use self::{
     round::Round,
     task::{Kind, Task},
 };
-use crate::{Error, Result, Tip, device::Store};
+use crate::{Error, Result, Tip, device::Store, index::TypeState};
 
 /// How many records one step reads.
 const STEP_RECORDS: usize = 128;
@@ -50,11 +50,8 @@ pub enum Wiped {
 impl Store {
     /// Empties the `held` history of a tree whose purge is appended next, and has all its bytes wiped.
     pub fn erase(&mut self, space: SpaceId, ty: &TypeName, tree: TreeId, held: &mut Tip) -> Result<()> {
-        let Some((number, state)) = self.index.catalog.find(space, ty) else { return Ok(()) };
-        // A commit that has failed, or that a power cut has taken back, may have left records there.
-        if let Some(files) = &state.files {
-            files.shorten(state.content.end)?;
-        }
+        let Some(number) = self.index.catalog.number(space, ty) else { return Ok(()) };
+        self.cut_off_uncommitted(number)?;
         if let Some(offset) = std::mem::take(held).last {
             self.plan(Task { kind: Kind::Walk, number, offset }, &tree.0);
         }
@@ -64,6 +61,14 @@ impl Store {
         }
         self.wipe_strays(space, ty);
         Ok(())
+    }
+
+    /// A commit that has failed, or that a power cut has taken back, may have left records beyond the end of a type's content.
+    fn cut_off_uncommitted(&self, number: u64) -> Result<()> {
+        match self.index.catalog.get(number) {
+            Some(TypeState { files: Some(files), content, .. }) => Ok(files.shorten(content.end)?),
+            _ => Ok(()),
+        }
     }
 
     /// Whether a file may have content of this type that no history leads to, as after unpinning or narrowing.

@@ -1,0 +1,335 @@
+//! Erased objects leave every file, and nothing of them comes back. [`World::settle`] searches the files.
+
+use instep_disk::Disk;
+use instep_model::{ChangeId, Heads, Role, TreeId};
+use instep_replica::{Error, SaveState, Target};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+use instep_wire::{ToDevice, Verdict};
+
+use crate::{
+    cluster,
+    deletions::{fill_up, filled, packing},
+    fill, link,
+};
+
+pub fn erase(world: &mut World, object: TreeId) {
+    let purge = world.erase(object);
+    world.wait_saved(purge);
+}
+
+fn is_erased_on(world: &World, tablet: Tablet, object: TreeId) -> bool {
+    matches!(world.replica(tablet).object(tablet.space, object), Err(Error::Erased(_)))
+}
+
+fn append(object: TreeId) -> Target {
+    Target::Append { object, parents: None }
+}
+
+fn new_order() -> Target {
+    Target::Create("order".parse().unwrap())
+}
+
+/// Saves an order with a fork, a long history and a large payload.
+fn personal(world: &mut World, tablet: Tablet) -> TreeId {
+    let first = world.create(tablet, "order");
+    for _ in 0..12 {
+        world.edit(tablet, first.object);
+    }
+    world.fork(tablet, &first);
+    world.write_batch(tablet, vec![(append(first.object), Some(20_000)), (new_order(), None)]).unwrap();
+    world.sync(tablet);
+    first.object
+}
+
+#[test]
+fn an_erased_object_leaves_nodes_and_tablets_that_hold_pin_skip_or_once_held_it() {
+    let (mut world, space, owners) = cluster(packing(1));
+    let writer = filled(&mut world, space);
+    let [object, kept] = [(); 2].map(|()| personal(&mut world, writer));
+    let [pinning, unpinned, narrowed, skipping] = [&[][..], &[], &["order"], &[]].map(|types| world.join(space, types));
+    world.settle();
+    for (tablet, object, pinned) in
+        [(pinning, object, true), (unpinned, object, true), (unpinned, kept, true), (unpinned, object, false)]
+    {
+        world.call(tablet, |replica, now| replica.pin(space, object, pinned, now)).unwrap();
+        world.settle();
+    }
+    world.select(narrowed, &[]);
+    for host in [owners[0], writer.host, pinning.host, unpinned.host] {
+        assert_ne!(world.files_with(world.disk(host), &[object]), [""; 0]);
+    }
+    erase(&mut world, object);
+    let late = world.join(space, &["order"]);
+    world.settle();
+    for tablet in [writer, pinning, unpinned, narrowed, skipping, late] {
+        assert!(
+            is_erased_on(&world, tablet, object) && world.heads(tablet, object) == Heads::one(object.erased_head())
+        );
+    }
+    assert!(matches!(world.try_patch(writer, append(object), None), Err(Error::Erased(_))));
+    assert_eq!(world.status(unpinned).counts.present, 1);
+    world.verify_disks();
+}
+
+#[test]
+fn no_session_ends_and_nothing_is_compared_for_an_erasure() {
+    let (mut world, space, _) = cluster(Options::small(2));
+    let writer = filled(&mut world, space);
+    let (object, reader) = (personal(&mut world, writer), world.join(space, &["order"]));
+    world.settle();
+    let before = world.traffic(reader);
+    world.erase(object);
+    world.wait_until("it is erased", secs(2), |world| is_erased_on(world, reader, object));
+    let after = world.traffic(reader);
+    assert_eq!((after.dials, after.comparisons, after.pulls), (before.dials, before.comparisons, before.pulls));
+}
+
+#[test]
+fn a_late_write_is_dropped_and_the_rest_of_its_batch_is_saved() {
+    for narrows in [false, true] {
+        let (mut world, space, _) = cluster(Options::small(3));
+        let tablet = world.join(space, &["order"]);
+        let object = personal(&mut world, tablet);
+        world.isolate(tablet);
+        let writes =
+            vec![(new_order(), None), (append(object), Some(20_000)), (new_order(), None), (append(object), None)];
+        let batch = world.write_batch(tablet, writes).unwrap();
+        if narrows {
+            world.select(tablet, &[]);
+        }
+        erase(&mut world, object);
+        world.settle();
+        assert_eq!(Vec::from_iter(batch.iter().map(|it| world.is_saved(it.change))), [true, false, true, false]);
+        assert!(!matches!(world.replica(tablet).save_state(space, batch[3].change), Ok(SaveState::Saved)));
+        assert_eq!(world.status(tablet).refused, 0);
+    }
+}
+
+#[test]
+fn a_refused_write_leaves_its_list() {
+    let (mut world, space, _) = cluster(Options::small(4));
+    let tablet = world.join(space, &["order"]);
+    let object = personal(&mut world, tablet);
+    world.isolate(tablet);
+    let batch = world.write_batch(tablet, vec![(new_order(), None), (append(object), Some(20_000))]).unwrap();
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.settle();
+    assert_eq!(world.status(tablet).refused, 2);
+    world.grant(&[tablet], Some(Role::Writer));
+    erase(&mut world, object);
+    world.settle();
+    assert_eq!(world.status(tablet).refused, 1);
+    world.call(tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
+    world.wait_saved(batch[0].change);
+}
+
+#[test]
+fn a_tablet_drops_no_write_on_a_nodes_word_alone() {
+    let (mut world, space, owners) = cluster(Options::small(5));
+    let tablet = world.join(space, &["order"]);
+    let object = personal(&mut world, tablet);
+    for node in &owners[1..] {
+        world.crash(*node, Crash::Kill);
+    }
+    let write: ChangeId = world.edit(tablet, object);
+    world.intercept(tablet, |message| {
+        if let ToDevice::Verdicts { verdicts, .. } = message {
+            for (_, verdict) in verdicts {
+                *verdict = Verdict::Gone;
+            }
+        }
+    });
+    world.run_for(secs(30));
+    assert_eq!(world.status(tablet).unsaved, 1);
+    world.settle();
+    assert!(world.is_saved(write));
+}
+
+#[test]
+fn neither_a_key_nor_a_name_brings_an_erased_object_back() {
+    let (mut world, space, _) = cluster(Options::small(6));
+    let [tablet, away] = [(); 2].map(|()| world.join(space, &["order"]));
+    world.settle();
+    world.isolate(away);
+    let form = world.plan_keyed(vec![(new_order(), None)]);
+    world.write_keyed(tablet, &form).unwrap();
+    world.put_named(tablet, "order", "K-17", r#"{"first of its rows":"Ann Smith"}"#).unwrap();
+    world.sync(tablet);
+    for entry in world.list(tablet).unwrap() {
+        erase(&mut world, entry.id);
+    }
+    let late = world.put_named(away, "order", "K-17", r#"{"second of its rows":"Ann Smith"}"#).unwrap().unwrap();
+    world.settle();
+    assert!(!world.is_saved(late.change) && is_erased_on(&world, away, late.object));
+    assert!(matches!(world.write_keyed(tablet, &form), Err(Error::Erased(_))));
+    assert!(matches!(world.put_named(away, "order", "K-17", "{}"), Err(Error::Erased(_))));
+}
+
+#[test]
+fn a_sync_ends_although_what_it_waits_for_is_erased_meanwhile() {
+    for wait_ms in [0, 300, 600, 900, 1500, 2500] {
+        let (mut world, space, _) = cluster(Options::large(7));
+        let writer = world.join(space, &["order"]);
+        let objects =
+            [fill(&mut world, writer, "order", 3, Some(60_000)), fill(&mut world, writer, "order", 30, Some(5000))];
+        let reader = world.join(space, &["order"]);
+        world.set_link(reader, link(1.0, 100));
+        let sync = world.start_sync(reader).unwrap();
+        world.run_for(ms(wait_ms));
+        for object in objects.concat().into_iter().step_by(2) {
+            world.erase(object);
+        }
+        world.wait_until("the sync ends", secs(15), |world| world.has_synced(reader, sync));
+        world.settle();
+    }
+}
+
+#[test]
+fn nothing_comes_back_from_an_absent_owner_an_old_disk_or_an_old_tablet() {
+    let (mut world, space, [old, wiped, absent]) = cluster(packing(8));
+    let tablet = filled(&mut world, space);
+    world.crash(absent, Crash::Kill);
+    let object = personal(&mut world, tablet);
+    world.isolate(tablet);
+    let late = world.edit(tablet, object);
+    world.run_for(secs(2));
+    let backups = [old, tablet.host].map(|host| (host, world.disk(host).snapshot()));
+    erase(&mut world, object);
+    world.reconnect(tablet);
+    world.wait_until_erased();
+    world.settle();
+    world.wipe(wiped);
+    world.settle();
+    for (host, backup) in backups {
+        world.restore(host, &backup, false);
+        world.settle();
+    }
+    assert!(is_erased_on(&world, tablet, object) && !world.is_saved(late));
+    world.verify_disks();
+}
+
+#[test]
+fn a_tablet_brings_an_erasure_back_to_a_cluster_that_has_lost_it() {
+    let (mut world, space, _) = cluster(Options::small(9));
+    let [writer, away] = [(); 2].map(|()| world.join(space, &["order"]));
+    let object = personal(&mut world, writer);
+    world.settle();
+    let backup = world.back_up_cluster();
+    let younger = personal(&mut world, writer);
+    world.settle();
+    world.crash(away, Crash::Kill);
+    for object in [object, younger] {
+        erase(&mut world, object);
+    }
+    world.wait_until_erased();
+    world.restore_cluster(&backup);
+    world.settle();
+    assert!([object, younger].iter().all(|object| is_erased_on(&world, away, *object)));
+}
+
+#[test]
+fn a_new_owner_copies_a_space_while_objects_are_erased() {
+    for seed in 0..6 {
+        let (mut world, space, owners) = cluster(packing(seed));
+        let tablet = filled(&mut world, space);
+        let objects = [(); 6].map(|()| personal(&mut world, tablet));
+        world.change_map(true, Some(owners[0]));
+        for object in objects {
+            world.erase(object);
+            world.run_for(ms(1 << seed));
+        }
+        world.settle();
+        world.verify_disks();
+    }
+}
+
+#[test]
+fn a_crash_at_any_write_of_wiping_loses_nothing_and_wipes_all_the_same() {
+    for is_node in [false, true] {
+        for writes in 0.. {
+            let (mut world, space, owners) = cluster(Options { segment_bytes: Some(12_000), ..packing(10) });
+            let tablet = world.join(space, &["order"]);
+            let [object, _] = [(); 2].map(|()| personal(&mut world, tablet));
+            let victim = if is_node { owners[0] } else { tablet.host };
+            let (starts, how) =
+                (world.starts(victim), [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss][writes % 3]);
+            world.run_for(secs(3));
+            world.crash_after_writes(victim, writes as u64, how, ms(10));
+            erase(&mut world, object);
+            world.wait_until_erased();
+            if world.starts(victim) == starts {
+                assert!(writes > 15, "only {writes} writes");
+                break;
+            }
+            world.settle();
+            assert_eq!(world.verify_disk(victim), [""; 0]);
+        }
+    }
+}
+
+#[test]
+fn a_dictionary_that_was_learnt_from_an_erased_object_goes_and_nothing_is_fetched_again() {
+    const MARKER: &str = "Ann Smith, 12 Larch Road, Wells";
+    for crashes_after in [None, Some(5), Some(20), Some(40), Some(60)] {
+        let (mut world, space, _) = cluster(Options { overlay_bytes: Some(100_000), ..Options::large(11) });
+        let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+        let object = world.create(writer, "order").object;
+        for turn in 0..1500 {
+            world.patch(writer, object, None, format!(r#"{{"visit":{turn},"to the customer":"{MARKER}"}}"#));
+            world
+                .try_patch(writer, new_order(), Some(format!(r#"{{"number":{turn},"state":"waiting for parts"}}"#)))
+                .unwrap();
+            world.run_for(ms(1));
+        }
+        world.settle();
+        let files = |world: &World| {
+            let disk = world.disk(reader).snapshot();
+            let has_it =
+                |path: &String| memchr::memmem::find(&disk.read(path).unwrap().unwrap(), MARKER.as_bytes()).is_some();
+            Vec::from_iter(disk.files().into_iter().map(|(path, _)| path).filter(has_it))
+        };
+        assert!(files(&world).iter().any(|path| path.contains("meta")), "no dictionary has it: {:?}", files(&world));
+        let before = world.traffic(reader).bytes_down;
+        if let Some(writes) = crashes_after {
+            world.crash_after_writes(reader, writes, Crash::PowerLoss, ms(10));
+        }
+        erase(&mut world, object);
+        world.run_for(secs(60));
+        assert_eq!(files(&world), [""; 0]);
+        assert!(world.traffic(reader).bytes_down < before + 10_000);
+        world.check_device(reader);
+        assert_eq!(world.verify_disk(reader), [""; 0]);
+    }
+}
+
+#[test]
+fn on_full_disks_an_operator_can_erase_and_gets_room_back() {
+    let (mut world, space, owners) = cluster(Options::large(12));
+    for node in owners {
+        world.set_free_bytes(node, Some(4 << 20));
+    }
+    let writer = world.join(space, &["order"]);
+    let objects = fill(&mut world, writer, "order", 100, Some(15_000));
+    fill_up(&mut world, writer);
+    let waiting = world.create(writer, "order").change;
+    for object in objects {
+        world.erase(object);
+    }
+    world.wait_saved(waiting);
+    world.wait_until_erased();
+    world.settle();
+}
+
+#[test]
+fn a_tablet_with_a_full_disk_erases_too() {
+    let (mut world, space, _) = cluster(Options::small(13));
+    let tablet = filled(&mut world, space);
+    let object = personal(&mut world, tablet);
+    world.run_for(secs(5));
+    world.set_free_bytes(tablet, Some(0));
+    world.run_for(secs(5));
+    erase(&mut world, object);
+    world.wait_until_erased();
+    world.settle();
+}
