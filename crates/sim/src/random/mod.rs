@@ -189,7 +189,7 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     if seed % 7 == 5 {
         run.limit_rights();
     }
-    if seed / 2 % 3 == 0 {
+    if (seed / 2).is_multiple_of(3) {
         run.erase_among_faults(backup.as_ref());
     }
     if let Some(dest) = &backup {
