@@ -222,7 +222,8 @@ impl Sweep {
             has_met_any.set(has_met_any.get() || is_chosen);
             !is_chosen
         })?;
-        if has_met_any.get() {
+        // Some may have been removed before, for another reason and without an fsync.
+        if self.files.types(space)?.contains(ty) {
             self.files.disk.sync_dir(&type_folder(space, ty))?;
         }
         Ok(has_met_any.get())

@@ -200,12 +200,12 @@ impl Local {
 
     fn heed(&mut self, core: &mut Core, gain: Gain) -> Result<()> {
         match gain {
-            Gain::Tree { tree, own_root } => {
+            Gain::Tree { tree, own_root, head } => {
                 if let Some(root) = own_root {
                     self.note_if_keyed(core, tree, &root)?;
                 }
-                // The cluster shows no tree without its first change, whether or not that is still a head.
-                if let Some(first) = self.refused.creation_of(tree) {
+                // The cluster shows no tree but an erased one without its first change, whether or not that is still a head.
+                if let Some(first) = self.refused.creation_of(tree).filter(|_| head != Some(tree.erased_head())) {
                     self.pardon(core, first)?;
                 }
             }

@@ -44,7 +44,7 @@ impl Trees {
             Move::Insert { stub, root } => {
                 core.store.insert_hashed(stub.id, root, stub.known.clone())?;
                 let own_root = (root.author == core.config.key.id()).then(|| Box::new(root.clone()));
-                self.gains.push_back(Gain::Tree { tree: stub.id, own_root });
+                self.gains.push_back(Gain::Tree { tree: stub.id, own_root, head: stub.known.first().copied() });
                 self.note_entry(core, ty, stub)?;
             }
             Move::Update(stub) => {

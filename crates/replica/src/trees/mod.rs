@@ -51,7 +51,7 @@ use crate::{
 #[derive(Debug)]
 pub(crate) enum Gain {
     /// The index has a tree that it lacked. Its root is given if this device made it.
-    Tree { tree: TreeId, own_root: Option<Box<Root>> },
+    Tree { tree: TreeId, own_root: Option<Box<Root>>, head: Option<ChangeId> },
     /// A tree's entry has changed, and has these known heads. It has none if it is gone.
     Entry { tree: TreeId, known: Heads },
     /// A tree's held content has a further change.

@@ -255,9 +255,9 @@ fn a_device_leaves_a_node_whose_walk_does_not_end() {
 
 #[test]
 fn an_erased_object_leaves_the_cached_runs_and_later_readers_get_the_rest() {
-let mut night = Night::new(3);
-night.bring_back(0);
-night.finish(0);
+    let mut night = Night::new(3);
+    night.bring_back(0);
+    night.finish(0);
     let Night { mut world, owners, objects, .. } = night;
     world.run_for(secs(5));
     assert!(world.files_with(world.disk(owners[0]), &objects[..1]).iter().any(|path| path.starts_with("cache/")));
