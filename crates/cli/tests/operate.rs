@@ -1,6 +1,7 @@
 //! The operator's commands, run as an operator runs them, against real node processes.
 
 mod backups;
+mod erasing;
 mod fleet;
 mod restoring;
 mod zones_and_cuts;

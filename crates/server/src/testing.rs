@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use instep_disk::RealDisk;
-use instep_model::{ClusterMap, DeviceId, Digest, NodeInfo, Role, SecretKey, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Digest, NodeInfo, Role, SecretKey, SpaceId, TreeId};
 use instep_net::{Client, ClusterFolder, LocalPorts, generate_key};
 use instep_node::{SpaceStatus, Status};
 use tempfile::TempDir;
@@ -86,6 +86,14 @@ impl TestCluster {
     pub fn grant(&self, space: SpaceId, devices: &[DeviceId], role: Role) {
         block_on(self.client().reinstate(space, devices, &instep_model::Grant::Role(role)))
             .expect("the grant is saved");
+    }
+
+    /// Erases objects, and returns once that is saved.
+    pub fn erase(&self, space: SpaceId, objects: &[TreeId]) {
+        let client = self.client();
+        let found = block_on(client.find_objects(space, &objects.iter().copied().collect())).expect("a node answers");
+        let roots = Vec::from_iter(objects.iter().map(|object| found[object].root.clone()));
+        block_on(client.erase(space, &roots)).expect("the purges are saved");
     }
 
     /// Revokes devices, and returns once it is saved.

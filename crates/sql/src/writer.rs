@@ -143,7 +143,7 @@ impl Writer {
 
     /// Writes a database with only the rows of now to a new `file`. This one has old ones in free space and in its search indexes.
     pub fn copy_live_rows(&mut self, space: &Space, file: &Path) -> Result<()> {
-        self.catch_up(space)?;
+        self.catch_up(space, &space.status()?)?;
         for (ty, _) in self.built.iter().filter(|(_, table)| !table.search.is_empty()) {
             let search = quoted(&schema::search_table(ty));
             self.connection.execute(&format!("INSERT INTO {search} ({search}) VALUES ('rebuild')"), [])?;

@@ -288,3 +288,37 @@ fn a_lost_damaged_old_or_foreign_file_costs_only_time_and_leaving_removes_them()
     assert!(matches!(tablet.space.query("SELECT 1", &[]), Err(Error::NotJoined(_))));
     assert!(!tablet.derived().exists());
 }
+
+#[test]
+fn an_erased_row_leaves_the_database_its_log_and_its_search_index_without_a_query() {
+    let cluster = TestCluster::start(3);
+    let id = cluster.create_space("north");
+    let mut tablet = Tablet::join(&cluster, id);
+    let create = |at| Write::create("order", Content::json(&json!({"title": format!("roof {at}")})));
+    let kept = tablet.space.batch((0..300).map(create)).unwrap();
+    // The search index goes by the rows' numbers, so a copy has to keep this gap.
+    tablet.rows("SELECT 1");
+    tablet.space.delete(kept[0].id).unwrap();
+    for (is_open, marker) in [(true, "zannsmith"), (false, "xbenjones")] {
+        let order = tablet.space.put_named("order", marker, &json!({"title": marker, "crew": marker})).unwrap();
+        tablet.space.sync(PATIENCE).unwrap();
+        assert_eq!(tablet.rows(&format!("SELECT count(*) FROM order_search('{marker}')")), json!([[1]]));
+        if !is_open {
+            tablet.restart();
+        }
+        let has_marker = || {
+            let mut files = fs::read_dir(tablet.derived()).unwrap().filter_map(|file| fs::read(file.ok()?.path()).ok());
+            files.any(|bytes| bytes.windows(marker.len()).any(|it| it == marker.as_bytes()))
+        };
+        assert!(has_marker());
+        let stamp = || fs::read(tablet.derived().join("last-erasure")).unwrap_or_default();
+        let before = stamp();
+        cluster.erase(id, &[order.id]);
+        wait_for("the wiping to end", || (stamp() != before).then_some(()));
+        assert!(!has_marker() && matches!(tablet.space.get(order.id), Err(Error::Erased(_))));
+        assert_eq!(tablet.derived().join("rows.sqlite").exists(), is_open);
+        tablet.space.delete(kept[1 + usize::from(is_open)].id).unwrap();
+        let found = tablet.rows("SELECT id FROM order_search('roof') ORDER BY id");
+        assert_eq!(found, tablet.rows(r#"SELECT id FROM "order" ORDER BY id"#));
+    }
+}

@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::restoring::in_shell;
 use crate::{ACCESS, Running, Shell, once_recovered, signal, three_nodes};
 
-fn enrol(shell: &Shell, device: &str, space: &str) -> String {
+pub fn enrol(shell: &Shell, device: &str, space: &str) -> String {
     let id = shell.run(&format!("device init {device} --cluster c/cluster.toml")).trim().to_owned();
     shell.run(&format!("space grant {space} {id} --role writer {ACCESS}"));
     shell.run(&format!("select --all --space {space} --device {device}"));
@@ -18,11 +18,11 @@ fn enrol(shell: &Shell, device: &str, space: &str) -> String {
     id
 }
 
-fn sync(shell: &Shell, device: &str) {
+pub fn sync(shell: &Shell, device: &str) {
     shell.run(&format!("sync --timeout 60 --device {device}"));
 }
 
-fn put(shell: &Shell, device: &str, bytes: &[u8]) -> String {
+pub fn put(shell: &Shell, device: &str, bytes: &[u8]) -> String {
     fs::write(shell.path(&format!("{device}.txt")), bytes).unwrap();
     shell.run(&format!("put {device}.txt --type note --device {device}")).trim().into()
 }

@@ -305,12 +305,12 @@ fn a_dictionary_that_was_learnt_from_an_erased_object_goes_and_nothing_is_fetche
 
 #[test]
 fn on_full_disks_an_operator_can_erase_and_gets_room_back() {
-    let (mut world, space, owners) = cluster(Options { segment_bytes: Some(100_000), ..Options::large(12) });
+    let (mut world, space, owners) = cluster(Options { segment_bytes: Some(500_000), ..Options::large(12) });
     for node in owners {
-        world.set_free_bytes(node, Some(4 << 20));
+        world.set_free_bytes(node, Some(12 << 20));
     }
     let writer = world.join(space, &["order"]);
-    let objects = fill(&mut world, writer, "order", 100, Some(15_000));
+    let objects = fill(&mut world, writer, "order", 150, Some(15_000));
     fill_up(&mut world, writer);
     let waiting = world.create(writer, "order").change;
     for object in objects {
@@ -327,15 +327,16 @@ fn a_tablet_without_room_for_a_copy_drops_the_type_and_fetches_it_again() {
     let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
     let objects = fill(&mut world, writer, "order", 100, Some(15_000));
     world.settle();
-    world.call(tablet, |replica, now| replica.pin(space, objects[0], true, now)).unwrap();
+    // Now the tablet cannot know that the object's history is all that it has of it.
     world.select(tablet, &[]);
     world.select(tablet, &["order"]);
     world.settle();
     world.erase(objects[0]);
     world.wait_until("it is erased", secs(5), |world| is_erased_on(world, tablet, objects[0]));
-    world.run_for(secs(1));
-    world.set_free_bytes(tablet, Some(500_000));
-    world.wait_until("the type is dropped", secs(60), |world| world.status(tablet).counts.pending > 0);
+    world.set_free_bytes(tablet, Some(200_000));
+    let before = world.traffic(tablet).bytes_down;
+    world.run_for(secs(60));
     world.wait_until_erased();
     world.settle();
+    assert!(world.traffic(tablet).bytes_down > before + 1_000_000);
 }

@@ -1,0 +1,112 @@
+//! `space erase`, and a search of all files for what it has erased.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use instep_server::testing::wait_for;
+use memchr::memmem;
+use serde_json::json;
+
+use crate::backups::{addresses, enrol, put, rebuild, sync};
+use crate::{ACCESS, Shell, three_nodes};
+
+/// One word, so that a search index has it whole.
+const MARKER: &str = "zannsmithoflarchroad";
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+
+fn has_marker(bytes: &[u8]) -> bool {
+    let decode = |at: usize| {
+        let len = zstd::zstd_safe::find_frame_compressed_size(&bytes[at..]).ok()?;
+        zstd::decode_all(&bytes[at..at + len]).ok()
+    };
+    memmem::find(bytes, MARKER.as_bytes()).is_some()
+        || memmem::find_iter(bytes, &ZSTD_MAGIC).filter_map(decode).any(|decoded| has_marker(&decoded))
+}
+
+fn files_with_marker(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_with_marker(&entry.path())).collect(),
+        Err(_) => Vec::from_iter(has_marker(&fs::read(path).unwrap_or_default()).then(|| path.into())),
+    }
+}
+
+#[test]
+fn erased_objects_leave_the_files_of_nodes_devices_tables_and_backups() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let _nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    for device in ["ada", "ben"] {
+        enrol(&shell, device, "north");
+    }
+    let rows = (0..4000).map(|at| json!({"id": format!("K-{at}"), "name": if at % 2 == 0 { MARKER } else { "Kim" }, "plan": "a small roof, with a battery"}));
+    fs::write(shell.path("rows.jsonl"), String::from_iter(rows.map(|row| format!("{row}\n")))).unwrap();
+    shell.run("import --records rows.jsonl --type customer --name-field id --device ada");
+    let photo = put(&shell, "ada", MARKER.repeat(5000).as_bytes());
+    for device in ["ada", "ben"] {
+        sync(&shell, device);
+    }
+    shell.run("table customer --search name --device ben");
+    shell.run("cluster backup c b");
+    let folders = ["d0", "d1", "d2", "ada", "ben/store", "ben/derived", "b"];
+    for folder in folders {
+        wait_for(folder, || files_with_marker(&shell.path(folder)).pop());
+    }
+    let cursor = shell.json("changed --device ben")["next"].as_str().unwrap().to_owned();
+
+    shell.fails(2, &format!("space erase north {photo} {ACCESS}"), "answer y");
+    shell.fails(2, &format!("space erase north {} --yes {ACCESS}", &photo[..12]), "whole id");
+    shell.fails(3, &format!("space erase north {photo} {} --yes {ACCESS}", "0".repeat(64)), "lacks 1 of the objects");
+    shell.fails(
+        5,
+        &format!("space erase north {photo} --yes --cluster c/cluster.toml --admin ada/device.key"),
+        "admins",
+    );
+    fs::write(shell.path("names"), String::from_iter((0..2000).map(|at| format!("K-{}\n", 2 * at)))).unwrap();
+    for objects in [&photo, "--named customer --from names", &photo] {
+        shell.run(&format!("space erase north {objects} --yes {ACCESS}"));
+    }
+    for device in ["ada", "ben"] {
+        sync(&shell, device);
+        assert_eq!(files_with_marker(&shell.path(device)), Vec::<PathBuf>::new());
+    }
+    shell.run("cluster backup c b --undo-days 0");
+    for folder in folders {
+        wait_for(folder, || files_with_marker(&shell.path(folder)).is_empty().then_some(()));
+    }
+    shell.fails(3, &format!("get {photo} --device ben"), "has been erased");
+    assert_eq!(shell.run(&format!("changed --after {cursor} --device ben")).matches("(erased)").count(), 2001);
+    assert_eq!(shell.run("ls --device ben").matches("(erased)").count(), 2001);
+    let imported = shell.json("import --records rows.jsonl --type customer --name-field id --device ada");
+    assert_eq!(imported, json!({"imported": 2000, "passed_over": 2000}));
+    let counted = shell.command("query --device ben").arg("SELECT count(*) n FROM customer").output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&counted.stdout), "n\n2000\n");
+    shell.run("verify ben");
+}
+
+#[test]
+fn the_journal_erases_again_what_a_backup_or_an_old_tablet_brings_back() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let backed_up = put(&shell, "ada", MARKER.as_bytes());
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    let later = put(&shell, "ada", MARKER.as_bytes());
+    sync(&shell, "ada");
+    shell.run(&format!("space erase north {backed_up} {later} --yes {ACCESS}"));
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    sync(&shell, "ada");
+    for object in [backed_up, later] {
+        shell.fails(3, &format!("get {object} --device ada"), "has been erased");
+    }
+    for folder in ["ada", "d3", "d4", "d5"] {
+        wait_for(folder, || files_with_marker(&shell.path(folder)).is_empty().then_some(()));
+    }
+}
