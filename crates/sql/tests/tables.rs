@@ -294,7 +294,7 @@ fn an_erased_row_leaves_the_database_its_log_and_its_search_index_without_a_quer
     let cluster = TestCluster::start(3);
     let id = cluster.create_space("north");
     let mut tablet = Tablet::join(&cluster, id);
-    let create = |at| Write::create("order", Content::json(&json!({"title": format!("roof {at}")})));
+    let create = |at| Write::create("order".parse().unwrap(), Content::json(&json!({"title": format!("roof {at}")})));
     let kept = tablet.space.batch((0..300).map(create)).unwrap();
     // The search index goes by the rows' numbers, so a copy has to keep this gap.
     tablet.rows("SELECT 1");
