@@ -85,9 +85,11 @@ impl Derivations {
         Ok(())
     }
 
-    /// Removes the rows that may have erased objects. Nothing may be open.
+    /// Removes the rows that may have erased objects. It leaves those that are open.
     pub fn drop_erased(&self, replica: &Replica) -> Result<()> {
-        for space in replica.spaces().into_iter().filter(|space| self.folder_of(*space).exists()) {
+        let all = locked(&self.open);
+        let is_open = |space: &SpaceId| all.as_ref().is_some_and(|all| all.contains_key(space));
+        for space in replica.spaces().into_iter().filter(|space| !is_open(space) && self.folder_of(*space).exists()) {
             self.drop_rows(space, replica.last_erasure(space)?)?;
         }
         Ok(())

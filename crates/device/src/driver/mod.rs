@@ -65,8 +65,7 @@ const CALL_GAP: Duration = Duration::from_micros(50);
 /// How long a write waits before it looks again at a disk that is behind, and how long in all.
 pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
-/// The same for closing, while erased content is being wiped.
-const WIPING_PAUSE: Duration = Duration::from_millis(5);
+/// How long closing waits for erased content to be wiped.
 const WIPING_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -177,7 +176,7 @@ impl Driver {
         let shared = Arc::new(Shared { core, signal, calls, is_overflowing, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({
             let shared = shared.clone();
-            move || shared.run(runtime, inbox)
+            move || shared.run(runtime, inbox, options.read_only)
         })?;
         let (thread_id, thread) = (thread.thread().id(), Mutex::new(Some(thread)));
         Ok(Self {
@@ -330,20 +329,6 @@ impl Driver {
         })
     }
 
-    /// A device may stay closed for long, so it takes a little time to get erased content off its disk first.
-    fn finish_wiping(&self) -> Result<()> {
-        self.ensure_writable()?;
-        let began = Instant::now();
-        while self.read(|replica| Ok(replica.is_wiping()))? && began.elapsed() < WIPING_PATIENCE {
-            self.update(|core, now| {
-                core.replica.hurry_wiping(now);
-                Ok(())
-            })?;
-            thread::sleep(WIPING_PAUSE);
-        }
-        self.inspect(|core, _| self.derivations.drop_erased(&core.replica))
-    }
-
     /// Returns once the folder is unlocked.
     pub(crate) fn stop(&self, how: Stop) -> Result<()> {
         self.ensure_unforked()?;
@@ -351,8 +336,6 @@ impl Driver {
         let may_wait = thread::current().id() != self.thread_id;
         if may_wait {
             self.derivations.close();
-            // It fails only where nothing can be written, and the next opening goes on with it.
-            let _ = (how == Stop::Cleanly).then(|| self.finish_wiping());
         }
         self.shared.signal.stop(how);
         if !may_wait {
@@ -414,8 +397,13 @@ impl Shared {
     }
 
     /// The driver's thread.
-    fn run(&self, runtime: OwnRuntime, inbox: Inbox) -> Result<()> {
-        let served = panic::catch_unwind(AssertUnwindSafe(|| runtime.get().block_on(self.serve(inbox))));
+    fn run(&self, runtime: OwnRuntime, inbox: Inbox, read_only: bool) -> Result<()> {
+        let served = panic::catch_unwind(AssertUnwindSafe(|| {
+            runtime.get().block_on(self.serve(inbox));
+            if !read_only {
+                self.finish_wiping();
+            }
+        }));
         let mut core = self.core.lock().take().ok_or(Error::Closed)?;
         let outcome = match (served, self.signal.stop.get()) {
             (Ok(()), Some(Stop::Cleanly)) => core.flush(),
@@ -431,6 +419,25 @@ impl Shared {
         drop(self.app_jobs.write());
         drop(replica);
         outcome.and(self.signal.callback_panicked.get().map_or(Ok(()), |()| Err(panicked())))
+    }
+
+    /// A device may stay closed for long, so it takes a little time to get erased content off its disk. The next opening does the rest.
+    fn finish_wiping(&self) {
+        let mut locked = self.core.lock();
+        let Some(core) = locked.as_mut().filter(|_| self.signal.stop.get() == Some(&Stop::Cleanly)) else { return };
+        let began = Instant::now();
+        while core.replica.is_wiping() && began.elapsed() < WIPING_PATIENCE {
+            self.signal.waiting.fetch_sub(self.signal.unseen_fsyncs.swap(0, SeqCst), SeqCst);
+            let now = core.now(&self.signal.work);
+            core.replica.hurry_wiping(now);
+            let wake = core.step(std::iter::empty(), now);
+            if !core.staff_jobs() || wake.is_none_or(|wake| wake > now) {
+                thread::sleep(DISK_PAUSE);
+            }
+        }
+        if let Err(error) = self.signal.derivations.drop_erased(&core.replica) {
+            tracing::warn!(%error, "cannot remove erased objects from the tables' files");
+        }
     }
 
     async fn serve(&self, mut inbox: Inbox) {
