@@ -102,7 +102,7 @@ impl Device {
         let derivations = Arc::new(Derivations::new(dir.as_ref())?);
         if !options.read_only {
             derivations.keep_only(&replica.spaces())?;
-            derivations.drop_erased(&replica)?;
+            derivations.drop_erased(derivations.last_erasures(&replica))?;
         }
         let driver = Arc::new(Driver::start(replica, endpoint, waiting, derivations, options)?);
         driver.derivations.belong_to(&driver);

@@ -85,12 +85,18 @@ impl Derivations {
         Ok(())
     }
 
+    /// The last erasure of each space from which anything is derived.
+    pub fn last_erasures(&self, replica: &Replica) -> Vec<(SpaceId, u64)> {
+        let spaces = replica.spaces().into_iter().filter(|space| self.folder_of(*space).exists());
+        spaces.filter_map(|space| Some((space, replica.last_erasure(space).ok()?))).collect()
+    }
+
     /// Removes the rows that may have erased objects. It leaves those that are open.
-    pub fn drop_erased(&self, replica: &Replica) -> Result<()> {
+    pub fn drop_erased(&self, last_erasures: Vec<(SpaceId, u64)>) -> io::Result<()> {
         let all = locked(&self.open);
         let is_open = |space: &SpaceId| all.as_ref().is_some_and(|all| all.contains_key(space));
-        for space in replica.spaces().into_iter().filter(|space| !is_open(space) && self.folder_of(*space).exists()) {
-            self.drop_rows(space, replica.last_erasure(space)?)?;
+        for (space, erasure) in last_erasures.into_iter().filter(|(space, _)| !is_open(space)) {
+            self.drop_rows(space, erasure)?;
         }
         Ok(())
     }

@@ -435,7 +435,9 @@ impl Shared {
                 thread::sleep(DISK_PAUSE);
             }
         }
-        if let Err(error) = self.signal.derivations.drop_erased(&core.replica) {
+        let last_erasures = self.signal.derivations.last_erasures(&core.replica);
+        drop(locked);
+        if let Err(error) = self.signal.derivations.drop_erased(last_erasures) {
             tracing::warn!(%error, "cannot remove erased objects from the tables' files");
         }
     }

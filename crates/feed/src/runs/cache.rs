@@ -233,8 +233,7 @@ impl Runs {
                 false => self.owed.push_back(owed),
             }
         }
-        let dropped = self.kept.extract_if(.., |key, _| is_chosen(key));
-        self.memory_bytes -= dropped.map(|(_, run)| run.memory_bytes()).sum::<usize>();
+        self.drop_kept(is_chosen);
     }
 
     /// Drops the runs of the types that are chosen by their spaces and places.
@@ -248,6 +247,10 @@ impl Runs {
         }
         self.owed.retain(|owed| !has_key(&owed.key));
         self.jobs.forget(has_key);
+        self.drop_kept(has_key);
+    }
+
+    fn drop_kept(&mut self, has_key: impl Fn(&Key) -> bool) {
         for ages in &mut self.ages {
             ages.retain(|(_, key)| !has_key(key));
         }
