@@ -429,8 +429,10 @@ impl Local {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
         let commit = core.transact_freeing(|core| {
             store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
-            // Nothing would tell later that its object has been erased.
-            core.store.wipe_outbox();
+            // Its bytes stay in the outbox's files, and have to go if its object is erased, held or not.
+            if let Ok(Some((ty, _))) = core.store.find(self.id, rejection.tree) {
+                core.store.note_strays(self.id, &ty);
+            }
             let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
             Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
             Table::Refused.remove(&mut core.store, self.id, &id.0)
