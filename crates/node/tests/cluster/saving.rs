@@ -135,7 +135,7 @@ fn bad_offers_get_their_verdicts_and_change_nothing() {
 
 /// Devices do not act on deletions, and would offer back what those cover.
 #[test]
-fn purges_cutoffs_in_the_future_unknown_extensions_and_a_deletion_by_a_spaces_own_admin_are_refused() {
+fn cutoffs_in_the_future_unknown_extensions_and_a_deletion_by_a_spaces_own_admin_are_refused() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let saved = cluster.write(0, space, 1, 10).remove(0);
@@ -150,14 +150,28 @@ fn purges_cutoffs_in_the_future_unknown_extensions_and_a_deletion_by_a_spaces_ow
     };
     let root = saved.root(space).unwrap();
     let records = [
-        Record { ty: root.ty.clone(), nonce: None, change: Change::purge(&admin(), &root).unwrap() },
         extend(&grant, Extension::DeleteSpace.payload()),
         extend(&grant, Extension::Expire { ty: root.ty.clone(), now_ms: 2, cutoff_ms: Some(2) }.payload()),
         extend(&saved, Payload::Inline("\x01\x40".into())),
         extend(&saved, Extension::Expire { ty: root.ty.clone(), now_ms: 2, cutoff_ms: Some(1) }.payload()),
     ];
-    assert_eq!(cluster.decide(0, space, &records), [Verdict::Refused(Refusal::Invalid); 5]);
+    assert_eq!(cluster.decide(0, space, &records), [Verdict::Refused(Refusal::Invalid); 4]);
     assert_eq!(cluster.status(0).log_bytes, logged);
+}
+
+#[test]
+fn only_an_admin_of_the_space_erases() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let root = cluster.write(0, space, 1, 10)[0].root(space).unwrap();
+    for (device, role, verdict) in
+        [(8, Role::Writer, Verdict::Refused(Refusal::NotPermitted)), (9, Role::Admin, Verdict::Saved)]
+    {
+        let grant = cluster.client.set_role(space, &key(device), Some(role));
+        cluster.save(0, space, &[grant]);
+        let purge = Record { ty: root.ty.clone(), nonce: None, change: Change::purge(&key(device), &root).unwrap() };
+        assert_eq!(cluster.decide(0, space, &[purge]), [verdict]);
+    }
 }
 
 #[test]
