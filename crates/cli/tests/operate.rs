@@ -3,6 +3,7 @@
 mod backups;
 mod erasing;
 mod fleet;
+mod reshaping;
 mod restoring;
 mod zones_and_cuts;
 

@@ -11,29 +11,29 @@ use crate::restoring::in_shell;
 use crate::{ACCESS, Running, Shell, once_recovered};
 
 /// Writes the folder of a cluster with a node in each of these zones, such as `@east`. Gives their ports.
-fn init(shell: &Shell, zones: &[&str]) -> impl Sized + use<> {
+pub fn init(shell: &Shell, zones: &[&str]) -> impl Sized + use<> {
     let ports = Vec::from_iter(zones.iter().map(|_| reserve_port()));
     let places = Vec::from_iter(ports.iter().zip(zones).map(|((_, address), zone)| format!("--node {address}{zone}")));
     shell.run(&format!("cluster init c {}", places.join(" ")));
     ports
 }
 
-fn start(shell: &Shell, node: usize, options: &str) -> Running {
+pub fn start(shell: &Shell, node: usize, options: &str) -> Running {
     let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data d{node} --threads 1 {options}");
     Running { child: shell.command(run.trim()).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }
 }
 
-fn start_all(shell: &Shell, count: usize, options: &str) -> Vec<Running> {
+pub fn start_all(shell: &Shell, count: usize, options: &str) -> Vec<Running> {
     (0..count).map(|node| start(shell, node, options)).collect()
 }
 
-fn create_spaces(shell: &Shell, count: usize) {
+pub fn create_spaces(shell: &Shell, count: usize) {
     for space in 0..count {
         shell.run(&format!("space create s{space} {ACCESS}"));
     }
 }
 
-fn wait_for_status(shell: &Shell, what: &str, is_so: impl Fn(&Value) -> bool) {
+pub fn wait_for_status(shell: &Shell, what: &str, is_so: impl Fn(&Value) -> bool) {
     let status = || serde_json::from_slice(&shell.command("cluster status c --json").output().unwrap().stdout).ok();
     wait_for(what, || status().filter(&is_so));
 }

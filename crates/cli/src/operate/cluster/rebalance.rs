@@ -33,9 +33,10 @@ pub async fn run(Rebalance { folder, dry_run }: Rebalance) -> Result<()> {
     let client = admin_client(&folder)?;
     let admin = read_key(&folder.admin_key())?;
     let survey = Survey::take(&client, Depth::Nodes).await;
-    if survey.is_changing() && !dry_run {
+    let newest = survey.require_newest()?;
+    if steady_map(&survey).is_err() && !dry_run {
         note("A change of the map is under way, and goes first.");
-        watch(&client, survey.require_newest()?, &[], false).await?;
+        watch(&client, survey.proposals().first().unwrap_or(&newest), &[], false).await?;
     }
     let survey = Survey::take(&client, Depth::Spaces).await;
     let mut map = whole_map(&survey).context("nothing was changed")?.clone();
