@@ -56,7 +56,8 @@ class Tablet:
         return status
 
     def contents(self, space: str) -> dict[str, Json]:
-        found, after = {}, ""
+        found: dict[str, Json] = {}
+        after = ""
         while True:
             page = self.call("GET", f"spaces/{space}/contents?type=order{after}")
             found |= {item["id"]: item["json"] for item in page["objects"]}

@@ -361,3 +361,22 @@ def replace_node_takes_the_only_holder_beside_a_running_node(rig: Rig) -> Seen:
     waited(command.done, 20)
     is_taken = not command.done() or command.result().code == 0
     return is_taken, "the only holder was given up unasked" if is_taken else "the command refused"
+
+
+@case(40)
+def replacement_fills_a_disk_that_is_too_small(rig: Rig) -> Seen:
+    """The space has 64 MiB, and the new node's disk 60. In the control that has 200."""
+    *staying, dead = rig.start()
+    tablet = rig.device("tablet")
+    for _ in range(8):
+        tablet.save("photo", os.urandom(8 << 20))
+    until(lambda: json.loads(rig.instep("space", "list", "--json", *rig.admin))[0]["bytes"] >= 64 << 20, "it is sized")
+    dead.kill()
+    replacement, new = f"{dead.index}={rig.next_address()}", rig.new_node()
+    rig.disk(Disk, 200 if rig.is_control else 60, new)
+    command = aside(lambda: rig.attempt("cluster", "replace-node", rig.cluster, replacement, limit=30))
+    until(lambda: new.address in rig.map.read_text(), "the cluster file has the new node")
+    new.start()
+    ran = command.result()
+    is_refused = "do not fit" in ran.error and rig.has_map(1, staying)
+    return not (is_refused or rig.is_healthy(10)), f"replace-node exits {ran.code}: {ran.error[-200:]}"
