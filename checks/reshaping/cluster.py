@@ -1,6 +1,7 @@
 """A cluster of real processes in three zones, and the commands of its operator."""
 
 import json
+import signal
 import socket
 import subprocess
 import time
@@ -95,6 +96,10 @@ class Cluster:
             (child.terminate if cleanly else child.kill)()
         for child in children:
             child.wait()
+
+    def freeze(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.running.pop(node).send_signal(signal.SIGSTOP)
 
     def status(self, *words: object) -> Json:
         status: Json = json.loads(self.operate("status", "--json", *words))

@@ -6,9 +6,9 @@ import tomllib
 from cluster import ZONES, Cluster, expect, until
 
 
-def rebuild_a_zone(cluster: Cluster) -> None:
+def rebuild_a_zone(cluster: Cluster, is_silent: bool = False) -> None:
     lost, before = [index for index, node in cluster.nodes().items() if node["zone"] == "west"], cluster.owners()
-    cluster.kill(lost)
+    (cluster.freeze if is_silent else cluster.kill)(lost)
     until(lambda: not cluster.status()["spaces_unavailable"], "all spaces are said to save")
     expect(len(cluster.status()["spaces_lacking_a_copy"]) == len(before), "not every space is said to lack a copy")
     expect("whole zone" in cluster.operate("repair", "--after=0s", code=1), "a repair does not refuse to drop it")
@@ -16,6 +16,11 @@ def rebuild_a_zone(cluster: Cluster) -> None:
     heirs = dict(zip(lost, new, strict=True))
     expected = {space: [heirs.get(node, node) for node in owners] for space, owners in before.items()}
     expect(cluster.owners() == expected, "the new nodes are not exactly in the old ones' places")
+
+
+def rebuild_a_silent_zone(cluster: Cluster) -> None:
+    """Machines that lose their power close no connection."""
+    rebuild_a_zone(cluster, is_silent=True)
 
 
 def add_a_third_as_many_nodes(cluster: Cluster) -> None:
@@ -85,5 +90,6 @@ ON_A_NEW_CLUSTER = [
     move_the_largest_space,
     move_a_node_to_another_address,
     rebalance,
+    rebuild_a_silent_zone,
 ]
 AFTER_AN_UPGRADE = [do_nothing, rebalance, rebuild_a_zone]

@@ -96,7 +96,7 @@ impl Limits<'_> {
     ) -> (Vec<NodeIndex>, BTreeMap<String, Vec<NodeIndex>>) {
         let (mut leavers, mut left) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for node in self.map.nodes.iter().filter(|node| dead.contains(&node.index)) {
-            match ensure_no_loss(node.index).and_then(|()| self.allow(&leavers, node)) {
+            match self.allow(&leavers, node).and_then(|()| ensure_no_loss(node.index)) {
                 Ok(()) => leavers.push(node.index),
                 Err(why) => left.entry(why.to_string()).or_default().push(node.index),
             }

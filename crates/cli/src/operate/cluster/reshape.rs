@@ -296,12 +296,14 @@ impl Command<'_> {
         }
         self.client.learn(target);
         let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
-        for node in target.nodes.iter().filter(is_new).filter(|node| survey.answer(node.index).is_none()) {
-            let (cluster, key) = (self.folder.cluster_file(), self.folder.node_key(node.index));
-            note(format_args!(
-                "Start node {} at {}, unless `instep cluster up` is running and does so:",
-                node.index, node.address
-            ));
+        let unstarted =
+            Vec::from_iter(target.nodes.iter().filter(is_new).filter(|it| survey.answer(it.index).is_none()));
+        for node in &unstarted {
+            note(format_args!("Start node {} at {}.", node.index, node.address));
+        }
+        if let Some(first) = unstarted.first() {
+            let (cluster, key) = (self.folder.cluster_file(), self.folder.node_key(first.index));
+            note("Unless `instep cluster up` is running and does so, give each its own key, as in:");
             note(format_args!("  instep node run --cluster {cluster:?} --key {key:?} --data EMPTY_FOLDER"));
         }
         Ok(())

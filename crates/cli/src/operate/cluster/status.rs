@@ -196,9 +196,10 @@ fn print_nodes(out: &mut impl Write, health: &Health, all: bool) -> io::Result<(
         }
         writeln!(table)?;
         if !all {
-            nodes.retain(|node| node.needs_attention);
-            // Those that are down may be a whole zone, and the table above has that.
-            nodes.sort_by_key(|node| (node.is_sound(), !node.up));
+            // The table above says all there is to say of a zone that is down.
+            let is_in_dead_zone = |node: &NodeRow| health.zones.iter().any(|it| it.zone == node.zone && it.up == 0);
+            nodes.retain(|node| node.needs_attention && (node.zone.is_empty() || !is_in_dead_zone(node)));
+            nodes.sort_by_key(|node| (node.is_sound(), node.up));
             nodes.truncate(LISTED_NODES);
         }
     }
@@ -230,7 +231,7 @@ fn describe(lack: Lack) -> &'static str {
     match lack {
         Lack::Content => "has the heads, and is fetching their content",
         Lack::Confirmation => "has yet to catch up with its co-owners",
-        Lack::Changes => "is behind",
+        Lack::Changes => "is behind, or hears from no co-owner",
         Lack::Payloads => "is fetching large payloads",
         Lack::Storage => "cannot store large payloads",
         Lack::Unknown => "lacks something that only a newer instep can name",
