@@ -54,7 +54,7 @@ The grown map of 300 nodes has 27 kB, against 17 kB for a new one.
 
 Homes are evened out afterwards and apart from that, since two groups with the same three nodes cost nothing. The busiest home stays within 1.3 times the mean.
 
-A fitted table keeps neither of the other two aims of a new one. Two nodes may be in several groups together, and the nodes may not stay connected without a zone. The latter matters only once nodes link to co-owners alone.
+A fitted table keeps neither of the other two aims of a new one. Two nodes may be in several groups together, and the nodes may not stay connected without a zone. Nodes make up for the latter with [further links](reshaping.md#connectivity).
 
 A replacement in another zone can need two new owners in a space, as it does without a table: in zones a, a, b, b, the group of both a's loses its b to a new zone c.
 

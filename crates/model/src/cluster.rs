@@ -317,23 +317,6 @@ impl ClusterMap {
         are_apart || self.nodes.iter().all(|node| [a, b, c].iter().any(|owner| share_a_zone(owner, node)))
     }
 
-    /// How many owners any one space may gain when the `next` map follows this one.
-    pub fn most_new_owners(&self, next: &Self) -> usize {
-        let leaving = Vec::from_iter(self.nodes.iter().filter(|node| next.node(node.index) != Some(node)));
-        let joining = Vec::from_iter(next.nodes.iter().filter(|node| self.node(node.index) != Some(node)));
-        // A replacement in another zone can push out a second owner.
-        let by_rank = match (&leaving[..], &joining[..]) {
-            ([old], [new]) if old.zone == new.zone => 1,
-            _ => (leaving.len() + joining.len()).min(OWNERS),
-        };
-        let gained = self.owners_beside(next).map(|owners| match owners {
-            [Some(old), Some(new)] => new.iter().filter(|owner| !old.contains(owner)).count(),
-            [None, None] => by_rank,
-            _ => OWNERS,
-        });
-        gained.max().unwrap_or(0)
-    }
-
     /// The owner that the space's devices dial first. A space that the table does not place has none. Nor has any in a
     /// cluster of three, where homes would spare the nodes no round, and cost a device in several spaces further connections.
     pub fn home(&self, space: &SpaceId) -> Option<NodeIndex> {

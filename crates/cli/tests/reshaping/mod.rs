@@ -191,7 +191,8 @@ fn a_cluster_without_groups_has_a_space_moved_and_is_then_rebalanced_into_groups
     create_spaces(&shell, 12);
     shell.run("cluster status c --wait 30");
     shell.fails(1, &format!("space move s0 {ACCESS}"), "has no groups yet");
-    for to in ["0,1,2", "4,3,2", "4,3,2"] {
+    let elsewhere = if owners_of(&old, 0).contains(&0) { "3,1,2" } else { "0,1,2" };
+    for to in [elsewhere, "4,3,2", "4,3,2"] {
         shell.run(&format!("space move s0 --to {to} {ACCESS}"));
     }
     assert!(shell.run("cluster rebalance c --dry-run").starts_with("16 maps would copy"));

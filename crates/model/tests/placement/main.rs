@@ -214,6 +214,15 @@ fn peak(map: &ClusterMap, seats: usize) -> f64 {
     shares.into_values().fold(0.0, f64::max) * map.nodes.len() as f64 / seats as f64
 }
 
+/// The owners that each stretch of ids, and each pin, gains with the `next` table.
+fn new_owners(map: &ClusterMap, next: &ClusterMap) -> Vec<BTreeSet<NodeIndex>> {
+    map.owners_beside(next).map(|[old, new]| &BTreeSet::from(new.unwrap()) - &BTreeSet::from(old.unwrap())).collect()
+}
+
+fn most_new_owners(map: &ClusterMap, next: &ClusterMap) -> usize {
+    new_owners(map, next).iter().map(BTreeSet::len).max().unwrap()
+}
+
 fn mean_co_owners(map: &ClusterMap) -> f64 {
     2.0 * pairs(map).len() as f64 / map.nodes.len() as f64
 }
@@ -234,7 +243,7 @@ fn the_replacements_of_a_whole_zone_take_exactly_the_old_nodes_places() {
     let next = map.successor(&admin(), nodes.collect()).unwrap();
     assert_eq!((&next.ranges, &next.pins), (&map.ranges, &map.pins));
     assert!(next.groups.iter().map(|it| it.owners).eq(map.groups.iter().map(|it| it.owners.map(successor))));
-    assert_eq!(map.most_new_owners(&next), 1);
+    assert_eq!(most_new_owners(&map, &next), 1);
 }
 
 #[test]
@@ -294,7 +303,7 @@ proptest! {
                 prop_assert!(next.may_own_together(next.owners(&space)));
                 most = most.max((&after - &before).len());
             }
-            prop_assert!(most <= 1 + usize::from(changes_zone) && most == map.most_new_owners(&next));
+            prop_assert!(most <= 1 + usize::from(changes_zone) && most == most_new_owners(&map, &next));
             prop_assert!(new.is_none() || loads(&next).last() > Some(&0));
             map = next;
         }

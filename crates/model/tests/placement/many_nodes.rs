@@ -9,9 +9,7 @@ fn grown(map: &ClusterMap, by: usize, absent: &BTreeSet<NodeIndex>) -> ClusterMa
 
 /// The nodes that gain any id.
 fn gainers(map: &ClusterMap, next: &ClusterMap) -> BTreeSet<NodeIndex> {
-    let gained =
-        |[old, new]: [Option<[NodeIndex; 3]>; 2]| &BTreeSet::from(new.unwrap()) - &BTreeSet::from(old.unwrap());
-    map.owners_beside(next).flat_map(gained).collect()
+    new_owners(map, next).into_iter().flatten().collect()
 }
 
 #[test]
@@ -22,7 +20,7 @@ fn nodes_that_are_added_together_all_get_their_share() {
         let (data, homes, co_owners) = (peak(&next, 3), peak(&next, 1), mean_co_owners(&next));
         println!("{first} and {added}: {data:.2}, {homes:.2}, {co_owners:.1} co-owners");
         assert!(data < 1.35 && homes < 1.35 && co_owners < 9.0);
-        assert_eq!(map.most_new_owners(&next), new_owners);
+        assert_eq!(most_new_owners(&map, &next), new_owners);
         assert!(gainers(&map, &next).into_iter().eq(3000..3000 + added as NodeIndex));
     }
 }
