@@ -30,6 +30,7 @@ The large saving is in payloads, of which no byte travels. With 100 hot objects 
 
 - Held payloads never make room in the stash. Changes that found none were pulled again and again, at 570 bytes a second for 40 photos. A type's backlog now waits while the stash is full, and a `fetch` pushes a held tree out.
 - A paused device that had been revoked, and had a `sync` waiting, asked to be woken at a time that had passed, for ever.
+- A dial or frame that was waiting for the driver still went out after a pause. The pause now takes it back.
 
 ## Left
 

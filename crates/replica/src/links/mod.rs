@@ -504,7 +504,9 @@ impl Net<'_> {
         }
     }
 
+    /// Closes every connection, and takes back the dials and frames that wait for the driver.
     pub fn close_all(&mut self, why: &str) {
+        self.outputs.retain(|output| !matches!(output, Output::Dial { .. } | Output::Send { .. }));
         for conn in Vec::from_iter(self.links.open.keys().chain(self.links.overdue.keys()).copied()) {
             self.close(conn, why);
         }

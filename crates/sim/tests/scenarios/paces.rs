@@ -127,3 +127,16 @@ fn a_thrifty_tablet_takes_fewer_heads_even_while_it_writes_and_agrees_within_the
     });
     assert!(4 * thrifty < live, "{thrifty} against {live}");
 }
+
+#[test]
+fn a_pause_takes_back_the_dials_and_frames_that_the_driver_has_not_taken_yet() {
+    let (mut world, _, tablet) = crew(Options::small(7), Pace::Paused);
+    world.run_for(secs(1));
+    let before = world.traffic(tablet);
+    world.set_pace(tablet, Pace::Live).unwrap();
+    world.call(tablet, |replica, now| replica.tick(now));
+    world.set_pace(tablet, Pace::Paused).unwrap();
+    world.run_for(secs(1));
+    assert_eq!(world.traffic(tablet), before);
+    world.settle();
+}
