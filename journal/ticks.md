@@ -57,6 +57,7 @@ It fell to 1.21 when a follower came to pass records on only with the heartbeat,
 
 That needs links between groups to rest: 23 further peers at four heartbeats a second would take the whole budget. Co-owners in turn keep the times of a small cluster at any size.
 The price is that another node's memory of how long a log was, which is one sign of a rewound disk, can be seconds old. The co-owners' is as fresh as before.
+Those links have since [gone altogether](local-changes-of-map.md#links).
 
 ## All of it
 

@@ -85,3 +85,78 @@ fn nodes_are_added_removed_and_replaced_while_every_space_saves() {
         world.settle();
     }
 }
+
+#[test]
+fn a_newcomer_that_is_back_on_its_disk_from_before_the_seal_reads_both_new_co_owners() {
+    let (mut world, writers) = zoned(12, 1);
+    let (writer, reader) = (writers[0], world.join(writers[0].space, &["order"]));
+    let [leaver, holder, third] = world.owners(writer.space);
+    let other_leaver = world.zone_of(leaver).into_iter().find(|node| *node != leaver).unwrap();
+    let new = world.change_nodes(0, &[leaver, other_leaver], &[]);
+    let (newcomers, others): (Vec<_>, Vec<_>) = new.into_iter().partition(|it| world.owners(writer.space).contains(it));
+    let (newcomer, other) = (newcomers[0], others[0]);
+    let is_sealed = |world: &World, node| Some(world.node(node).status().transition?.sealed);
+    world.wait_until("it has copied", secs(10), |world| world.node(newcomer).space(writer.space).is_some());
+    assert_eq!(is_sealed(&world, newcomer), Some(false));
+    let backup = world.disk(newcomer).snapshot();
+    // The other new node keeps the change from ending.
+    world.wait_until("the seal", secs(10), |world| is_sealed(world, other) == Some(true));
+    world.crash(other, Crash::Kill);
+    world.run_for(secs(2));
+
+    world.separate(third, &[holder, newcomer]);
+    world.separate(reader, &[holder, newcomer]);
+    let change = world.create(writer, "order").change;
+    world.wait_saved(change);
+    world.isolate(writer);
+    world.isolate(holder);
+    world.restore(newcomer, &backup, false);
+    world.isolate(newcomer);
+    world.start(newcomer);
+    world.run_for(secs(4));
+    for host in [third, leaver, reader.host] {
+        world.set_cut(host, newcomer, false);
+        world.set_cut(newcomer, host, false);
+    }
+    assert_eq!(world.try_sync(reader, secs(15)), None);
+    assert_eq!(is_sealed(&world, newcomer), Some(true));
+    world.settle();
+}
+
+#[test]
+fn a_new_owner_that_has_missed_the_seal_reads_both_co_owners_afresh() {
+    let mut world = World::new(Options { nodes: 4, has_groups: false, ..Options::small(1) });
+    let space = world.create_space();
+    // Without groups, the three that remain have had other spaces together, and each was whole in those.
+    let [leaver, late, third] = world.owners(space);
+    world.isolate(late);
+    world.change_map(false, Some(leaver));
+    world.wait_until("the others have finished", secs(40), |world| {
+        let status = world.node(third).status();
+        status.map == *world.map() && status.transition.is_none()
+    });
+    world.reconnect(late);
+    world.separate(late, &[third]);
+    world.run_for(secs(10));
+    let node = world.node(late);
+    assert!(node.status().map == *world.map() && !node.space(space).unwrap().serving);
+    world.settle();
+}
+
+#[test]
+fn a_node_that_has_not_heard_of_the_seal_cannot_withdraw_the_change() {
+    let (mut world, writers) = zoned(12, 4);
+    let leaver = world.owners(writers[0].space)[0];
+    let bystander = world.zone_of(leaver).into_iter().find(|node| *node != leaver).unwrap();
+    let new = world.change_map(true, Some(leaver)).unwrap();
+    world.wait_until("it is chosen", secs(10), |world| world.node(bystander).status().transition.is_some());
+    world.isolate(bystander);
+    world.wait_until("the leaver has left", secs(10), |world| world.node(leaver).status().removed);
+    world.reach_only(world.operator(), bystander);
+    world.withdraw_change();
+    let is_asked = |world: &mut World| world.node(bystander).status().transition.is_none_or(|it| it.is_withdrawing);
+    world.wait_until("it has been asked", secs(30), is_asked);
+    assert_eq!(stopped(&mut world, &writers), []);
+    world.settle();
+    assert_eq!([bystander, new].map(|node| world.node(node).status().map.version), [2, 2]);
+}

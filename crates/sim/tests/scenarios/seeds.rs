@@ -1,6 +1,6 @@
 //! The fixed set of random runs.
 
-use instep_sim::{Holes, run_log_seed, run_seed, run_zone_seed};
+use instep_sim::{Holes, run_log_seed, run_map_seed, run_seed, run_zone_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -43,6 +43,18 @@ fn the_first_seeds_with_zones_lose_some_and_keep_every_promise() {
         went_on += outcome.went_on;
     }
     assert!(outages >= 20 && maps >= 8 && went_on >= 100, "{outages} outages, {maps} maps, {went_on} checks");
+}
+
+#[test]
+fn the_first_seeds_that_dwell_on_changes_of_map_keep_every_promise() {
+    let (mut changes, mut withdrawals) = (0, 0);
+    for seed in 0..8 {
+        println!("to replay: cargo run --release -p instep-sim -- --maps --first {seed} --trace");
+        let outcome = run_map_seed(seed, false);
+        changes += outcome.faults.get("LargeMapChange").unwrap_or(&0);
+        withdrawals += outcome.faults.get("Withdrawal").unwrap_or(&0);
+    }
+    assert!(changes >= 4 && withdrawals >= 2, "{changes} changes, {withdrawals} withdrawals");
 }
 
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are
