@@ -96,10 +96,12 @@ fn a_newcomer_that_is_back_on_its_disk_from_before_the_seal_reads_both_new_co_ow
     let (newcomers, others): (Vec<_>, Vec<_>) = new.into_iter().partition(|it| world.owners(writer.space).contains(it));
     let (newcomer, other) = (newcomers[0], others[0]);
     let is_sealed = |world: &World, node| Some(world.node(node).status().transition?.sealed);
-    world.wait_until("it has copied", secs(10), |world| world.node(newcomer).space(writer.space).is_some());
+    // The other new node holds up the seal, and later the end.
+    world.crash(other, Crash::Kill);
+    world.run_for(secs(2));
     assert_eq!(is_sealed(&world, newcomer), Some(false));
     let backup = world.disk(newcomer).snapshot();
-    // The other new node keeps the change from ending.
+    world.start(other);
     world.wait_until("the seal", secs(10), |world| is_sealed(world, other) == Some(true));
     world.crash(other, Crash::Kill);
     world.run_for(secs(2));
