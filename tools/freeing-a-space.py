@@ -7,72 +7,30 @@ import argparse
 import json
 import os
 import random
-import socket
 import statistics
-import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
+from local_site import LocalSite, cpu_seconds, folder_bytes
+
 ROUNDS = 20
-
-
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
-
-
-def folder_bytes(folder: Path) -> int:
-    total = 0
-    for parent, _, names in os.walk(folder):
-        for name in names:
-            with suppress(FileNotFoundError):
-                total += Path(parent, name).stat().st_size
-    return total
-
-
-def cpu_seconds(process: subprocess.Popen[bytes]) -> float:
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def summary(waits: list[float]) -> str:
     return f"{len(waits)} saves, median {statistics.median(waits) * 1000:.0f} ms, worst {max(waits) * 1000:.0f} ms"
 
 
-class Site:
+class Site(LocalSite):
     def __init__(self, options: argparse.Namespace, work: Path, ends: ExitStack) -> None:
-        self.options, self.work = options, work
-        self.folders: list[Path] = options.data or [work / f"node-{number}" for number in range(3)]
-        self.access = ("--cluster", "c/cluster.toml", "--admin", "c/admin.key")
-        self.run("cluster", "init", "c", *(f"--node={free_address()}" for _ in self.folders))
-        self.nodes = []
-        for number, folder in enumerate(self.folders):
-            words = ["node", "run", "--cluster=c/cluster.toml", f"--key=c/node-{number}.key", f"--data={folder}"]
-            node = subprocess.Popen([options.instep, *words, f"--http={free_address()}", "--log=warn"], cwd=work)
-            ends.enter_context(node)
-            ends.callback(node.kill)
-            self.nodes.append(node)
+        super().__init__(options.instep, work, ends, options.data)
+        self.options = options
         for space in ("doomed", "kept"):
             self.run("space", "create", space, *self.access)
             self.enrol(space, space)
-
-    def run(self, *words: str, given: str = "", check: bool = True) -> str:
-        done = subprocess.run(
-            [self.options.instep, *words], cwd=self.work, input=given, text=True, capture_output=True, check=False
-        )
-        if check and done.returncode != 0:
-            raise SystemExit(f"{' '.join(words)}: {done.stderr}")
-        return done.stdout.strip()
-
-    def enrol(self, device: str, space: str) -> str:
-        name = self.run("device", "init", device, "--cluster", "c/cluster.toml")
-        self.run("space", "grant", space, name, "--role", "writer", *self.access)
-        self.run("select", "--all", "-d", device, "-s", space)
-        return name
 
     def write(self, space: str, count: int) -> bool:
         """Says whether all were saved."""

@@ -5,6 +5,7 @@ mod erasing;
 mod fleet;
 mod reshaping;
 mod restoring;
+mod retention;
 mod zones_and_cuts;
 
 use std::fs;

@@ -236,8 +236,8 @@ impl World {
         self.note_write(tablet, &ty, result)
     }
 
-    pub(crate) fn time_ms(&self, tablet: Tablet) -> u64 {
-        self.machines[tablet.host.0].wall_clock_ms + self.now.as_millis() as u64
+    pub(crate) fn time_ms(&self, host: impl Into<Host>) -> u64 {
+        self.machines[host.into().0].wall_clock_ms + self.now.as_millis() as u64
     }
 
     pub(crate) fn note_write(
@@ -253,6 +253,9 @@ impl World {
         assert!(app.may_create(ty), "a write to the unselected {ty:?} was taken");
         app.unsynced.push((commit, written.change));
         self.record.add(tablet, ty, (written.object, written.change, written.parents.clone()), Some(payload));
+        if let Some(Ok(entry)) = self.try_replica(tablet.host).map(|it| it.entry(tablet.space, written.object)) {
+            self.record.note_period(written.object, &entry.period);
+        }
         Ok(written)
     }
 

@@ -78,7 +78,12 @@ impl World {
             let batch = written.batch.filter(|_| !self.record.cluster_restored);
             let batch = batch.and_then(|first| self.record.batches.get(&first));
             let parents = written.parents.iter().filter(|parent| **parent != written.tree.as_change());
-            let is_covered = |id: &ChangeId| held.contains(id) || self.record.is_erased(self.record.changes[id].tree);
+            let is_covered = |id: &ChangeId| {
+                let tree = self.record.changes[id].tree;
+                held.contains(id)
+                    || self.record.is_erased(tree)
+                    || self.record.cutoff_of(tree).is_some_and(|it| held.contains(&it))
+            };
             let lacking = parents.chain(batch.into_iter().flatten()).find(|other| !is_covered(other));
             assert_eq!(lacking, None, "the backup has {id:?} without its parent, or the rest of its batch");
         }
@@ -113,7 +118,7 @@ impl World {
         new
     }
 
-    /// Whether two owners have a change, payload and all.
+    /// Whether two owners have a change, payload and all, or else its deletion.
     pub fn has_two_copies(&self, change: ChangeId) -> bool {
         let owners = self.owners(self.record.changes[&change].author.space);
         [Self::has_record, Self::has_large_payload].iter().all(|has| {

@@ -120,6 +120,7 @@ impl World {
 
     pub(crate) fn check_refusal(&self, change: ChangeId, why: Refusal, node: Host) {
         let allowed = self.record.was_always_allowed(&self.record.changes[&change]) && !self.record.cluster_restored;
+        let allowed = allowed && !(why == Refusal::Named && self.is_named_under_retention(change));
         assert!(!allowed, "{} refused the valid {change:?}: {why:?}", self.name(node));
     }
 
@@ -189,7 +190,7 @@ impl World {
         let expected = older.map(|id| self.record.changes[id].tree);
         let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty() && !corrupted).map(|(tree, _)| *tree);
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
-            assert!(listed.contains(&tree), "{tree:?} is silently missing on {name}");
+            assert!(listed.contains(&tree) || self.has_dropped(tablet, tree), "{tree:?} is silently missing on {name}");
         }
         if !corrupted {
             self.check_waits_for_verdicts(tablet);
@@ -215,7 +216,7 @@ impl World {
     pub fn check_content(&mut self, tablet: Tablet) {
         for entry in self.list(tablet).expect("a sound disk can be listed") {
             let ty = self.record.trees.get(&entry.id).map(|tree| &tree.ty);
-            assert!(ty.is_none_or(|ty| *ty == entry.ty), "{} has the wrong type: {entry:?}", self.name(tablet));
+            assert!(ty.is_none_or(|ty| *ty == entry.period), "{} has the wrong type: {entry:?}", self.name(tablet));
             if !entry.held_heads.is_empty() {
                 self.check_whole(tablet, &entry);
             }
@@ -239,8 +240,12 @@ impl World {
 
     fn check_entry(&mut self, tablet: Tablet, entry: &Entry) {
         let name = self.name(tablet).to_owned();
+        self.record.note_period(entry.id, &entry.period);
         let tree = self.record.trees.get(&entry.id).unwrap_or_else(|| panic!("{name} has the unknown {entry:?}"));
-        assert!((tree.space, &tree.ty) == (tablet.space, &entry.ty), "{name} has the wrong type or space: {entry:?}");
+        assert!(
+            (tree.space, &tree.ty, &tree.ty.plain()) == (tablet.space, &entry.period, &entry.ty),
+            "{name} has the wrong type or space: {entry:?}"
+        );
         let selected = self.apps[&tablet].selection().is_some_and(|types| types.contains(&entry.ty));
         let state =
             match (selected || entry.pinned || self.is_kept_for_writes(tablet, entry), entry.heads == entry.held_heads)
@@ -343,7 +348,11 @@ impl World {
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
     pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
         let selection = self.apps[&tablet].selection();
+        let is_sound = !self.machines[tablet.host.0].corrupted && !self.record.cluster_restored;
         for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
+            if is_sound && !content {
+                self.check_has_expired(tablet, *id, count);
+            }
             if !content || selection.is_some_and(|types| types.contains(&tree.ty)) {
                 self.check_object_has_saved(tablet, *id, count, content);
             }
@@ -356,6 +365,9 @@ impl World {
             return;
         }
         let entry = self.replica(tablet).entry(tablet.space, object);
+        if entry.is_err() && self.record.cutoff_of(object).is_some() {
+            return;
+        }
         let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
         let covered = self.record.history(object, heads.unwrap_or_default());
         let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);

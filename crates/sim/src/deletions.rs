@@ -23,7 +23,8 @@ impl World {
         self.record.changes.get(&change).into_iter().flat_map(move |written| {
             let tree = &self.record.trees[&written.tree];
             let purge = self.record.erased.get(&written.tree).map(|tree| tree.erased_head()).filter(|it| *it != change);
-            purge.into_iter().chain(self.record.deletions.get(&tree.space).copied().filter(|_| !tree.ty.is_members()))
+            let of_space = self.record.deletions.get(&tree.space).copied().filter(|_| !tree.ty.is_members());
+            purge.into_iter().chain(self.record.cutoff_of(written.tree)).chain(of_space)
         })
     }
 
@@ -54,9 +55,12 @@ impl World {
             || self.has_deletion_of(logged.id, node)
     }
 
-    /// A file of a node that has a record or a large payload of one of a space's objects.
+    /// A file of a node that has a record or a large payload of one of a space's objects. Where some have expired, only those count.
     pub fn file_with_content(&self, node: Host, space: SpaceId) -> Option<String> {
         let of_objects = self.record.changes.values().filter(|it| it.author.space == space && it.payload.is_some());
+        let is_whole = self.record.cutoffs.iter().all(|cutoff| cutoff.space != space);
+        let of_objects = of_objects.filter(|written| is_whole || self.has_expired(written.tree));
+        let trees = Vec::from_iter(of_objects.clone().map(|written| written.tree.to_string()));
         let signatures = Vec::from_iter(of_objects.filter_map(|written| written.signature));
         let disk = self.disk(node).snapshot();
         disk.files().into_iter().map(|(path, _)| path).find(|path| {
@@ -64,13 +68,14 @@ impl World {
             let copied = self.record.copied_into_caches.get(&(node, path.clone()));
             let is_copied = |signature: &[u8]| copied.is_some_and(|copied| memmem::find(copied, signature).is_some());
             path.starts_with(&format!("payloads/{space}/"))
+                && (is_whole || trees.iter().any(|tree| path.contains(tree)))
                 || signatures
                     .iter()
                     .any(|signature| memmem::find(&bytes, &signature.0).is_some() && !is_copied(&signature.0))
         })
     }
 
-    /// Waits until no file of these nodes has anything of a space's objects.
+    /// Waits until no file of these nodes has [such content](World::file_with_content).
     #[track_caller]
     pub fn wait_until_freed(&mut self, nodes: &[Host], space: SpaceId) {
         let deadline = self.now + FREED_WITHIN;

@@ -200,7 +200,7 @@ impl World {
     }
 
     /// Once the node that lost data says that it has recovered, every saved change has to have two copies again.
-    pub(crate) fn note_recovery(&mut self) {
+    pub fn note_recovery(&mut self) {
         let Some(node) = self.record.lossy_node.filter(|node| !self.machines[node.0].corrupted) else { return };
         let Some(status) = self.try_node(node).map(|node| node.status()) else { return };
         if status.ready {

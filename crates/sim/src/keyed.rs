@@ -22,6 +22,13 @@ pub(crate) struct Slot {
     index: usize,
 }
 
+impl KeyedWrite {
+    /// The same, under a key that ends with this time.
+    pub fn at(self, time_ms: u64) -> Self {
+        Self { key: format!("{}@{time_ms}", self.key), ..self }
+    }
+}
+
 impl World {
     /// Makes up a batch with a new key. Each change has so many opaque bytes, or else a little JSON. A [`Target::After`]
     /// names the change just before it, and the last change starts an object.
@@ -64,7 +71,7 @@ impl World {
 
     fn check_same_object(&mut self, slot: Slot, object: TreeId) {
         let first = *self.record.keyed_objects.entry(slot.clone()).or_insert(object);
-        assert_eq!(first, object, "a repeat of {slot:?} has made a second object");
+        assert!(first == object || self.has_expired(first), "a repeat of {slot:?} has made a second object");
     }
 
     /// Checks an object's value, bytes and conflicts against their definitions. Its patches must be flat, and differ unless

@@ -32,6 +32,7 @@ mod progress;
 mod random;
 mod record;
 mod refusals;
+mod retention;
 mod settle;
 mod wiretap;
 mod world;

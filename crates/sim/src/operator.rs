@@ -170,7 +170,7 @@ impl World {
         id
     }
 
-    fn change_members(&mut self, author: Host, space: SpaceId, kind: Kind, payload: Payload) -> ChangeId {
+    pub(crate) fn change_members(&mut self, author: Host, space: SpaceId, kind: Kind, payload: Payload) -> ChangeId {
         let (tree, ty) = (Root::members(space, self.admin.id()).id(), TypeName::members());
         let last = self.member_edits(space).last().map(Change::id);
         let parents = Heads::one(last.unwrap_or(tree.as_change()));
@@ -184,6 +184,15 @@ impl World {
             operator.unsaved.push((space, record));
         });
         id
+    }
+
+    /// A space's members, with all edits that the operator knows of.
+    pub(crate) fn edited_members(&self, space: SpaceId) -> Members {
+        let mut members = Members::new(space, self.admin.id());
+        for edit in self.member_edits(space) {
+            members.apply(edit);
+        }
+        members
     }
 
     /// The edits of a space's membership that the operator knows of, in order.
@@ -235,14 +244,6 @@ impl World {
         self.record.roles.entry(tablet).or_default().push((change, Some(Role::Writer)));
         self.record.limited.insert(tablet);
         change
-    }
-
-    fn edited_members(&self, space: SpaceId) -> Members {
-        let mut members = Members::new(space, self.admin.id());
-        for change in self.member_edits(space) {
-            members.apply(change);
-        }
-        members
     }
 
     /// Starts to let devices into a restored cluster, which waits until all its nodes have recovered.

@@ -58,7 +58,7 @@ impl World {
     }
 
     fn has_its_writes_saved(&self, tablet: Tablet) -> bool {
-        self.record.owed().all(|(_, change)| change.author != tablet)
+        self.record.owed().all(|(_, change)| change.author != tablet || self.has_expired(change.tree))
     }
 
     fn is_in_step(&self, tablet: Tablet) -> bool {

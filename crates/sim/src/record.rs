@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Role, Root, Signature, SpaceId, TreeId, TypeName};
+use instep_rules::PeriodWatch;
 
-use crate::{Host, Tablet, keyed::Slot};
+use crate::{Host, Tablet, keyed::Slot, retention::Cutoff};
 
 /// One change that somebody made.
 #[derive(Debug)]
@@ -36,6 +37,7 @@ pub(crate) struct Written {
 #[derive(Debug)]
 pub(crate) struct Tree {
     pub(crate) space: SpaceId,
+    /// With its period, once that has been seen.
     pub(crate) ty: TypeName,
     pub(crate) changes: Vec<ChangeId>,
 }
@@ -65,6 +67,11 @@ pub(crate) struct Record {
     pub(crate) erased: BTreeSet<TreeId>,
     /// Those of the trees whose first changes have been offered.
     pub(crate) roots: BTreeMap<TreeId, Root>,
+    pub(crate) cutoffs: Vec<Cutoff>,
+    /// The expired changes without which their batches have been offered.
+    pub(crate) left_out: BTreeSet<ChangeId>,
+    /// What the operator has seen of each type's periods.
+    pub(crate) watches: BTreeMap<(SpaceId, TypeName), PeriodWatch>,
     /// The first value that any device showed for these held heads.
     pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.
@@ -107,6 +114,13 @@ impl Record {
         })
     }
 
+    /// Takes the period that a tree's root has turned out to have. Its author chose that.
+    pub(crate) fn note_period(&mut self, tree: TreeId, period: &TypeName) {
+        if let Some(tree) = self.trees.get_mut(&tree).filter(|tree| tree.ty == period.plain()) {
+            tree.ty = period.clone();
+        }
+    }
+
     /// `heads` and all their ancestors but the root. Panics if one of them is not a change of `tree`.
     pub(crate) fn history(&self, tree: TreeId, heads: &[ChangeId]) -> BTreeSet<ChangeId> {
         let (mut history, mut next) = (BTreeSet::new(), heads.to_vec());
@@ -147,8 +161,9 @@ impl Record {
                 self.saved.push(id);
                 next.extend(change.parents.iter());
                 let batch = change.batch.filter(|first| batches.insert(*first)).and_then(|it| self.batches.get(&it));
-                // Its device may have dropped those of erased trees.
-                next.extend(batch.into_iter().flatten().filter(|id| !self.is_erased(self.changes[id].tree)));
+                // Its device may have dropped those of dead trees.
+                let is_dropped = |id| self.is_erased(self.changes[id].tree) || self.left_out.contains(id);
+                next.extend(batch.into_iter().flatten().filter(|id| !is_dropped(*id)));
             }
         }
         self.saved[known..].to_vec()

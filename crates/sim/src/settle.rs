@@ -182,6 +182,7 @@ impl World {
                 let deserved = corrupted
                     || self.record.cluster_restored
                     || !self.record.was_always_allowed(change)
+                    || self.is_named_under_retention(id)
                     || self.deletion_of(id).is_some();
                 assert!(deserved, "{} lists its valid {id:?} as refused: {why}", self.name(host));
                 true
@@ -232,7 +233,7 @@ impl World {
     }
 
     fn check_space(&mut self, space: SpaceId) {
-        let mut indexes = Vec::new();
+        let mut indexes = Vec::<(Host, Index)>::new();
         for node in self.owners(space) {
             match self.node_index(node, space) {
                 Ok(index) => {
@@ -248,6 +249,10 @@ impl World {
             expected.retain(|_, (_, heads)| !heads.is_empty());
         }
         expected.retain(|_, (ty, _)| ty.is_members() || !self.record.deletions.contains_key(&space));
+        // After a restore it is the nodes' members that say which cutoffs are left.
+        let is_restored = self.record.cluster_restored;
+        expected
+            .retain(|id, _| if is_restored { !self.has_dropped(indexes[0].0, *id) } else { !self.has_expired(*id) });
         for (node, index) in &indexes {
             self.check_index(*node, index, &expected);
             assert_eq!(self.node(*node).space(space).map(|status| status.digest), Some(digest_of(&expected)));
@@ -256,7 +261,7 @@ impl World {
         for tablet in self.readers(space) {
             self.check_device(tablet);
             let entries = self.list(tablet).expect("all damage is mended by now");
-            let index = entries.into_iter().map(|entry| (entry.id, (entry.ty, entry.heads))).collect();
+            let index = entries.into_iter().map(|entry| (entry.id, (entry.period, entry.heads))).collect();
             self.check_index(tablet.host, &index, &expected);
         }
     }

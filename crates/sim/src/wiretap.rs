@@ -140,14 +140,16 @@ impl World {
     fn overhear_offer(&mut self, device: Host, node: Host, space: SpaceId, records: &Bytes) {
         for record in Offered::decode(records, space, limits::OFFER_CHANGES).expect("an offer holds records").records {
             self.record.roots.extend(record.root(space).map(|root| (record.change.tree(), root)));
-            let Record { change, .. } = record;
+            let Record { ty, change, .. } = record;
             let id = change.id();
+            self.record.note_period(change.tree(), &ty);
             self.trace(device, format_args!("-> {} offers {id:?} of {:?}", self.name(node), change.tree()));
             let Some(written) = self.record.changes.get(&id) else {
                 panic!("{} offered {id:?}, from a write that failed", self.name(device))
             };
             let (author, is_repeat) = (written.author, written.signature.is_some());
             self.check_not_refused(id, device);
+            self.take_expired_out_of_batch(id, device);
             self.catch_if_map_changes(id);
             if is_repeat {
                 continue;

@@ -234,7 +234,8 @@ impl Intake {
         if records().any(|record| is_unsupported(space, record)) {
             return refuse(Refusal::Invalid);
         }
-        if members.is_deleted() && !is_restore && !records().all(|record| record.ty.is_members()) {
+        let is_dead = |Record { ty, .. }: &Record| members.is_deleted() && !ty.is_members() || members.has_expired(ty);
+        if !is_restore && records().any(is_dead) {
             return Ok(Outcome::Then(Verdict::Gone));
         }
         // Only once it is saved can no other owner refuse what is offered under the new standing.

@@ -24,6 +24,7 @@ mod recovery;
 mod refill;
 mod replays;
 mod restorer;
+mod retention;
 mod salvage;
 mod saving;
 mod shuffled;

@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 
 use instep_model::TreeId;
 
-use super::{Discard, Lane, Local, Queued, Reason, Seq, batches::Binder, read_record, refused::Place};
+use super::{
+    Discard, Lane, Local, Queued, Reason, Seq, batches::Binder, read_record, refused::Place, refusing::SLICE_BYTES,
+    settle::TIGHT_SLICE_BYTES,
+};
 use crate::{
     Event, Result,
     core::Core,
@@ -19,7 +22,6 @@ pub(crate) enum Death {
     /// Nothing of it may stay, so the device's writes to it are dropped.
     Erased,
     /// Those that are unsaved go to the refused list.
-    #[allow(dead_code, reason = "no period expires on a device yet")]
     Expired,
 }
 
@@ -41,17 +43,41 @@ impl Local {
                 self.has_moved = true;
             }
         }
-        self.drop_dead(core, erased, Death::Erased)
+        if erased.is_empty() {
+            return Ok(());
+        }
+        // A purge that is queued is on its way back to a restored cluster.
+        let queued = erased.iter().flat_map(|tree| self.outbox.of_tree(*tree));
+        let dead = queued.filter(|(_, queued)| queued.id != queued.tree.erased_head()).map(|(seq, _)| seq).collect();
+        self.drop_dead(core, dead, Death::Erased)?;
+        self.drop_refused(core, &erased)?;
+        core.store.wipe_outbox();
+        Ok(())
     }
 
-    /// Takes the changes of these trees out, in the open commit.
-    pub fn drop_dead(&mut self, core: &mut Core, trees: impl IntoIterator<Item = TreeId>, death: Death) -> Result<()> {
-        let (trees, mut dead) = (Vec::from_iter(trees), BTreeSet::new());
-        for &tree in &trees {
-            // A purge that is queued is on its way back to a restored cluster.
-            let is_dead = |queued: &Queued| death == Death::Expired || queued.id != tree.erased_head();
-            dead.extend(self.outbox.of_tree(tree).filter(|(_, queued)| is_dead(queued)).map(|(seq, _)| seq));
+    /// Takes out the changes of periods that have expired. That can be more than a commit holds, so the latest go first.
+    pub(super) fn drop_expired_changes(&mut self, core: &mut Core) -> Result<()> {
+        if self.trees.members().retentions().is_empty() {
+            return Ok(());
         }
+        let periods = self.outbox.types.iter().filter(|(ty, _)| self.trees.has_expired(ty));
+        let queued = periods.flat_map(|(_, overlay)| &overlay.trees).flat_map(|tree| self.outbox.of_tree(*tree));
+        let (expired, mut bytes) = (BTreeSet::from_iter(queued.map(|(seq, _)| seq)), 0);
+        if expired.is_empty() {
+            return Ok(());
+        }
+        let slice_bytes = if core.room.is_tight() { TIGHT_SLICE_BYTES } else { SLICE_BYTES };
+        let slice = expired.into_iter().rev().take_while(|seq| {
+            let fits = bytes < slice_bytes;
+            bytes += self.outbox.changes[seq].bytes as usize;
+            fits
+        });
+        core.clock.again();
+        self.drop_dead(core, slice.collect(), Death::Expired)
+    }
+
+    /// Takes these changes out, in the open commit.
+    fn drop_dead(&mut self, core: &mut Core, dead: BTreeSet<Seq>, death: Death) -> Result<()> {
         let mut rests = Vec::new();
         for last in BTreeSet::from_iter(dead.iter().map(|seq| self.outbox.last_of(*seq))) {
             let stays = |seq: &Seq| self.outbox.changes.contains_key(seq) && !dead.contains(seq);
@@ -66,10 +92,6 @@ impl Local {
             } else {
                 self.bind_again(core, rest)?;
             }
-        }
-        if death == Death::Erased && !trees.is_empty() {
-            self.drop_refused(core, &trees)?;
-            core.store.wipe_outbox();
         }
         Ok(())
     }

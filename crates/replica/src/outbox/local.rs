@@ -87,6 +87,7 @@ impl Local {
 
     /// Retires what the index has come to cover, and commits.
     pub fn commit(&mut self, core: &mut Core) -> Result<()> {
+        self.drop_expired_changes(core)?;
         // A purge that retires erases its tree too.
         loop {
             self.drop_erased(core)?;

@@ -194,6 +194,6 @@ impl Local {
         if let Some(ty) = deselected.iter().find(|ty| write.created.range(ty.periods()).next().is_some()) {
             return Err(Error::TypeNotSelected(ty.plain()));
         }
-        write.created.keys().try_for_each(|ty| self.check_writable(core, ty))
+        write.created.keys().try_for_each(|ty| self.check_writable(core, ty).and_then(|()| self.check_period(ty)))
     }
 }

@@ -202,6 +202,7 @@ impl Local {
 
     /// Stores a change, unless this write has made it already.
     fn add_record(&mut self, core: &mut Core, batch: &mut Batch, record: &Record) -> Result<()> {
+        self.check_period(&record.ty)?;
         let (id, tree) = (record.change.id(), record.change.tree());
         let (_, overlay) = batch.trees.entry(tree).or_insert_with(|| (record.ty.clone(), Overlay::default()));
         if overlay.deleted {
@@ -303,6 +304,17 @@ impl Local {
         }
     }
 
+    /// Fails if a new object's period has expired already.
+    pub(super) fn check_period(&self, period: &TypeName) -> Result<()> {
+        if self.trees.has_expired(period) {
+            let ty = period.plain();
+            return Err(Error::Invalid(format!(
+                "the write, or the time in its key, is older than the type {ty:?} is kept"
+            )));
+        }
+        Ok(())
+    }
+
     pub(super) fn check_writable(&self, core: &Core, ty: &TypeName) -> Result<()> {
         if ty.is_members() {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
@@ -310,11 +322,6 @@ impl Local {
             Err(Error::SpaceDeleted)
         } else if !self.trees.selects(ty) && !self.trees.is_on_demand(ty) {
             Err(Error::TypeNotSelected(ty.plain()))
-        } else if self.trees.has_expired(ty) {
-            Err(Error::Invalid(format!(
-                "the write, or the time in its key, is older than the type {:?} is kept",
-                ty.plain()
-            )))
         } else {
             self.check_right(core, ty, Right::Create)
         }

@@ -138,14 +138,22 @@ impl Following {
     }
 
     /// The highest token for whose barrier the index has a type's heads, or else 0.
-    pub fn passed_by(&self, ty: &TypeName) -> u64 {
-        let covered = self.beat.map_or(0, |beat| beat.covered);
+    pub fn passed_by(&self, core: &Core, ty: &TypeName) -> u64 {
+        // A round says nothing of a type that has not changed, and no more of a period that has expired.
+        let covered = self.beat.filter(|_| self.knows_cutoffs(core)).map_or(0, |beat| beat.covered);
         self.types.get(ty).filter(|followed| followed.has_matched()).map_or(0, |followed| followed.token.max(covered))
     }
 
     /// The same for all types, those that are new included.
-    pub fn passed_by_all(&self) -> u64 {
-        self.beat.filter(|_| self.covers(0)).map_or(0, |beat| beat.covered)
+    pub fn passed_by_all(&self, core: &Core) -> u64 {
+        self.beat.filter(|_| self.covers(0) && self.knows_cutoffs(core)).map_or(0, |beat| beat.covered)
+    }
+
+    /// Whether the device holds all of the membership that the node has told of.
+    fn knows_cutoffs(&self, core: &Core) -> bool {
+        let members = TypeName::members();
+        let summary = core.store.summary(self.space, &members);
+        self.has_matched(&members) && summary.present >= summary.trees
     }
 
     pub(super) fn since(&self) -> Now {
@@ -260,8 +268,7 @@ impl Following {
     /// Sends asks for the types whose digests differ, selected types first.
     fn compare(&mut self, core: &mut Core, trees: &Trees) -> Result<()> {
         // A type that the node lacks altogether is offered back as lost, unless the members say that it has expired.
-        let members = TypeName::members();
-        let knows_cutoffs = self.has_matched(&members) && trees.pending(core, &members) == 0;
+        let knows_cutoffs = self.knows_cutoffs(core);
         let is_due = |ty: &TypeName, comparing: &Comparing| {
             comparing.differs() && (knows_cutoffs || ty.is_members() || !comparing.is_lacked())
         };

@@ -7,10 +7,7 @@ use instep_model::TypeName;
 use instep_wire::Now;
 
 use super::look_ups::Call;
-use crate::{
-    core::Core,
-    stream::{Following, Stream},
-};
+use crate::{core::Core, stream::Stream};
 
 /// The moment of one call of [`Replica::ask_barrier`](crate::Replica::ask_barrier).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,9 +66,9 @@ impl Barriers {
             return false;
         }
         let following = stream.following().filter(|_| !core.store.needs_scrub());
-        let tokens = following.iter().flat_map(|it| it.types().keys().map(|ty| it.passed_by(ty))).sum();
+        let tokens = following.iter().flat_map(|it| it.types().keys().map(|ty| it.passed_by(core, ty))).sum();
         let outlook = Outlook { tokens, look_ups, is_out_of_reach };
-        let passed = following.map_or(0, Following::passed_by_all);
+        let passed = following.map_or(0, |following| following.passed_by_all(core));
         let has_moved = passed > self.passed || outlook != self.told;
         self.passed = self.passed.max(passed);
         self.told = outlook;
@@ -86,7 +83,7 @@ impl Barriers {
         is_out_of_reach: bool,
     ) -> Passage {
         let following = stream.following().filter(|_| !core.store.needs_scrub());
-        let passed = following.zip(ty).map_or(0, |(following, ty)| following.passed_by(ty));
+        let passed = following.zip(ty).map_or(0, |(following, ty)| following.passed_by(core, ty));
         let link = stream.conn().and_then(|conn| core.links.open.get(&conn));
         if self.passed.max(passed) >= barrier.token {
             Passage::Passed

@@ -34,7 +34,9 @@ impl Run {
             self.work_among_faults(tablet, steps);
             let mut objects = (0..3).filter_map(|_| self.some_object(tablet)).collect::<Vec<_>>().into_iter();
             let record = &self.world.record;
-            if let Some(object) = objects.find(|it| record.roots.contains_key(it) && !record.erased.contains(it)) {
+            if let Some(object) = objects.find(|it| {
+                record.roots.contains_key(it) && !record.erased.contains(it) && record.cutoff_of(*it).is_none()
+            }) {
                 self.count(format_args!("Erasure"));
                 self.world.erase(object);
             }

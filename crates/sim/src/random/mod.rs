@@ -12,6 +12,7 @@ mod payloads;
 mod pledged;
 mod refusals;
 mod restores;
+mod retention;
 mod rights;
 mod single_files;
 mod strikes;
@@ -139,7 +140,12 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     let mut dwells = run.pick(&[0, 1]);
     let can_hold_streams = run.world.options.shipment_bytes.is_some() && run.world.options.far_behind_bytes.is_some();
     let backup = (seed % 16 == 6).then(|| SimDisk::new(seed));
+    // The operator would build on edits that such a restore has lost.
+    let has_retention = seed / 3 % 3 == 2 && run.faults.iter().all(|(fault, _)| *fault != Fault::RestoredCluster);
     for step in 0..steps {
+        if has_retention {
+            run.tend_retention(step);
+        }
         if let Some(dest) = backup.as_ref().filter(|_| step % 10 == 9) {
             run.try_backup(dest);
         }
@@ -177,6 +183,7 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     if seed % 4 == 1 || world.record.lossy_node.is_some() || world.maps.len() > 1 {
         world.check_content_is_served();
     }
+    world.wait_until_expired_are_freed();
     if seed.is_multiple_of(7) {
         world.verify_disks();
     }
@@ -314,8 +321,10 @@ impl Run {
         let (job_time, new_beat) = (self.up_to(&[1, 5, 50]), ms(self.pick(&[50, 300, 1000])));
         let wall_clock_ms = self.pick(&[0, 1_800_000_000_000, 1_800_086_400_000]);
         let machine = &mut self.world.machines[host.0];
-        (machine.link, machine.job_time, machine.wall_clock_ms) = (link, job_time, wall_clock_ms);
+        machine.link = link;
+        machine.job_time = job_time;
         if let Kind::Device { beat, .. } = &mut machine.kind {
+            machine.wall_clock_ms = wall_clock_ms;
             *beat = new_beat;
         }
     }

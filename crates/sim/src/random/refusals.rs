@@ -83,6 +83,7 @@ impl Run {
         for id in refused {
             match self.world.is_saved(id) {
                 true => assert!(!given_up.contains(&id), "{id:?} is saved, although a discard had given it up"),
+                false if self.world.has_expired(self.world.record.changes[&id].tree) => {}
                 false => assert!(given_up.contains(&id) || is_excused, "{id:?} was retried, and is not saved"),
             }
         }

@@ -70,7 +70,12 @@ impl Run {
         }
         for change in expected {
             let is_back = self.world.nodes.iter().any(|node| self.world.is_owners_copy(change, *node));
-            assert!(is_back, "a restored backup has {change:?}, and no owner has it in the end");
+            let is_dead = self
+                .world
+                .nodes
+                .iter()
+                .any(|node| self.world.has_dropped(*node, self.world.record.changes[&change].tree));
+            assert!(is_back || is_dead, "a restored backup has {change:?}, and no owner has it in the end");
         }
 
         // The chosen backups may lack a whole space.

@@ -34,6 +34,7 @@ mod recovery;
 mod refusals;
 mod relays;
 mod repeats;
+mod retention;
 mod rights;
 mod rings;
 mod salvage;

@@ -2,6 +2,7 @@
 
 mod changing_owner;
 mod crowds;
+mod expiry;
 mod far_devices;
 mod lagging;
 mod links;

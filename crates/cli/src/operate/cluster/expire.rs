@@ -1,20 +1,17 @@
 //! `instep cluster expire`: telling each space with retention the time, and signing the cutoffs that are due.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
 use instep_backup::{Intent, Journal};
-use instep_disk::durable;
-use instep_model::{Retention, SpaceId, TypeName};
+use instep_model::{OWNERS, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClusterFolder, clock_ms};
 use instep_rules::{Expiry, PeriodWatch};
 use serde_json::json;
 
-use super::{Folder, admin_client};
+use super::{Folder, admin_client, notes};
 use crate::exit::bad_input;
 use crate::operate::journal::{self, JournalFolder, SPACES_AT_ONCE};
 use crate::operate::retain::date;
@@ -34,25 +31,6 @@ pub struct Expire {
 
 /// What earlier runs have seen of each space's periods.
 type Notes = BTreeMap<SpaceId, BTreeMap<TypeName, PeriodWatch>>;
-
-fn notes_path(folder: &ClusterFolder) -> PathBuf {
-    folder.0.join("periods.json")
-}
-
-/// Without them, periods are only held back for longer.
-fn read_notes(folder: &ClusterFolder) -> Notes {
-    fs::read(notes_path(folder)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
-}
-
-fn write_notes(folder: &ClusterFolder, notes: &Notes) -> Result<()> {
-    let path = notes_path(folder);
-    let write = || {
-        let draft = durable::draft_of(&path)?;
-        fs::write(&draft, serde_json::to_vec(notes)?)?;
-        durable::keep(draft, &path)
-    };
-    write().with_context(|| format!("cannot write {}, which tells when periods were last edited", path.display()))
-}
 
 /// One type with a rule, as it was last looked at.
 struct Finding {
@@ -124,12 +102,17 @@ impl Visit {
 pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
-    let (journal, mut notes) = (journal::read(&folder)?, read_notes(&folder));
+    let (journal, path) = (journal::read(&folder)?, folder.0.join("periods.json"));
+    // Without them, periods are only held back for longer.
+    let mut notes: Notes = notes::read(&path).unwrap_or_default();
     // Nothing is deleted unless the journal can be written.
-    write_notes(&folder, &notes)?;
+    notes::write(&path, &notes)?;
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
     client.learn(survey.in_force().context("no node answers")?);
+    if let silent @ OWNERS.. = survey.nodes.len() - survey.answers().count() {
+        note(format_args!("warning: {silent} nodes do not answer, so spaces may be left out"));
+    }
     let mut visits = Vec::new();
     for space in survey.spaces() {
         let watches = notes.remove(&space.id).unwrap_or_default();
@@ -154,7 +137,7 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     stream::iter(visits.iter_mut().filter(|it| it.failure.is_none())).for_each_concurrent(SPACES_AT_ONCE, sign).await;
 
     notes.extend(visits.iter().filter(|it| !it.watches.is_empty()).map(|it| (it.space.id, it.watches.clone())));
-    write_notes(&folder, &notes)?;
+    notes::write(&path, &notes)?;
     Journal::prune(&folder.0)?;
     report(&visits, format)
 }

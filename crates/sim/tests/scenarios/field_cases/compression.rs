@@ -150,3 +150,26 @@ fn a_catch_up_goes_on_by_the_codebook_of_another_node() {
         depot.world.settle();
     }
 }
+
+#[test]
+fn the_periods_of_a_type_share_one_codebook() {
+    let mut depot = Depot::new(9, 256);
+    crate::retention::retain(&mut depot.world, depot.writer.space, "log", false);
+    for _ in 0..4 {
+        depot.world.run_for(secs(2));
+        depot.logs.extend(fill(&mut depot.world, depot.writer, "log", 100, None));
+    }
+    let (reader, seen) = depot.add_reader();
+    for _ in 0..2 {
+        depot.world.isolate(reader);
+        depot.world.drop_connections(reader, None);
+        for (number, log) in depot.logs.iter().cycle().take(6000).enumerate() {
+            depot.world.patch(depot.writer, *log, None, reading(number));
+        }
+        depot.world.sync(depot.writer);
+        seen.set((0, 0));
+        depot.world.reconnect(reader);
+        depot.world.sync(reader);
+        assert_eq!(seen.get(), (1, 1));
+    }
+}

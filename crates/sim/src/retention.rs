@@ -1,0 +1,112 @@
+//! The operator's rules of retention and runs of `cluster expire`, and the checks of what has expired.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use instep_model::{ChangeId, Extension, Kind, Root, SpaceId, TreeId, TypeName};
+
+use crate::{Host, Tablet, World, app::type_name, record::Record, world::OPERATOR};
+
+/// One that the operator has signed.
+#[derive(Debug)]
+pub(crate) struct Cutoff {
+    pub(crate) space: SpaceId,
+    /// The latest period that it deletes.
+    last: TypeName,
+    change: ChangeId,
+}
+
+impl Record {
+    /// The first cutoff that the operator has signed for a tree, saved or not.
+    pub(crate) fn cutoff_of(&self, tree: TreeId) -> Option<ChangeId> {
+        let tree = &self.trees[&tree];
+        let covers = |it: &&Cutoff| it.space == tree.space && it.last.plain() <= tree.ty && tree.ty <= it.last;
+        self.cutoffs.iter().find(covers).map(|cutoff| cutoff.change)
+    }
+}
+
+impl World {
+    /// What a clock that is right shows, in milliseconds since 1970.
+    pub fn true_time_ms(&self) -> u64 {
+        self.time_ms(OPERATOR)
+    }
+
+    /// Starts to set a type's retention, or to lift it. Returns the change that does so.
+    pub fn retain(&mut self, space: SpaceId, ty: &str, keep: Option<Duration>, even_if_edited: bool) -> ChangeId {
+        let (ty, keep_ms) = (type_name(ty), keep.map(|keep| keep.as_millis() as u64));
+        let edit = self.edited_members(space).retention(&ty).edit(&ty, keep_ms, even_if_edited, self.true_time_ms());
+        self.extend(space, &edit)
+    }
+
+    /// Does what `cluster expire` does, if an owner serves the space. Returns the changes that it has begun to offer.
+    pub fn expire(&mut self, space: SpaceId) -> Vec<ChangeId> {
+        let serves = |node: &Host| self.try_node(*node).and_then(|it| it.space(space)).is_some_and(|it| it.serving);
+        let Some(owner) = self.owners(space).into_iter().find(serves) else { return Vec::new() };
+        let (now_ms, mut changes) = (self.true_time_ms(), Vec::new());
+        for (ty, retention) in self.edited_members(space).retentions() {
+            let store = self.node(owner).store();
+            let periods = store.periods(space, ty).filter(|period| !retention.has_expired(period));
+            let digests = Vec::from_iter(periods.map(|period| (period.period_end_ms(), store.digest(space, period))));
+            let expiry = self.record.watches.entry((space, ty.clone())).or_default().look(retention, digests, now_ms);
+            let Some(edit) = expiry.edit(ty, retention, now_ms) else { continue };
+            let change = self.extend(space, &edit);
+            let last = expiry.expiring.last().map(|end_ms| ty.in_period(*end_ms));
+            self.record.cutoffs.extend(last.map(|last| Cutoff { space, last, change }));
+            changes.push(change);
+        }
+        changes
+    }
+
+    fn extend(&mut self, space: SpaceId, edit: &Extension) -> ChangeId {
+        let id = self.change_members(OPERATOR, space, Kind::Extension, edit.payload());
+        self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
+        id
+    }
+
+    /// Whether a saved cutoff covers an object.
+    pub fn has_expired(&self, object: TreeId) -> bool {
+        self.record.cutoff_of(object).is_some_and(|cutoff| self.is_saved(cutoff))
+    }
+
+    /// Whether a running node or device knows of a cutoff that the operator has signed for a tree.
+    pub(crate) fn has_dropped(&self, host: impl Into<Host>, id: TreeId) -> bool {
+        let (host, tree) = (host.into(), &self.record.trees[&id]);
+        let on_node = || Some(self.try_node(host)?.store().is_type_dead(tree.space, &tree.ty));
+        let on_device = || Some(self.try_replica(host)?.members(tree.space).ok()?.has_expired(&tree.ty));
+        self.record.cutoff_of(id).is_some() && on_node().or_else(on_device) == Some(true)
+    }
+
+    /// Follows a `device` that offers a change without those of its batch that it knows to have expired.
+    pub(crate) fn take_expired_out_of_batch(&mut self, change: ChangeId, device: Host) {
+        let first = self.record.changes[&change].batch.filter(|_| !self.record.cutoffs.is_empty());
+        let batch = first.and_then(|first| self.record.batches.get(&first)).into_iter().flatten().copied();
+        let expired = Vec::from_iter(batch.filter(|id| self.has_dropped(device, self.record.changes[id].tree)));
+        self.record.left_out.extend(expired);
+    }
+
+    /// Whether a change is to a named object, and the operator has given its type retention.
+    pub(crate) fn is_named_under_retention(&self, change: ChangeId) -> bool {
+        let id = self.record.changes[&change].tree;
+        let tree = &self.record.trees[&id];
+        self.record.roots.get(&id).is_some_and(|root| root.author == Root::NO_AUTHOR)
+            && self.edited_members(tree.space).retention(&tree.ty).has_periods()
+    }
+
+    /// Waits until no owner has a byte of an object that has expired.
+    #[track_caller]
+    pub fn wait_until_expired_are_freed(&mut self) {
+        let cutoffs = self.record.cutoffs.iter().filter(|_| !self.record.cluster_restored);
+        for space in BTreeSet::from_iter(cutoffs.map(|cutoff| cutoff.space)) {
+            self.wait_until_freed(&self.owners(space), space);
+        }
+    }
+
+    /// A tablet lacks an object whose cutoff is among the first `count` changes that were saved.
+    pub(crate) fn check_has_expired(&self, tablet: Tablet, object: TreeId, count: usize) {
+        let place = self.record.cutoff_of(object).and_then(|cutoff| self.record.changes[&cutoff].saved);
+        assert!(
+            place.is_none_or(|place| place >= count) || self.heads(tablet, object).is_empty(),
+            "{} shows {object:?}, which had expired before a sync that has ended",
+            self.name(tablet)
+        );
+    }
+}
