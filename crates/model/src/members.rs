@@ -6,6 +6,7 @@
 use std::{
     cmp::{Reverse, max_by_key},
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
 };
 
 use serde::{Deserialize, Serialize};
@@ -381,9 +382,9 @@ impl Members {
         Some(self.limits_of(device).fold(unlimited, |grant, rights| grant.within(&Grant::Types(rights.clone()))))
     }
 
-    /// What people call `device`.
-    pub fn label(&self, device: &DeviceId) -> Option<&str> {
-        self.labels.get(device).map(|(_, label)| label.as_str())
+    /// What people call `device`, after the time at which it got that label.
+    pub fn label(&self, device: &DeviceId) -> Option<&(u64, String)> {
+        self.labels.get(device)
     }
 
     /// Which changes to trees of `ty` the `author` may write now.
@@ -420,6 +421,12 @@ impl Members {
 
     /// The current members in order of id, without the cluster's admin.
     pub fn iter(&self) -> impl Iterator<Item = (DeviceId, Role)> + '_ {
-        self.members.iter().filter_map(|(device, member)| Some((*device, member.role()?)))
+        self.iter_after(None)
+    }
+
+    /// Those of [`Members::iter`] that come `after` a device.
+    pub fn iter_after(&self, after: Option<DeviceId>) -> impl Iterator<Item = (DeviceId, Role)> + '_ {
+        let later = self.members.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        later.filter_map(|(device, member)| Some((*device, member.role()?)))
     }
 }

@@ -12,12 +12,12 @@
 //!
 //! | Modules | Layer |
 //! |---|---|
-//! | `map`, `ledger`, `backup_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
+//! | `map`, `ledger`, `backup_protocol`, `device_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
 //! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
 //! | `payloads`, `intake`, `sessions`, `relay_links` | Work for devices. |
-//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `superseded`, `transition` | Work in the background. |
+//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `devices`, `superseded`, `transition` | Work in the background. |
 //! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
 //! | `verify`, `sent_facts` | Checks from outside. |
 
@@ -25,6 +25,8 @@ mod audit;
 mod backup;
 pub mod backup_protocol;
 mod copying;
+pub mod device_protocol;
+mod devices;
 mod driver;
 mod durability;
 mod groups;

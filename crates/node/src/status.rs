@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{ClusterMap, Digest, NodeIndex, SpaceId, TypeName};
+use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     backup_protocol::{BackupReply, BackupRequest},
+    device_protocol::{LastSeen, Roster},
     ledger::{Closure, LossId},
 };
 
@@ -331,6 +332,15 @@ pub enum AdminRequest {
     /// Proposes the [withdrawal](ClusterMap::withdrawal) of the change that is under way. A majority of the old map's nodes
     /// chooses between that and the seal. One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`].
     Withdraw(ClusterMap),
+    /// Asks when the node has last served each device in each space, after this one. Answered by [`AdminReply::LastSeen`].
+    LastSeen(Option<(SpaceId, DeviceId)>),
+    /// Asks for the members of spaces that the node owns. Answered by [`AdminReply::Roster`].
+    Roster {
+        /// The spaces.
+        spaces: Vec<SpaceId>,
+        /// The last member of the first that is known already.
+        after: Option<DeviceId>,
+    },
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -344,6 +354,10 @@ pub enum AdminReply {
     Refused(String),
     /// A step of a backup.
     Backup(BackupReply),
+    /// The next entries in the order of their [keys](LastSeen::key), or none at the end.
+    LastSeen(Vec<LastSeen>),
+    /// Some members.
+    Roster(Roster),
 }
 
 impl AdminRequest {

@@ -14,7 +14,7 @@ use instep_model::{ClusterMap, DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
 use instep_node::{DialId, Sides};
 use instep_wire::{
-    ConnId, Protocol,
+    ConnId, Hello, Protocol,
     limits::{DEVICE_FRAME_BYTES, MESSAGE_BYTES},
 };
 use tokio::net::TcpStream;
@@ -44,6 +44,8 @@ const CONNECTION_BYTES: usize = 1 << 20;
 const LANE_BYTES: usize = 32 << 20;
 /// A fleet that has not been upgraded calls thousands of times a second.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+/// How much is kept of the release that a device names.
+const RELEASE_CHARS: usize = 32;
 
 /// Both threads hold a link that another has opened, until it is known who has. It closes when both have let go.
 pub(crate) type SharedLink = Arc<parking_lot::Mutex<Link>>;
@@ -249,7 +251,13 @@ impl Links {
         let report = |event| async move {
             match event {
                 LinkEvent::Connected(_) => debug!(conn = conn.0, %peer, "connected"),
-                LinkEvent::Hello(hello) => saving.leave(lane, saving::Input::Hello(conn, hello)),
+                LinkEvent::Hello(Hello { capabilities, release }) => {
+                    saving.leave(lane, saving::Input::Greeted(conn, capabilities));
+                    serving.leave(
+                        Lane::Peers,
+                        serving::Input::Greeted(conn, release.chars().take(RELEASE_CHARS).collect()),
+                    );
+                }
                 LinkEvent::Frame(frame) => relay.frame(frame).await,
                 LinkEvent::Arriving(_) => relay.frame(Bytes::new()).await,
                 LinkEvent::Flushed(_) => {}

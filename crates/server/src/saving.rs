@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use instep_model::DeviceId;
 use instep_node::{DialId, Incoming, Output, Saver};
-use instep_wire::{ConnId, Frame, Hello, Now};
+use instep_wire::{Capabilities, ConnId, Frame, Now};
 use parking_lot::Mutex;
 use tracing::Span;
 
@@ -31,7 +31,7 @@ pub(crate) enum Input {
     DialFailed(DialId),
     /// An unknown key at a peer's address has shown this map.
     OtherMap(Box<instep_model::ClusterMap>),
-    Hello(ConnId, Hello),
+    Greeted(ConnId, Capabilities),
     Received(ConnId, Incoming, Room),
     Closed(ConnId),
     JobDone,
@@ -188,8 +188,8 @@ impl Saving {
             Input::Received(conn, incoming, _room) if self.open.contains_key(&conn) => {
                 saver.received(conn, incoming, now);
             }
-            Input::Hello(conn, hello) if self.open.contains_key(&conn) => saver.greeted(conn, hello.capabilities),
-            Input::Received(..) | Input::Hello(..) => {}
+            Input::Greeted(conn, capabilities) if self.open.contains_key(&conn) => saver.greeted(conn, capabilities),
+            Input::Received(..) | Input::Greeted(..) => {}
             Input::Closed(conn) => {
                 if self.open.remove(&conn).is_some() {
                     saver.closed(conn, now);

@@ -35,7 +35,14 @@ pub(crate) type Look = Box<dyn FnOnce(Report<'_>) + Send>;
 
 /// A device's frames, and its port's calls, come in the devices' lane, and all else in the other.
 pub(crate) enum Input {
-    Connected { conn: ConnId, peer: DeviceId, port: Arc<Port>, link: SharedLink },
+    Connected {
+        conn: ConnId,
+        peer: DeviceId,
+        port: Arc<Port>,
+        link: SharedLink,
+    },
+    /// With the release that the device runs.
+    Greeted(ConnId, String),
     Notice(Notice),
     Received(ConnId, Box<ToNode>, Room),
     Called(ConnId),
@@ -158,6 +165,7 @@ impl Serving {
                 self.open.insert(conn, link);
                 self.feed.open(conn, peer, port);
             }
+            Input::Greeted(conn, release) => self.feed.greeted(conn, &release),
             Input::Notice(notice) => {
                 if let Notice::Closed(conn) = &notice {
                     self.open.remove(conn);

@@ -5,10 +5,12 @@
 
 mod asking;
 mod condition;
+mod devices;
 mod health;
 mod survey;
 
 pub use asking::{ask, ask_each};
 pub use condition::condition;
+pub use devices::{DeviceSummary, Devices, Membership, Seen, Types};
 pub use health::{Health, NodeRow, ZoneRow};
 pub use survey::{Answer, Depth, NoNodeAnswers, SpaceSummary, Survey, Unanswered};

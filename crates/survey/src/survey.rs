@@ -175,6 +175,16 @@ impl Survey {
         self.answers().all(|answer| !answer.status.confirmed)
     }
 
+    /// Two nodes whose lists of spaces are missing, and that may have saved a space between them, in words.
+    pub fn unheard_co_owners(&self) -> Option<String> {
+        let map = self.in_force()?;
+        let nodes = map.nodes.iter().map(|node| node.index);
+        let unheard = Vec::from_iter(nodes.filter(|node| self.answer(*node).is_none_or(|it| it.status.recovering)));
+        let mut pairs = unheard.iter().flat_map(|a| unheard.iter().map(move |b| (*a, *b)));
+        let (a, b) = pairs.find(|&(a, b)| a < b && map.may_share_a_space(a, b))?;
+        Some(format!("nodes {a} and {b} are down or recovering, and may have spaces that no other node has shown"))
+    }
+
     /// Whether any node is moving to another map.
     pub fn is_changing(&self) -> bool {
         self.answers().any(|answer| answer.status.transition.is_some())

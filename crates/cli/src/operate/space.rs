@@ -394,8 +394,8 @@ async fn list_members(client: &Client, space: &str, format: Format) -> Result<()
                 member["types"] = json!(rights.types);
                 member["create_only"] = json!(rights.create_only);
             }
-            if let Some(label) = members.label(&device) {
-                member["label"] = label.into();
+            if let Some((_, label)) = members.label(&device) {
+                member["label"] = json!(label);
             }
             member
         };
@@ -403,7 +403,7 @@ async fn list_members(client: &Client, space: &str, format: Format) -> Result<()
         writeln!(out, "{}", json!({"id": id, "name": members.name(), "members": list}))?;
     } else {
         for (device, grant) in grants {
-            let label = members.label(&device).map(|label| format!(" # {label}")).unwrap_or_default();
+            let label = members.label(&device).map(|(_, label)| format!(" # {label}")).unwrap_or_default();
             writeln!(out, "{device} {}", plain(&format!("{grant}{label}")))?;
         }
     }

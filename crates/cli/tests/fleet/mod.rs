@@ -1,11 +1,15 @@
 //! Rights by type, and the commands that cover all of a cluster's devices.
 
 use std::fs;
+use std::process::Stdio;
 
+use instep_model::{DeviceId, Role};
+use instep_net::clock_ms;
+use instep_server::testing::{TestCluster, wait_for};
 use serde_json::json;
 
 use crate::backups::{addresses, rebuild};
-use crate::{ACCESS, Shell, three_nodes};
+use crate::{ACCESS, Running, Shell, three_nodes};
 
 fn init_device(shell: &Shell, name: &str) -> String {
     shell.run(&format!("device init {name} --cluster c/cluster.toml")).trim().into()
@@ -45,4 +49,105 @@ fn a_writer_keeps_to_its_types_also_after_a_restore_of_its_wider_grant() {
         shell.json(&format!("space members north {ACCESS}"))["members"],
         json!([{"device": ada, "role": "writer", "types": ["order", "photo"], "create_only": ["signoff"]}])
     );
+}
+
+#[test]
+fn devices_are_listed_with_their_labels_and_last_times_also_after_all_nodes_restart() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = [0, 1, 2].map(&start);
+    let [ada, ben, spare, gone] = ["ada", "ben", "spare", "gone"].map(|name| init_device(&shell, name));
+    fs::write(shell.path("list"), format!("{ada} Van 3 <Åsa>\r\n{ben},Van 4\r\n{spare}\r\n{gone} Lost\r\n")).unwrap();
+    for space in ["north", "south"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+    }
+    shell.run(&format!("space grant north --from list --role writer {ACCESS}"));
+    shell.run(&format!("space grant south {ada} --role reader {ACCESS}"));
+    shell.run(&format!("space revoke north {gone} {ACCESS}"));
+    let began_ms = clock_ms();
+    shell.run("select order signoff --space north --device ada");
+    shell.run("sync --device ada");
+    shell.run("select --all --space north --device ben");
+    let running =
+        Running { child: shell.command("device run ben").stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() };
+    let find = |options: &str, id: &str| {
+        shell.json(&format!("cluster devices c{options}")).as_array().unwrap().iter().find(|it| it["id"] == id).cloned()
+    };
+    wait_for("the running tablet to be in step", || find("", &ben)?["last_in_step_ms"].as_u64());
+    wait_for("the other to count as silent", || find(" --not-seen 1s", &ada));
+    assert_eq!([find(" --not-seen 1s", &ben), find(" --not-seen 7d", &ada), find("", &gone)], [None, None, None]);
+    assert_eq!(find(" --not-seen 7d", &spare).unwrap()["last_seen_ms"], json!(null));
+    assert_eq!(find("", &ben).unwrap()["types"], "all");
+    drop(running);
+
+    let listed = find("", &ada).unwrap();
+    let spaces = &listed["spaces"];
+    assert_eq!(
+        json!([
+            listed["label"],
+            listed["types"],
+            listed["version"],
+            spaces[0]["name"],
+            spaces[1]["role"],
+            spaces[1]["last_seen_ms"]
+        ]),
+        json!(["Van 3 <Åsa>", ["order", "signoff"], env!("CARGO_PKG_VERSION"), "north", "reader", null])
+    );
+    for time in ["last_seen_ms", "last_in_step_ms"] {
+        assert!((began_ms..clock_ms()).contains(&listed[time].as_u64().unwrap()), "{listed}");
+    }
+    for node in &mut nodes {
+        node.end_with("KILL");
+    }
+    let _nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    assert_eq!(find("", &ada), Some(listed));
+}
+
+#[test]
+fn more_spaces_and_members_than_fit_in_one_answer_are_all_listed() {
+    let cluster = TestCluster::start(3);
+    let devices = Vec::from_iter((0..5000u16).map(|n| DeviceId(std::array::from_fn(|at| n.to_be_bytes()[at % 2]))));
+    for number in 0..60 {
+        let members = if number == 0 { &devices } else { &devices[..1] };
+        cluster.grant(cluster.create_space(&format!("depot{number}")), members, Role::Reader);
+    }
+    let listed = Shell::beside(&cluster).json("cluster devices c");
+    let spaces = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| it["spaces"].as_array().unwrap().len()));
+    assert_eq!((spaces.len(), spaces.iter().sum()), (5000, 5059));
+}
+
+#[test]
+fn a_device_is_revoked_in_every_space_and_stays_so_after_a_restore() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = Vec::from([0, 1, 2].map(&start));
+    let [stolen, kept, unknown] = ["stolen", "kept", "unknown"].map(|name| init_device(&shell, name));
+    for space in ["north", "south", "west"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+    }
+    for space in ["north", "south"] {
+        shell.run(&format!("space grant {space} {stolen} {kept} --role writer {ACCESS}"));
+    }
+    shell.run("select --all --space north --device stolen");
+    shell.run("cluster status c --wait 30");
+    shell.run("cluster backup c b");
+    shell.fails(3, &format!("cluster revoke c {stolen} {unknown}"), "no space has ever had");
+    shell.fails(2, "cluster revoke c --from stolen/device.key", "is a secret");
+    shell.run("sync --device stolen");
+
+    nodes.pop();
+    let done = shell.run(&format!("cluster revoke c {stolen}"));
+    assert_eq!(done, "revoked 1 device in 3 spaces; spaces that had any as a member: 2\n");
+    shell.fails(5, "sync --device stolen", "");
+    shell.fails(2, &format!("space grant west {stolen} --role reader {ACCESS}"), "--reinstate");
+    nodes.pop();
+    shell.fails(1, &format!("cluster revoke c {kept}"), "Run this again");
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    for space in ["north", "south"] {
+        assert_eq!(shell.run(&format!("space members {space} {ACCESS}")), format!("{kept} writer\n"));
+    }
 }

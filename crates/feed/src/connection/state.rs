@@ -46,6 +46,8 @@ pub(crate) enum Topic {
 pub(crate) struct Connection {
     pub id: ConnId,
     pub device: DeviceId,
+    /// The release that it says it runs.
+    pub release: Option<Arc<str>>,
     pub port: Arc<Port>,
     /// How that stood when it was last read.
     pub gauge: Gauge,
@@ -84,6 +86,7 @@ impl Connection {
         Self {
             id,
             device,
+            release: None,
             port,
             gauge: Gauge::default(),
             depth: Depth::default(),
@@ -204,6 +207,11 @@ impl Connection {
         if self.ends.len() < CHANNELS && self.sessions.get(&channel).is_some_and(Session::is_started) {
             self.ends.insert(channel, why.clone());
         }
+    }
+
+    /// What a session that is about to end shows of the device.
+    pub fn last_sighting(&mut self, channel: Channel, now: Now) -> Option<crate::session::Sighting> {
+        self.sessions.get_mut(&channel)?.sighting(&self.release, now)
     }
 
     /// Forgets a session and its requests.

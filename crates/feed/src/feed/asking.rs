@@ -195,6 +195,7 @@ impl Feed {
             }
             ToNode::Unsubscribe { channel } => {
                 connection.ends.remove(&channel);
+                self.sightings.add(connection.last_sighting(channel, self.now));
                 connection.remove_session(&mut self.rings, &mut self.desk, channel);
                 return Ok(());
             }

@@ -9,6 +9,7 @@ mod pooling;
 mod questions;
 mod reading;
 mod riding;
+mod sightings;
 mod state;
 mod timers;
 mod turns;

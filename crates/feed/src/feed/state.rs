@@ -10,7 +10,7 @@ use instep_disk::{Disk, Job};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
 use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
-use super::waiting::Waiting;
+use super::{sightings::Sightings, waiting::Waiting};
 use crate::{
     config::Config,
     connection::{Connection, Scheduler, Slack},
@@ -77,6 +77,7 @@ pub struct Feed {
     pub(super) is_stirred: bool,
     pub(super) waiting: Waiting,
     pub(super) doubts: Doubts,
+    pub(super) sightings: Sightings,
     pub(super) outputs: VecDeque<Output>,
     /// The time of the last input that told it.
     pub(super) now: Now,
@@ -116,6 +117,7 @@ impl Feed {
             is_stirred,
             waiting,
             doubts: Doubts::default(),
+            sightings: Sightings::default(),
             outputs,
             awake,
             leavers,
@@ -143,6 +145,7 @@ impl Feed {
     pub fn close(&mut self, conn: ConnId) {
         let Some(mut connection) = self.connections.remove(&conn) else { return };
         while let Some((&channel, _)) = connection.sessions.first_key_value() {
+            self.sightings.add(connection.last_sighting(channel, self.now));
             connection.remove_session(&mut self.rings, &mut self.desk, channel);
         }
         connection.port.close();
@@ -259,6 +262,7 @@ impl Feed {
         let is_refused = why.is_denial();
         connection.note_end(channel, &why);
         connection.push(&ToDevice::Ended { channel, why });
+        self.sightings.add(connection.last_sighting(channel, self.now));
         connection.remove_session(&mut self.rings, &mut self.desk, channel);
         if is_refused && !connection.is_stranger && !connection.sessions.values().any(|it| it.is_started()) {
             connection.is_stranger = true;

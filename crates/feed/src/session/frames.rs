@@ -244,6 +244,9 @@ impl Session {
         self.owes_level_round = if round.is_awaited { round.overtaking.has_happened } else { self.owes_level_round };
         self.told_token = (!round.is_resumed).then_some(round.token);
         self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
+        if is_ready && self.content_owed_since.is_none() {
+            self.in_step_at = Some(now.saturating_sub(age));
+        }
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
         if round.token == self.token && !round.is_resumed && (round.is_awaited || !self.is_awaited) {
             self.next_round = if self.paused_at.is_some() { (now + QUIET, false) } else { (due, now < due) };

@@ -12,8 +12,10 @@ mod overtaking;
 mod pausing;
 mod renewing;
 mod riding;
+mod sighting;
 mod starting;
 mod state;
 
 pub(crate) use doubt::Doubts;
+pub use sighting::Sighting;
 pub(crate) use state::{Session, Subscription};

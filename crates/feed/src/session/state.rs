@@ -9,7 +9,7 @@ use instep_wire::{
     limits::{FAILED_RELAYS, SHORTEST_BEAT},
 };
 
-use super::{doubt::Doubt, grouping::Agreed};
+use super::{doubt::Doubt, grouping::Agreed, sighting::Sighted};
 use crate::{
     config::Config,
     history::History,
@@ -111,6 +111,9 @@ pub(crate) struct Session {
     pub(super) waiting: Option<usize>,
     /// Whether the device is catching up, rather than being kept in step.
     pub behind: bool,
+    /// The time of the last cut that a round has taken all its types to.
+    pub(super) in_step_at: Option<Now>,
+    pub(super) sighted: Option<Sighted>,
     /// What keeping it in step has taken since this was last read, and what catching up has.
     pub live_bytes: usize,
     pub late_bytes: usize,
@@ -178,6 +181,8 @@ impl Session {
             rests_until: None,
             waiting: None,
             behind: true,
+            in_step_at: None,
+            sighted: None,
             live_bytes: 0,
             late_bytes: 0,
         }
@@ -215,6 +220,7 @@ impl Session {
             track.select(selection.contains(&history.ty));
         }
         self.selection = selection;
+        self.sighted = None;
     }
 
     pub fn sync(&mut self, token: u64, barrier: u64) {

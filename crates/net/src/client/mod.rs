@@ -6,11 +6,12 @@ mod offer;
 mod retention;
 mod session;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 pub use erase::FoundObject;
-use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeInfo, OWNERS, SecretKey, SpaceId};
+use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
 pub use members::{Edited, clock_ms};
 pub use retention::Periods;
@@ -94,6 +95,8 @@ pub struct Client {
     pub dialer: Arc<dyn Dialer>,
     /// A call gives up after this long without progress; 20 s at first.
     pub patience: Duration,
+    /// Nodes that are known to be silent. No call begins with one.
+    pub avoided: BTreeSet<NodeIndex>,
 }
 
 impl Client {
@@ -107,6 +110,7 @@ impl Client {
             measured: Arc::default(),
             dialer: Arc::new(TcpDialer),
             patience: PATIENCE,
+            avoided: BTreeSet::new(),
         }
     }
 
@@ -156,7 +160,10 @@ struct Attempts<'a> {
 
 impl<'a> Attempts<'a> {
     fn new(client: &'a Client, space: SpaceId) -> Self {
-        let turn = rand::random_range(0..OWNERS);
+        let first = rand::random_range(0..OWNERS);
+        let owners = client.map.lock().unwrap_or_else(PoisonError::into_inner).owners(&space);
+        let mut ranks = (first..first + OWNERS).map(|rank| rank % OWNERS);
+        let turn = ranks.find(|rank| !client.avoided.contains(&owners[*rank])).unwrap_or(first);
         Self { client, space, turn, without_progress: Stopwatch::start(), failures: Vec::new() }
     }
 

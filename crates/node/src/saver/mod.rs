@@ -34,6 +34,7 @@ use crate::{
     audit::Audit,
     backup::Backups,
     copying::{Giving, Taking},
+    devices::Sightings,
     driver::{Config, Dial, DialId, Error, Output},
     durability::{
         Birthmark, Persister,
@@ -87,6 +88,7 @@ pub struct Saver {
     backups: Backups,
     map_change: MapChange,
     superseded: Superseded,
+    sightings: Sightings,
     timers: Timers,
     disk_watch: DiskWatch,
     room_watch: RoomWatch,
@@ -131,6 +133,7 @@ impl Saver {
             backups: Backups::default(),
             map_change: MapChange::default(),
             superseded: Superseded::default(),
+            sightings: Sightings::new(disk.clone(), config.wall_clock),
             timers: Timers::new(now),
             disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),

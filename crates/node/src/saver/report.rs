@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_disk::Room;
 use instep_feed::Feed;
-use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, NodeIndex, SpaceId};
 use instep_rules::Finding;
 use instep_store::Shown;
 
 use super::Saver;
 use crate::{
+    devices::roster,
+    driver::Remote,
     durability::disk_watch::Health,
     log::Fullness,
     map::{Lane, Placement},
@@ -277,10 +279,19 @@ impl Saver {
         self.disk_bytes = bytes;
     }
 
-    pub(super) fn answer_operator(&mut self, feed: &Feed, id: DeviceId, request: &[u8]) -> Bytes {
+    /// `None` if the answer comes later.
+    pub(super) fn answer_operator(
+        &mut self,
+        feed: &mut Feed,
+        Remote { conn, id }: Remote,
+        request: &[u8],
+    ) -> Option<Bytes> {
         let status = |saver: &Self| AdminReply::Status(Report { saver, feed }.status().into());
         let request = AdminRequest::read(request);
-        let only_looks = matches!(request, Ok(AdminRequest::Status | AdminRequest::Spaces));
+        let only_looks = matches!(
+            request,
+            Ok(AdminRequest::Status | AdminRequest::Spaces | AdminRequest::LastSeen(_) | AdminRequest::Roster { .. })
+        );
         let layout = &self.ledger.layout;
         let may_ask = id == layout.map.admin || only_looks && layout.index_of(&id).is_some();
         let outcome = match request {
@@ -289,6 +300,14 @@ impl Saver {
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
+            Ok(AdminRequest::LastSeen(after)) => {
+                self.sightings.add(feed.take_sightings(after.is_none(), self.now));
+                self.sightings.ask(conn, after);
+                return None;
+            }
+            Ok(AdminRequest::Roster { spaces, after }) => {
+                Ok(AdminReply::Roster(roster(&mut self.log, &self.ledger, &self.replication, &spaces, after)))
+            }
             Ok(AdminRequest::Open(opened)) => {
                 self.replication.change_losses(
                     &self.log,
@@ -314,7 +333,7 @@ impl Saver {
                 Ok(status(self))
             }
         };
-        instep_wire::encode(&outcome.unwrap_or_else(AdminReply::Refused))
+        Some(instep_wire::encode(&outcome.unwrap_or_else(AdminReply::Refused)))
     }
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {

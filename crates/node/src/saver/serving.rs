@@ -9,7 +9,7 @@ use instep_store::Listed;
 use instep_wire::{ConnId, Now, ToDevice};
 
 use super::Saver;
-use crate::{ledger::Ledger, ready::Released, sessions::Served};
+use crate::{driver::Remote, ledger::Ledger, ready::Released, sessions::Served};
 
 /// What waits for the feed.
 #[derive(Default)]
@@ -76,7 +76,10 @@ impl Saver {
         }
         let is_stuck = self.is_stuck();
         for (conn, id, request) in std::mem::take(&mut self.serving.requests) {
-            let reply = self.answer_operator(feed, id, &request);
+            let Some(reply) = self.answer_operator(feed, Remote { conn, id }, &request) else {
+                self.stirred = true;
+                continue;
+            };
             if is_stuck {
                 feed.hear(Notice::Send(conn, ToDevice::Admin(reply).into()), now);
             } else {
@@ -94,6 +97,7 @@ impl Saver {
         }
         feed.visit(&mut self.source(), now);
         self.send_relay_notes(feed);
+        self.sightings.add(feed.take_sightings(false, now));
         if std::mem::take(&mut self.serving.is_sweep_due) {
             let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
             self.barriers.forget(|space| !followed.contains_key(space) && !self.backups.awaits_barrier(space));

@@ -174,6 +174,10 @@ impl Saver {
 
         let passed = self.barriers.advance(&self.log, &self.ledger, &self.replication, beat, self.now);
         self.serve_backups();
+        let may_store = beat && !self.timers.is_disk_failing();
+        for (conn, answer) in self.sightings.advance(&mut self.ready, may_store, now) {
+            self.replies.admin(conn, answer);
+        }
         for (conn, message) in self.intake.answers.replies.take().into_iter().chain(self.replies.take()) {
             self.tell(Notice::Send(conn, message.into()));
         }
@@ -384,6 +388,7 @@ impl Saver {
 
     /// Makes the index and the ledger durable, so that the next start and `verify` know of all that is in the log.
     pub fn finish(&mut self) -> Result<(), Error> {
+        self.sightings.finish(self.now);
         self.checkpoint();
         let (ledger, file) = (&self.ledger, self.persister.file());
         file.save(ledger).map_err(Error::Ledger)?;

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::HumanBytes;
 use instep_backup::{Archive, BackedUp, BackupOptions, Pruned, back_up};
 use instep_disk::RealDisk;
-use instep_model::{ClusterMap, Members, NodeIndex, SpaceId};
+use instep_model::{Members, SpaceId};
 use instep_net::{Client, clock_ms};
 use serde_json::json;
 use tokio::runtime::Handle;
@@ -81,10 +81,7 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     for space in &spaces {
         failures.extend(done.failed.get(&space.id).map(|why| format!("\n  {}: {why}", space.label())));
     }
-    if let Some((a, b)) = unheard_co_owners(&survey, map) {
-        failures +=
-            &format!("\n  nodes {a} and {b} are down or recovering, and may have spaces that no other node has shown");
-    }
+    failures.extend(survey.unheard_co_owners().map(|why| format!("\n  {why}")));
     ensure!(failures.is_empty(), "the backup is incomplete, after {}:{failures}", totals(&done));
     let result = json!({
         "spaces": spaces.len(), "changes": done.changes, "payloads": done.payloads, "payload_bytes": done.payload_bytes,
@@ -109,12 +106,4 @@ async fn undeleted(client: &Client, archive: &Archive, live: Vec<SpaceId>) -> Ve
 fn totals(done: &BackedUp) -> String {
     let payloads = count(done.payloads, "large payload");
     format!("{} and {payloads} ({})", count(done.changes, "new change"), HumanBytes(done.payload_bytes))
-}
-
-/// Two nodes whose lists of spaces are missing, and that may have saved a space between them.
-fn unheard_co_owners(survey: &Survey, map: &ClusterMap) -> Option<(NodeIndex, NodeIndex)> {
-    let nodes = map.nodes.iter().map(|node| node.index);
-    let unheard = Vec::from_iter(nodes.filter(|node| survey.answer(*node).is_none_or(|it| it.status.recovering)));
-    let mut pairs = unheard.iter().flat_map(|a| unheard.iter().map(move |b| (*a, *b)));
-    pairs.find(|&(a, b)| a < b && map.may_share_a_space(a, b))
 }

@@ -2,6 +2,7 @@
 
 mod abort;
 mod backup;
+mod devices;
 mod drafting;
 mod expire;
 mod listing;
@@ -16,6 +17,7 @@ mod request;
 mod reshape;
 mod restore;
 mod retirement;
+mod revoke;
 mod safeguards;
 pub mod space_move;
 mod status;
@@ -60,6 +62,12 @@ pub enum Command {
     /// Delete the objects that are older than `instep space retain` has said; run it from a timer
     #[command(after_help = "Example:\n  instep cluster expire prod --yes")]
     Expire(expire::Expire),
+    /// List the members of all spaces, with their labels and when each was last seen, the longest silent first
+    #[command(after_help = "Example:\n  instep cluster devices prod --not-seen 7d")]
+    Devices(devices::List),
+    /// Take devices out of every space, and return once that is saved; safe to interrupt and repeat
+    #[command(after_help = "Example:\n  instep cluster revoke prod \"$STOLEN_TABLET\"")]
+    Revoke(revoke::Revoke),
     /// Add what the running cluster has saved since the last run to a backup; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod")]
     Backup(backup::Backup),
@@ -182,6 +190,8 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Up(up) => return up::run(up).await,
         Command::Status(show) => return status::run(show).await,
+        Command::Devices(list) => return devices::run(list).await,
+        Command::Revoke(revoke) => return revoke::run(revoke).await,
         Command::Expire(expire) => return expire::run(expire).await,
         Command::Backup(backup) => return backup::run(backup).await,
         Command::Restore(restore) => return restore::run(restore).await,

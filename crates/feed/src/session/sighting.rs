@@ -1,0 +1,56 @@
+//! What a session shows of its device, for the operator's list.
+
+use std::{sync::Arc, time::Duration};
+
+use instep_model::{DeviceId, Selection, SpaceId, TypeName};
+use instep_wire::Now;
+
+use super::state::Session;
+
+/// A session that goes on is told of again after this long. So that is how much a node's end can take from the time last seen.
+const AGAIN_AFTER: Duration = Duration::from_secs(60);
+/// The most types that are told of a selection.
+const TYPES: usize = 64;
+
+/// A device that follows a space.
+#[derive(Debug, Clone)]
+pub struct Sighting {
+    /// The device.
+    pub device: DeviceId,
+    /// The space.
+    pub space: SpaceId,
+    /// When it was connected.
+    pub at: Now,
+    /// It has been sent all that was saved by this time.
+    pub in_step_at: Option<Now>,
+    /// The first of the types that it selects, or `None` for all.
+    pub types: Option<Vec<TypeName>>,
+    /// The release that it says it runs.
+    pub release: Option<Arc<str>>,
+}
+
+/// When a session was last told of, and whether it had been in step.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Sighted(Now, bool);
+
+impl Session {
+    pub fn is_sighting_due(&self, now: Now) -> bool {
+        self.sighted
+            .is_none_or(|Sighted(at, was_in_step)| now >= at + AGAIN_AFTER || was_in_step != self.in_step_at.is_some())
+    }
+
+    /// `None` until it has been let in, so that strangers leave no trace.
+    pub fn sighting(&mut self, release: &Option<Arc<str>>, now: Now) -> Option<Sighting> {
+        if !self.is_started() {
+            return None;
+        }
+        self.sighted = Some(Sighted(now, self.in_step_at.is_some()));
+        let types = match &self.selection {
+            Selection::All => None,
+            Selection::Only(types) => Some(types.iter().take(TYPES).cloned().collect()),
+        };
+        // A ring makes the rounds of those that it seats.
+        let in_step_at = if self.ring.is_some() { Some(now) } else { self.in_step_at };
+        Some(Sighting { device: self.device, space: self.space, at: now, in_step_at, types, release: release.clone() })
+    }
+}

@@ -1,0 +1,8 @@
+//! The node's part in the operator's list of devices.
+
+mod last_seen;
+mod roster;
+mod table;
+
+pub(crate) use last_seen::Sightings;
+pub(crate) use roster::roster;
