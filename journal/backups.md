@@ -70,7 +70,6 @@ By their CPU times, five free cores would reach it, and the saving thread would 
 
 ## Not built
 
-- Purges are not in the journal, and no test restores one, since intake takes none yet.
 - Three folders with the same space send it three times, and each signature is checked.
 - A pack has no parity, and a run does not read old packs. Only `verify` finds a flipped byte before a restore does.
 - A node does not slow a backup down under load. It gives it one job at a time.

@@ -78,15 +78,6 @@ The tablet keeps its copy, as a revoked one does, until the app leaves the space
 
 The first version answered `Gone` to anybody. A seed showed a tablet with no role, which is never told of the deletion, offering its writes for ever. Such a sender is refused now.
 
-## Left for periods and erasure
+## Left
 
-Intake refuses both (`is_unsupported` in `intake/deciding.rs`). For a cutoff, streams, copies, the census, packs and a node's payloads already act on whole types, though only the store's tests play one.
-
-- After any deletion `Saver::reveal` resets the space's sessions. That suits a cutoff, but not thousands of purges. Relays' caches on disk are not checked by any test.
-- A device drops no type, pin, key, cursor or payload. On `Gone` it rests the batch, and does not take the dead changes out and offer the rest.
-- A write that follows a logged but unsaved deletion gets `Gone` only for a deleted space (`members.is_deleted()` in `decide`).
-- A purge during a copy makes it start again: `with_remains` in `copy/import.rs` is set only for whole types. It also waives the count of histories for all of that copy.
-- `payloads/dead.rs` removes whole types. A purge needs `Sweep::remove` by tree. A dead type's empty folder stays, and has that job run every 30 s.
-- Each purge would start a pass over all footers (`deletions_mark`), which cannot see purged bytes. Only a sweep finds those, so erasing within 2 minutes needs the purged history's files marked as due.
-- The list keeps purges that a cutoff has overtaken, twice in memory, and each new link goes through all of it. `Deletions` frames have no window. `changes` keeps the entries of erased long histories.
-- The status lists no former owner's copy that still has erased bytes.
+A copy during a deletion waives the count of histories for all of that copy. `Deletions` frames have no window. [Erasure](erasure.md#left) lists more.

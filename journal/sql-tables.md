@@ -6,7 +6,7 @@
 
 | question | chosen | the other way |
 |---|---|---|
-| Who updates the tables? | Each query, before it runs | A thread that follows events. Queries would still have to wait for it to see their own writes. It would write flash all day for tables that nobody reads, and a page that changes a hundred times between two queries is now written once. The price is a slow first query after a long absence, and rows of gone objects that stay on the disk until then. **Erasure will need an eager purge** |
+| Who updates the tables? | Each query, before it runs | A thread that follows events. Queries would still have to wait for it to see their own writes. It would write flash all day for tables that nobody reads, and a page that changes a hundred times between two queries is now written once. The price is a slow first query after a long absence, and rows of gone objects that stay on the disk until then. [Erasure](erasure.md) does not wait for that |
 | What is durable? | The definitions, in a small file. The database is a cache with `synchronous = NORMAL` | One durable database. Damage would then lose the definitions, and every catch-up would cost a second fsync |
 | How does a query name a field? | Any of three usual spellings, with an index for each | One index. SQLite matches expressions by their form, so `json_extract(value, '$.a')` would scan the table beside an index on `value->>'a'`, with no sign of why. Generated columns would change `SELECT *`. Rewriting the query needs a parser |
 | What is `next`? | A hash of the result | A cursor of changes. It would wake a list for changes that its query does not show, and would not survive a rebuilt table |

@@ -35,7 +35,7 @@ Unless a table says otherwise, figures are single runs of `--example tablet -- -
 Training takes 17 to 39 ms. Compressing is 4% of the tablet's CPU, which takes back what the shorter writes gain.
 Parents in every eighth record would save 4 bytes more, and nearly double the cost of reading one change. A long history names them in all, and so takes about 200 bytes a change.
 
-**For erasure.** A tree's records can be zeroed in place, since only its own later records depend on them. The dictionary notes which offsets it was trained on. If an erased record lay there, the type has to be stored again.
+**For erasure.** A tree's records can be zeroed in place, since only its own later records depend on them. If the dictionary was trained on it, the type has to be [stored again](erasure.md).
 A period is a type, so removing it deletes its files and its dictionary.
 
 ## Flash in step

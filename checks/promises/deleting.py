@@ -1,6 +1,7 @@
-"""Deleting a space, while its owners are killed, rewound and wiped."""
+"""Deleting a space and erasing objects, while their owners are killed, rewound and wiped."""
 
 import json
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,46 +14,50 @@ OBJECTS = 60
 SIZES = [200, 15_000, 15_000, 40_000]
 
 
-def _files_with(node: Node, markers: list[bytes]) -> list[str]:
+def _files_in(folder: Path, markers: list[bytes]) -> list[str]:
     found = []
-    with node.frozen():
-        for path in filter(Path.is_file, node.data.rglob("*")):
-            with suppress(FileNotFoundError):
-                data = path.read_bytes()
-                found += [str(path)] * any(marker in data for marker in markers)
+    for path in filter(Path.is_file, folder.rglob("*")):
+        with suppress(FileNotFoundError):
+            data = path.read_bytes()
+            found += [str(path)] * any(marker in data for marker in markers)
     return found
 
 
+def _files_with(node: Node, markers: list[bytes]) -> list[str]:
+    with node.frozen():
+        return _files_in(node.data, markers)
+
+
 class Deleting(Moves):
-    def _fill(self, folder: Path, where: tuple[object, ...]) -> list[bytes]:
+    def _fill(self, folder: Path, where: tuple[object, ...], *options: str) -> list[bytes]:
         """Saves objects that no compression changes, and returns a marker from one of each size."""
         folder.mkdir()
         bodies = [self.random.randbytes(SIZES[number % len(SIZES)]) for number in range(OBJECTS)]
         for number, body in enumerate(bodies):
             (folder / str(number)).write_bytes(body)
-        self.rig.must("import", folder, "--type", "photo", *where)
+        self.rig.must("import", folder, "--type", "photo", *options, *where)
         self.rig.must("sync", *where)
         return [body[100:132] for body in bodies[: len(SIZES)]]
 
-    def delete_space(self) -> None:
-        """Its records share files with the other spaces', so the audit shows whether compaction has kept those."""
-        name = f"doomed-{len(self.rig.entries)}"
+    def _create(self, name: str) -> tuple[str, tuple[object, ...]]:
+        """A space, and the options for its one tablet, whose folder has its name."""
         space, tablet = self.cluster.space("create", name), self.rig.folder / name
         where = ("--device", tablet, "--space", space)
         self.cluster.space(
             "grant", name, self.rig.must("device", "init", tablet, "--cluster", self.cluster.file), "--role", "writer"
         )
         self.rig.must("select", "--all", *where)
-        files = self.rig.folder / f"{name}.files"
-        markers, write = self._fill(files, where), ("put", "--type", "order", files / "0", *where)
-        with self._devices_offline():
-            self.rig.must(*write)
+        return space, where
+
+    def _copy_an_owner(self, space: str, marker: bytes) -> list[Node]:
+        """The owners, that one first."""
         wait_for("three owners", lambda: len(self.cluster.owners(space)) == 3)
         rewound, *others = self.random.sample(self.cluster.owners(space), 3)
-        wait_for("the third copy", lambda: bool(_files_with(rewound, markers[:1])))
+        wait_for("the third copy", lambda: bool(_files_with(rewound, [marker])))
         rewound.back_up(NEW_COPY)
+        return [rewound, *others]
 
-        self.cluster.space("delete", name, "--yes")
+    def _harass(self, rewound: Node, *others: Node) -> None:
         for _ in range(6):
             self._linger(0.6)
             node = self.random.choice([rewound, *others])
@@ -65,6 +70,19 @@ class Deleting(Moves):
             rewound.put_back(NEW_COPY)
         rewound.start()
         self.cluster.wait_until_whole()
+
+    def delete_space(self) -> None:
+        """Its records share files with the other spaces', so the audit shows whether compaction has kept those."""
+        name = f"doomed-{len(self.rig.entries)}"
+        space, where = self._create(name)
+        files = self.rig.folder / f"{name}.files"
+        markers, write = self._fill(files, where), ("put", "--type", "order", files / "0", *where)
+        with self._devices_offline():
+            self.rig.must(*write)
+        owners = self._copy_an_owner(space, markers[0])
+
+        self.cluster.space("delete", name, "--yes")
+        self._harass(*owners)
 
         sync = self.rig.command("sync", *where)
         for node in self.cluster.nodes:
@@ -79,6 +97,46 @@ class Deleting(Moves):
                 it for it in json.loads(self.cluster.space("list", "--deleted", "--json")) if it["id"] == space
             ),
             files=[path for node in self.cluster.nodes for path in _files_with(node, markers)],
+        )
+
+    def erase_objects(self) -> None:
+        """Half of a space. A backup has it, and so has an old copy of the tablet, with an unsaved edit."""
+        name = f"erased-{len(self.rig.entries)}"
+        space, where = self._create(name)
+        tablet, old, backup = (self.rig.folder / f"{name}{suffix}" for suffix in ("", ".old", ".backup"))
+        markers = self._fill(self.rig.folder / f"{name}.files", where)
+        objects = [it["id"] for it in json.loads(self.rig.must("ls", "--json", *where))["objects"]]
+        kept = self.rig.folder / f"{name}.kept"
+        self._fill(kept, where, "--always-new")
+        back_up = ("cluster", "backup", self.cluster.folder, backup, "--undo-days", 0)
+        self.rig.must(*back_up)
+        with self._devices_offline():
+            self.rig.must("put", self.rig.folder / f"{name}.files" / "3", "--object", objects[0], *where)
+        shutil.copytree(tablet, old)
+        owners = self._copy_an_owner(space, markers[0])
+
+        self.cluster.space("erase", name, *objects, "--yes")
+        self.rig.must("sync", *where)
+        self._harass(*owners)
+        self.rig.must("sync", "--device", old)
+        self.rig.must(*back_up)
+        for node in self.cluster.nodes:
+            self._wait_until_freed(node, markers)
+        files = [path for folder in (tablet, old, backup) for path in _files_in(folder, markers)]
+        # So that all which it shows has come from the nodes since.
+        for choice in ("order", "--all"):
+            self.rig.must("select", choice, *where)
+        self.rig.must("sync", *where)
+        listed = json.loads(self.rig.must("ls", "--json", *where))["objects"]
+        read = {self.rig.command("get", it["id"], *where).stdout for it in listed if it["id"] not in objects}
+        self.rig.note(
+            "operator",
+            "erased",
+            objects=sorted(objects),
+            shown=sorted(it["id"] for it in listed if it.get("erased")),
+            get=self.rig.command("get", objects[0], "--device", old).returncode,
+            lost=len({path.read_bytes() for path in kept.iterdir()} - read),
+            files=files + [path for node in self.cluster.nodes for path in _files_with(node, markers)],
         )
 
     def _wait_until_freed(self, node: Node, markers: list[bytes]) -> None:

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 
 from history import AFTER_LOSS, AFTER_REBUILD, AFTER_RESTORE, LATECOMER, RETIRED, History
 
-# A command's exit code.
+# Commands' exit codes.
+NOT_FOUND = 3
 NOT_PERMITTED = 5
 
 
@@ -75,3 +76,12 @@ def a_deleted_space_is_gone(history: History) -> Iterator[str]:
             yield f"its tablet goes on: {entry}"
         if (tablet["deleted"], tablet["unsaved"], tablet["refused"]) != (True, 0, 1):
             yield f"its tablet does not show it: {entry}"
+
+
+def an_erased_object_is_gone(history: History) -> Iterator[str]:
+    """From the files of nodes, tablets and a backup, although old disks have come back. The others beside it are whole."""
+    for entry in history.of("erased"):
+        if entry.asked["files"] or entry.asked["get"] != NOT_FOUND:
+            yield f"something of it is left: {entry}"
+        if entry.asked["shown"] != entry.asked["objects"] or entry.asked["lost"]:
+            yield f"other objects are erased than were named: {entry}"

@@ -121,6 +121,9 @@ def _lies(history: History) -> Iterator[Lie]:
     deleted = last("deleted")
     yield operating.a_deleted_space_is_gone, "a file keeps it", deleted, _asking(deleted, files=["log"])
     yield operating.a_deleted_space_is_gone, "it takes a write", deleted, _asking(deleted, write=0)
+    erased = last("erased")
+    yield operating.an_erased_object_is_gone, "a file keeps it", erased, _asking(erased, files=["log"])
+    yield operating.an_erased_object_is_gone, "it takes another along", erased, _asking(erased, lost=1)
     verify = last("verify")
     yield outcomes.stores_verify, "a store is damaged", verify, replace(verify, asked={"code": 1})
 

@@ -38,6 +38,7 @@ PROMISES: list[Promise] = [
     operating.a_restored_cluster_stays_closed,
     operating.a_backup_outlives_the_cluster,
     operating.a_deleted_space_is_gone,
+    operating.an_erased_object_is_gone,
 ]
 
 

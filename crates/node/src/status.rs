@@ -96,6 +96,8 @@ pub struct Status {
     pub damaged_trees: u64,
     /// The length of the damaged logs that it has set apart, and still keeps.
     pub set_apart_bytes: u64,
+    /// How many spaces it has given up and may not free yet. No erasure reaches those copies, nor a log that is set apart.
+    pub former_spaces: u64,
     /// Whether its sockets cannot have the congestion control BBR, which slows devices on lossy links.
     pub lacks_bbr: bool,
     /// The nodes that it links to: its co-owners, and the other owners of what a change of map gives it or takes from it.

@@ -223,10 +223,10 @@ impl Sweep {
             !is_chosen
         })?;
         // Some may have been removed before, for another reason and without an fsync.
-        if self.files.types(space)?.contains(ty) {
-            self.files.disk.sync_dir(&type_folder(space, ty))?;
+        match self.files.disk.sync_dir(&type_folder(space, ty)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(has_met_any.get()),
         }
-        Ok(has_met_any.get())
     }
 
     /// Removes all of a space's payloads, durably.

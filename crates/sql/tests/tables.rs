@@ -305,6 +305,7 @@ fn an_erased_row_leaves_the_database_its_log_and_its_search_index_without_a_quer
         assert_eq!(tablet.rows(&format!("SELECT count(*) FROM order_search('{marker}')")), json!([[1]]));
         if !is_open {
             tablet.restart();
+            tablet.device.go_online();
         }
         let has_marker = || {
             let mut files = fs::read_dir(tablet.derived()).unwrap().filter_map(|file| fs::read(file.ok()?.path()).ok());

@@ -214,6 +214,12 @@ impl NodeRow {
         if status.set_apart_bytes > 0 {
             state += &format!(", keeps a damaged log of {}", HumanBytes(status.set_apart_bytes));
         }
+        if status.former_spaces > 0 {
+            state += &format!(", keeps old copies of {} moved spaces", status.former_spaces);
+        }
+        if status.set_apart_bytes + status.former_spaces > 0 {
+            state += " (which no erasure reaches)";
+        }
         for (count, what) in
             [(status.lost_payloads, "lost payloads"), (status.damaged_trees, "trees that lack a change")]
         {

@@ -3,6 +3,8 @@
 //! The ledger decides that. But a ledger can be lost, and an index that is built again must know what the packs have left
 //! out. So each departure is logged, and listed as a deletion once that is durable. After a crash it is simply logged again.
 
+use std::collections::BTreeSet;
+
 use instep_model::SpaceId;
 use instep_rules::{Cause, Departure};
 use instep_store::{Listed, Result};
@@ -18,6 +20,14 @@ impl Ledger {
             && !self.is_removed()
             && !self.leftovers.contains_key(&space)
             && !self.stranded.contains_key(&space)
+    }
+
+    /// The spaces that have moved away, and whose records it still keeps.
+    pub fn former_spaces(&self, log: &Log) -> BTreeSet<SpaceId> {
+        let is_kept =
+            |space, offset| offset > 0 && log.store.departure(space) < Some(Departure { offset, frees: true });
+        let dropped = self.dropped.iter().filter(|(space, offset)| is_kept(**space, **offset));
+        dropped.map(|(space, _)| space).chain(self.leftovers.keys()).copied().collect()
     }
 }
 
@@ -81,7 +91,13 @@ fn a_space_that_has_moved_away_stays_while_it_may_be_the_last_copy() {
             log.note_departures(&ledger).unwrap();
             log.store.log_sync_job().unwrap().run();
             log.note_departures(&ledger).unwrap();
-            log.store.departure(space).unwrap().frees
+            let frees = log.store.departure(space).unwrap().frees;
+            assert_eq!(
+                ledger.former_spaces(&log).is_empty(),
+                frees,
+                "the status names a copy for as long as it is kept"
+            );
+            frees
         });
         assert_eq!(frees, [false, true]);
     }

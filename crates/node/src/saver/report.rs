@@ -171,6 +171,7 @@ impl Report<'_> {
             lost_payloads: places.iter().map(|place| self.saver.payloads.lost_count(place.space)).sum(),
             damaged_trees: ledger.stranded.values().sum(),
             lacks_bbr: self.saver.config.lacks_bbr,
+            former_spaces: ledger.former_spaces(log).len() as u64,
             set_apart_bytes: self.saver.salvage.log_bytes(),
             peers: kept().map(peer).collect(),
             counters: Counters {

@@ -302,7 +302,8 @@ impl OutboxFiles {
         let dead = Vec::from_iter(files.iter().copied().filter(|file| !self.files.contains_key(file)));
         let copies = self.copies.clone();
         move || {
-            for copy in copies.iter().filter(|_| !dead.is_empty()) {
+            // Others may have been removed before, without an fsync.
+            for copy in &copies {
                 dead.iter().try_for_each(|file| copy.drop_segment(*file))?;
                 copy.sync_names()?;
             }

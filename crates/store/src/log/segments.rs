@@ -370,7 +370,10 @@ impl Segments {
 
     /// Makes the removal of segments durable.
     pub fn sync_names(&self) -> io::Result<()> {
-        self.disk.sync_dir(&self.dir)
+        match self.disk.sync_dir(&self.dir) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Writes zeros over whatever else the files have in `range`. It adds to no file.
