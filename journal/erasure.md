@@ -29,10 +29,6 @@ It searches every file for the signatures and payloads of erased objects. The fi
 - Records that a power cut had taken back lay beyond the end of a narrowed type, where nothing looked.
 - Payloads and outbox files that had been removed earlier, without an fsync, came back after a power cut, since the wiping had found nothing to sync.
 
-## Figures
-
-FIGURES
-
 ## Left
 
 - A node keeps each purge in memory for good, also once a cutoff has overtaken it, and each new link goes through all of them. Millions have not been tried.

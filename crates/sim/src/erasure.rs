@@ -57,7 +57,11 @@ impl World {
         let host = host.into();
         let can_know = |object: &TreeId| {
             let space = self.record.trees[object].space;
+            // A node that says so in its status may keep a copy of a space that has moved away.
+            let is_excused = !self.owners(space).contains(&host)
+                && self.try_node(host).is_some_and(|node| node.status().former_spaces > 0);
             self.record.is_erased(*object)
+                && !is_excused
                 && (self.nodes.contains(&host) || self.readers(space).contains(&Tablet { host, space }))
         };
         let objects = Vec::from_iter(self.record.erased.iter().copied().filter(can_know));
