@@ -4,7 +4,7 @@
 //! It follows the saves of this part's devices. Of other parts' writes it knows only which preloaded trees they touch.
 
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use foldhash::{HashMap, HashSet};
@@ -21,7 +21,7 @@ pub struct Chronicle {
     plan: Arc<Plan>,
     space: usize,
     types: Vec<OfType>,
-    /// When a device first got each page, by the hash of its bytes.
+    /// The time of each page, by the hash of its bytes.
     pages: Mutex<HashMap<Mark, Time>>,
 }
 
@@ -192,10 +192,32 @@ impl Chronicle {
         self.types[kind].saves().latest
     }
 
-    /// About when a node made the page that has come `now`. Nodes cache pages, so that is when its bytes were first seen.
-    pub fn page_made_at(&self, batch: &[u8], now: Time) -> Time {
-        let page = Mark::of(batch);
-        *self.pages.lock().unwrap_or_else(PoisonError::into_inner).entry(page).or_insert(now)
+    /// The time as of which a page has its trees. The first device to get these bytes finds that out with `date`.
+    pub fn page_made_at<E>(&self, batch: &[u8], date: impl FnOnce() -> Result<Time, E>) -> Result<Time, E> {
+        let (page, pages) = (Mark::of(batch), || self.pages.lock().unwrap_or_else(PoisonError::into_inner));
+        if let Some(made_at) = pages().get(&page) {
+            return Ok(*made_at);
+        }
+        let made_at = date()?;
+        pages().insert(page, made_at);
+        Ok(made_at)
+    }
+
+    /// When the first change in a `range` was saved that is lacked by one who has so many `changes` of each of these trees.
+    pub fn first_lacked(&self, kind: usize, range: &RangeInclusive<Prefix>, changes: &HashMap<Prefix, u64>) -> Time {
+        let mut first = Time::MAX;
+        self.scan(kind, *range.start(), |tree| {
+            if !range.contains(&tree.id.prefix()) {
+                return ControlFlow::Break(());
+            }
+            let preloaded = tree.preloaded.map_or(0, |tree| tree.changes);
+            let held = changes.get(&tree.id.prefix()).and_then(|held| held.checked_sub(preloaded));
+            if let Some(lacked) = held.and_then(|held| tree.versions.get(held as usize)) {
+                first = first.min(lacked.at);
+            }
+            ControlFlow::Continue(())
+        });
+        first
     }
 }
 

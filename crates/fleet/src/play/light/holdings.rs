@@ -5,7 +5,7 @@
 //! compared and fetched, with the requests that a real device would make.
 
 use std::collections::VecDeque;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -229,7 +229,7 @@ impl Holdings {
             Some(Got::Page { ty, range, batch }) => {
                 let Some(kind) = self.plan.kind_of(&ty) else { return Ok(()) };
                 self.look_into(kind, &batch)?;
-                let made_at = self.chronicle.page_made_at(&batch, now);
+                let made_at = self.chronicle.page_made_at(&batch, || self.date_page(kind, &range, &batch, now))?;
                 self.types[kind].pending.paged(&self.chronicle, kind, range, made_at);
             }
             Some(Got::Pulled { ty, batch, trees, .. }) => {
@@ -240,6 +240,15 @@ impl Holdings {
             Some(Got::Chunk(..)) | None => {}
         }
         Ok(())
+    }
+
+    /// A page that has come `now` ends at an earlier edge, which shows in the changes that it lacks.
+    fn date_page(&self, kind: usize, range: &RangeInclusive<Prefix>, batch: &Bytes, now: Time) -> Result<Time> {
+        let mut changes = foldhash::HashMap::default();
+        for item in BatchReader::new(batch, self.space, &self.plan.types[kind])? {
+            *changes.entry(item?.tree.prefix()).or_default() += 1;
+        }
+        Ok(now.min(self.chronicle.first_lacked(kind, range, &changes)))
     }
 
     fn locate(&mut self, ty: TypeName, items: &[Item]) {
