@@ -264,3 +264,24 @@ fn an_erased_object_leaves_the_cached_runs_and_later_readers_get_the_rest() {
     crate::erasure::erase(&mut world, objects[0]);
     world.settle();
 }
+
+#[test]
+fn a_walk_that_finds_more_than_a_directory_holds_keeps_what_is_waited_for() {
+    let feed = FeedConfig { block_changes: 1, directory_bytes: 2000, ..forgetful() };
+    let (mut world, space, [owner, ..]) = cluster(Options { feed, ..Options::large(1) });
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    fill(&mut world, writer, "order", 100, None);
+    world.sync(reader);
+    world.crash(reader, Crash::Kill);
+    fill(&mut world, writer, "order", 400, None);
+    world.crash(writer, Crash::Kill);
+    world.crash(owner, Crash::Kill);
+    world.start(owner);
+    world.start(reader);
+    world.reach_only(reader, owner);
+    let runs = |world: &World| world.node(owner).feed_stats().totals.stored;
+    world.wait_until("a run is made", secs(20), |world| runs(world).made > 0);
+    assert!(runs(&world).walks <= 2, "the members and the orders have taken {:?}", runs(&world));
+    world.sync(reader);
+    world.check_content(reader);
+}

@@ -201,7 +201,7 @@ impl Directories {
             return None;
         }
         let ty = &spaces.peek(space)?.types.get(place)?.ty;
-        let walk = Walk::new(store, space, ty, directory.gap_at(cursor, frontier), config);
+        let walk = Walk::new(store, space, ty, directory.gap_at(cursor, frontier), cursor, config);
         directory.has_erased = false;
         self.walks_begun += 1;
         Some(Box::new(if self.codebook_of(key, spaces).is_some() { walk.without_codebook() } else { walk }))

@@ -156,7 +156,11 @@ impl Stored {
     pub fn tend(&mut self, spaces: &Spaces, source: &dyn Source, config: &Config, now: Now) -> Vec<Done> {
         self.tend_reading(now);
         for key in std::mem::take(&mut self.uncached) {
-            match spaces.peek(key.space).and_then(|space| space.types.get(key.place)) {
+            let space = spaces.peek(key.space);
+            let is_of_another_log = space.map(|space| space.log.id) != key.form.log();
+            match space.and_then(|space| space.types.get(key.place)) {
+                // An owner that the relay has left would never answer.
+                Some(history) if history.is_copy && is_of_another_log => self.finish(key, Outcome::Outdated),
                 Some(history) if history.is_copy => self.fetching.want(key),
                 _ if key.form.is_page() => _ = self.paging.jobs.want(key),
                 _ => _ = self.making.want(key),

@@ -43,6 +43,8 @@ pub(super) struct Walk {
     /// The changes that it has yet to put in blocks end after `from`, and no later than `to`.
     from: Offset,
     to: Offset,
+    /// It must find the changes after this. Those before it are spare.
+    cursor: Offset,
     /// Where the next record of each tree starts.
     next: BinaryHeap<Offset>,
     /// Those of the next block, newest first, and their length.
@@ -63,12 +65,20 @@ pub(super) enum Step {
 
 impl Walk {
     /// A walk for the changes that end after the start of `span`, up to its end. Reads nothing from the disk.
-    pub fn new(store: &Store, space: SpaceId, ty: &TypeName, span: Range<Offset>, config: &Config) -> Self {
+    pub fn new(
+        store: &Store,
+        space: SpaceId,
+        ty: &TypeName,
+        span: Range<Offset>,
+        cursor: Offset,
+        config: &Config,
+    ) -> Self {
         Self {
             log: store.durable_log(),
             scan: Some((store.stub_range(space, ty, (Prefix::MIN, Prefix::MAX)), Prefix::MIN)),
             from: span.start,
             to: span.end,
+            cursor,
             next: BinaryHeap::new(),
             records: Vec::new(),
             record_bytes: 0,
@@ -93,7 +103,9 @@ impl Walk {
         if self.scan.is_some() || !self.next.is_empty() {
             return Ok(Step::Unfinished(self));
         }
-        self.close_block(self.from);
+        if self.from < self.to {
+            self.close_block(self.from);
+        }
         self.found.codebook = self.learn().map(Arc::new);
         Ok(Step::Finished(self.found))
     }
@@ -134,6 +146,12 @@ impl Walk {
             }
             if self.records.len() >= self.block_changes || self.record_bytes >= BLOCK_BYTES {
                 self.close_block(bounds.end);
+                // Spare blocks must not push out those that are waited for.
+                if self.to <= self.cursor && 2 * self.memory_bytes > self.most_bytes {
+                    self.from = self.to;
+                    self.next.clear();
+                    break;
+                }
             }
             self.records.push(start..bounds.end);
             self.record_bytes += bounds.end - start;
