@@ -8,4 +8,4 @@
 
 **Fix.** On each beat a node gives up its fetches of dead payloads, and has the job run after them. It begins none for a peer.
 
-**Test.** `deletions::an_upload_leaves_nothing_whenever_the_deletion_overtakes_it` in the simulator.
+**Test.** `deletions::a_fetch_that_the_deletion_has_overtaken…` in the simulator.

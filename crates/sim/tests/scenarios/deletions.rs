@@ -321,18 +321,23 @@ fn changes_of_several_types_that_are_saved_just_after_the_deletion_do_not_stop_t
 }
 
 #[test]
-fn an_upload_leaves_nothing_whenever_the_deletion_overtakes_it() {
-    for delay_ms in (0..1200).step_by(50) {
-        let (mut world, space, owners) = cluster(Options::small(delay_ms));
+fn a_fetch_that_the_deletion_has_overtaken_leaves_no_part_of_its_payload() {
+    for delay_ms in (0..1000).step_by(40) {
+        let (mut world, space, owners @ [source, others @ ..]) = cluster(Options::small(delay_ms));
         let tablet = world.join(space, &["photo"]);
+        world.reach_only(tablet, source);
         world.sync(tablet);
-        for node in owners {
-            world.set_link(node, crate::link(5.0, 100));
-        }
-        world.try_create(tablet, "photo", Some(200_000)).unwrap();
-        world.run_for(instep_sim::ms(delay_ms));
+        world.hold_jobs(source, Some("sync payloads"));
+        world.try_create(tablet, "photo", Some(2 << 20)).unwrap();
+        world.wait_until("the upload is whole", secs(10), |world| world.held_jobs(source) > 0);
+        // The source hears last of the deletion, and meanwhile asks for second copies.
+        world.set_link(source, crate::link(2.0, 300));
+        world.reach_only(world.operator(), others[0]);
         world.delete_space(space);
-        world.run_for(secs(5));
+        world.run_for(instep_sim::ms(delay_ms));
+        world.hold_jobs(source, Some("remove payloads"));
+        world.run_for(secs(3));
+        world.hold_jobs(source, None);
         world.wait_until_freed(&owners, space);
     }
 }
