@@ -7,8 +7,8 @@ use std::{
 };
 
 use instep_device::{
-    ChangedCursor, ChangedQuery, Content, Device, Error, Json, Kind, Options, Pace, Query, Role, Selection, Space,
-    SpaceId, State, TreeId, Write, types,
+    ChangedCursor, ChangedQuery, Content, Device, Entry, Error, Json, Kind, Options, Pace, Query, Role, Selection,
+    Space, SpaceId, State, TreeId, Write, types,
 };
 use instep_model::{merge_patch, parse_patch};
 use instep_server::testing::TestCluster;
@@ -139,7 +139,7 @@ impl Tablet {
     }
 
     /// Compares all that it shows of a space with those of the `replayed` objects that it should keep.
-    fn check(&mut self, id: SpaceId, replayed: &Values) {
+    fn check(&mut self, id: SpaceId, replayed: &Values, erased: &BTreeSet<TreeId>) {
         let space = self.sync(id);
         while self.follow() {}
         let Choice { jobs, pins, copy } = &self.choices[&id];
@@ -148,11 +148,17 @@ impl Tablet {
         expected.retain(|object, _| is_kept(object));
         let mut shown = Values::new();
         for entry in space.list(&Query::default()).unwrap().items {
-            let state = if is_kept(&entry.id) { State::Present } else { State::Skipped };
+            // A device pins an erased object to which it has written, to get the purge.
+            let state =
+                if is_kept(&entry.id) || entry.is_erased() && entry.pinned { State::Present } else { State::Skipped };
             assert_eq!((entry.state, entry.held_heads.is_empty()), (state, state == State::Skipped), "{entry:?}");
-            let object = space.get(entry.id).unwrap();
-            if state == State::Present && !object.deleted {
-                shown.insert(entry.id, (object.name, object.value.to_string()));
+            assert_eq!(entry.is_erased(), erased.contains(&entry.id), "{entry:?}");
+            match space.get(entry.id) {
+                Ok(object) if state == State::Present && !object.deleted => {
+                    shown.insert(entry.id, (object.name, object.value.to_string()));
+                }
+                Ok(_) => assert!(!entry.is_erased()),
+                Err(error) => assert!(entry.is_erased() && matches!(error, Error::Erased(_)), "{error}"),
             }
         }
         assert_eq!(shown, expected, "the objects");
@@ -163,9 +169,13 @@ impl Tablet {
     }
 }
 
+fn unerased(space: &Space) -> Vec<Entry> {
+    space.list(&Query::default()).unwrap().items.into_iter().filter(|entry| !entry.is_erased()).collect()
+}
+
 fn replay(space: &Space) -> Values {
     let mut values = Values::new();
-    for entry in space.list(&Query::default()).unwrap().items {
+    for entry in unerased(space) {
         let history = space.history(entry.id, None, usize::MAX).unwrap().items;
         let (mut value, mut operations) = (Json::default(), HashSet::new());
         for change in history.iter().filter(|change| change.kind == Some(Kind::Patch)) {
@@ -189,12 +199,20 @@ fn objects_tables_and_the_feed_equal_a_full_replay() {
     let spaces = ["north", "south"].map(|name| cluster.create_space(name));
     let [office, mut tablets @ ..] = [(); 3].map(|()| Tablet::new(&cluster, spaces));
     let (mut unselected, mut refused, mut pinned) = (0, 0, 0);
+    let mut erased = BTreeSet::new();
     for _ in 0..12 {
         for _ in 0..60 {
-            match tablets[rng.random_range(0..2)].act(&cluster, *spaces.choose(&mut rng).unwrap(), &mut rng) {
+            let id = *spaces.choose(&mut rng).unwrap();
+            if rng.random_ratio(1, 40)
+                && let Some(entry) = unerased(&office.sync(id)).choose(&mut rng)
+            {
+                cluster.erase(id, &[entry.id]);
+                erased.insert(entry.id);
+            }
+            match tablets[rng.random_range(0..2)].act(&cluster, id, &mut rng) {
                 Err(Error::TypeNotSelected(_)) => unselected += 1,
-                Ok(())
-                | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Deleted(_) | Error::UnsavedWrites { .. }) => {}
+                Ok(()) | Err(Error::UnsavedWrites { .. }) => {}
+                Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Deleted(_) | Error::Erased(_)) => {}
                 Err(error) => panic!("{error}"),
             }
         }
@@ -202,10 +220,10 @@ fn objects_tables_and_the_feed_equal_a_full_replay() {
             refused += tablets.iter().map(|tablet| tablet.sync(id).status().unwrap().refused).sum::<u64>();
             let replayed = replay(&office.sync(id));
             for tablet in &mut tablets {
-                tablet.check(id, &replayed);
+                tablet.check(id, &replayed, &erased);
                 pinned += usize::from(tablet.choices[&id].jobs == Jobs::OnDemand) * tablet.choices[&id].pins.len();
             }
         }
     }
-    assert!(unselected > 0 && refused > 0 && pinned > 0, "{unselected} {refused} {pinned}");
+    assert!(unselected > 0 && refused > 0 && pinned > 0 && !erased.is_empty(), "{unselected} {refused} {pinned}");
 }
