@@ -22,14 +22,14 @@ The rows that are marked are therefore checked again whenever the device's count
 The first version took each object's name from its history, and so read every object twice. Making the table took 21 and 33 s, on a machine with several times more threads than cores.
 With the name in the object's own read it took 14 s under like load. The profile was flat after that: finding stubs, hashing changes, copying.
 
-In one run with cores to spare, making the table took 9.7 s. Medians from Rust were 0.25 ms for one crew's 47 orders, 0.04 ms for a search, and 2.2 ms for an edit and a query together. Python was not timed.
+In one run with cores to spare, making the table took 9.7 s. Medians from Rust were 0.25 ms for one crew's 47 orders, 0.04 ms for a search, and 2.2 ms for an edit and a query together. [The other interfaces](app-operations.md) were timed later.
 
 ## What a model found on real processes
 
 | find | outcome |
 |---|---|
-| `complete` was true beside a pending table that was only joined by `USING`. SQLite's authorizer is not told of such columns | The tables are also read from the query's program. Looking for their names in the text would take `ORDER BY` for a type `order` |
+| `complete` was true beside a pending table that was only joined by `USING`. SQLite's authorizer is not told of such columns | The tables are read from the query's program alone. Looking for their names in the text would take `ORDER BY` for a type `order` |
 | After a restart on a full disk every query failed, since the log's index is a file | It is in memory |
 | A table could not be dropped on a full disk | The database is removed then |
 | One slow function call outlasts the limit of 10 s | Stated. SQLite cannot interrupt it |
-| The first query after 99,000 new objects took 17 s, where making the table afresh took 3.3 s | Open. Past some share of a table, a catch-up should make it afresh |
+| The first query after 99,000 new objects took 17 s, where making the table afresh took 3.3 s | A catch-up makes the table afresh once over a fifth of it has changed |
