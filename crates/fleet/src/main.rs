@@ -81,6 +81,12 @@ enum Plot {
         /// Its report
         report: PathBuf,
     },
+    /// Each returning crowd's time, bytes and nodes' CPU, against what it has missed
+    Crowds {
+        /// Up to four reports, each of which gives a line
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+    },
 }
 
 #[derive(Args)]
@@ -195,6 +201,11 @@ impl Command {
             }
             Self::Pool(reports) => serde_json::to_string_pretty(&reports.pool()?)?,
             Self::Plot(Plot::Waits(reports)) => plot::waits(&reports.pool()?)?,
+            Self::Plot(Plot::Crowds { reports }) => {
+                let name = |path: &PathBuf| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+                let named = reports.iter().map(|path| Ok((name(path), Report::read(path)?)));
+                plot::crowds(&named.collect::<Result<Vec<_>>>()?)?
+            }
             Self::Plot(Plot::Timeline { report }) => plot::timeline(&Report::read(&report)?)?,
         };
         writeln!(std::io::stdout(), "{}", output.trim_end())?;

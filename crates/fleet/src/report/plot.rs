@@ -1,11 +1,11 @@
-//! SVG plots: how long devices waited, and a run second by second.
+//! SVG plots: how long devices waited, what crowds took, and a run second by second.
 
 use anyhow::{Result, ensure};
 use plotters::coord::Shift;
 use plotters::prelude::*;
 
 use super::pool::Pooled;
-use super::{Report, Second};
+use super::{Crowd, Load, Report, Second, Share};
 
 const WIDTH: u32 = 900;
 const PANEL_HEIGHT: u32 = 190;
@@ -63,6 +63,31 @@ pub fn timeline(report: &Report) -> Result<String> {
         panel(&panels[0], "", "changes saved", vec![curve("per second", &|second| second.saved as f64)], &named)?;
         panel(&panels[1], "", "worst, ms", worst, &unnamed)?;
         panel(&panels[2], "seconds", "% in step", in_step, &unnamed)
+    })
+}
+
+/// Each returning crowd's time, bytes and cost against what it has missed, with a line for each named report.
+pub fn crowds(reports: &[(String, Report)]) -> Result<String> {
+    ensure!(reports.len() <= PALETTE.len(), "one plot takes at most {} reports", PALETTE.len());
+    ensure!(reports.iter().all(|(_, report)| !report.crowds.is_empty()), "a report has no crowd that returns");
+    let mb_each = |load: &Load, bytes: fn(&Share) -> u64| {
+        (bytes(&load.real) + bytes(&load.light)) as f64 / 1e6 / (load.real.n + load.light.n).max(1) as f64
+    };
+    let curves = |value: &dyn Fn(&Crowd, &Load) -> f64| {
+        Vec::from_iter(reports.iter().map(|(name, report)| {
+            let mut points = Vec::from_iter(report.crowds.iter().filter_map(|crowd| {
+                let load = report.loads.iter().find(|it| it.devices == crowd.devices && it.at_s == crowd.at_s)?;
+                Some((mb_each(load, |share| share.floor_bytes), value(crowd, load)))
+            }));
+            points.sort_by(|a, b| a.0.total_cmp(&b.0));
+            (name.as_str(), points)
+        }))
+    };
+    draw(3, |area| {
+        let panels = area.split_evenly((3, 1));
+        panel(&panels[0], "", "s to step, p99", curves(&|crowd, _| crowd.step_ms.p99 / 1e3), &[])?;
+        panel(&panels[1], "", "MB received", curves(&|_, load| mb_each(load, |share| share.received_bytes)), &[])?;
+        panel(&panels[2], "MB missed, by the floor", "nodes' core-s", curves(&|_, load| load.node_cpu_s), &[])
     })
 }
 
