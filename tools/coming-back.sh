@@ -25,11 +25,9 @@ case $row in
   quiet-night) file=quiet-night edit="$tenth"'; s/^nodes = 6/&\nhistory_kib = 52429/; s/for_s = 900/for_s = 90/
     s/spread_s = 60/spread_s = 6/; s/at_s = 905/at_s = 95/; s/changes_per_s = 5000/changes_per_s = 500/
     s/^duration_s = 1200/duration_s = 130/' ;;
-  # Two devices alone cannot write a night that fast on a busy machine.
-  night-hundredth) file=$row edit='s/^types = "all"/&\nlight = 10\nlight_writes = true/' ;;
-  new-tablets) file=$row edit= ;;
+  night-hundredth | new-tablets) file=$row edit= ;;
   absences-after-restart) file=targets/absences
-    edit='/^event = /a { at_s = 262, do = "kill_node", zone = 0, for_s = 1 },' ;;
+    edit='/^event = /a { at_s = 512, do = "kill_node", zone = 0, for_s = 1 },' ;;
   absences | widening-hour | sync-beside-widening) file=targets/$row edit= ;;
   *) echo "there is no row $row" >&2; exit 2 ;;
 esac

@@ -139,17 +139,31 @@ impl<'a> Walk<'a> {
     }
 
     /// In a node's log, the tree's heads with the changes that end by `offset`, and where the last of those ends. `None` if there
-    /// is none, or the walk is too long.
-    pub fn heads_at(self, offset: Offset) -> Result<Option<(Heads, Offset)>> {
-        // A record leaves out many heads. Those follow from the last one that has them, and the changes since.
+    /// is none, or the walk is too long. The walk starts at the `latest` heads.
+    pub fn heads_at(self, latest: &Heads, offset: Offset) -> Result<Option<(Heads, Offset)>> {
+        // A record leaves out many heads. Those follow from the last one that has them, and the changes since. They also follow
+        // from the latest, once the walk has met each parent of the later changes, or another child of it.
+        let (mut undone, mut unmet, root) = (BTreeSet::from_iter(latest.iter().copied()), BTreeSet::new(), self.root());
         let (mut since, mut changed) = (Vec::new(), None);
         for visited in self.take(MOST_RETRACED) {
             let Visited { end, link, rest, .. } = visited?;
+            let is_parent = unmet.remove(&link.id);
             if end > offset {
+                undone.remove(&link.id);
+                unmet.extend(link.parents.iter().copied().filter(|parent| *parent != root));
                 continue;
             }
             let changed = *changed.get_or_insert(end);
             let Some(heads) = Address::read(&mut Reader::new(rest.body()))?.heads else {
+                if is_parent {
+                    undone.insert(link.id);
+                }
+                for parent in link.parents.iter() {
+                    unmet.remove(parent);
+                }
+                if unmet.is_empty() {
+                    return Ok(Some((undone.into_iter().collect(), changed)));
+                }
                 since.push(link);
                 continue;
             };

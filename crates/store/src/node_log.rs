@@ -103,7 +103,7 @@ impl DurableLog {
         if stub.changed <= offset {
             return Ok(Some((stub.known, stub.changed)));
         }
-        Walk::apart(self.log.view(), space, ty, stub.id, stub.held.last).heads_at(offset)
+        Walk::apart(self.log.view(), space, ty, stub.id, stub.held.last).heads_at(&stub.held.heads, offset)
     }
 }
 

@@ -83,6 +83,29 @@ fn read_apart(store: &instep_store::Store, root: &Root, since: &Since) -> instep
 }
 
 #[test]
+fn the_earlier_heads_of_a_tree_that_always_has_many_take_only_its_recent_changes() {
+    let (disk, root) = (SimDisk::new(0), root(&ty("board"), 0));
+    let (mut store, mut changes) = (open::<NodeLog>(&disk), changes(&root, 1, true));
+    // Each writer is about a hundred changes behind. Some follow the same change, and some merge two.
+    for number in 1..3000_usize {
+        let behind = |by: usize| changes[number.saturating_sub(by)].id();
+        let parents = Heads::from_iter([behind(100 + number % 3), behind(100 + number % 2)]);
+        changes.push(change(root.id(), &Vec::from_iter(parents.iter().copied()), &number.to_string()));
+    }
+    let mut earlier = Vec::new();
+    for part in changes.chunks(37) {
+        add_all(&mut store, &root, part, part.len());
+        earlier.push(stub(&store, &root));
+    }
+    let (latest, log) = (stub(&store, &root), store.durable_log());
+    for then in earlier {
+        let (found, reads) = reads(&disk, || log.heads_at(SPACE, &root.ty, latest.clone(), then.changed).unwrap());
+        assert!(reads < latest.held.length - then.held.length + 200, "{reads} reads");
+        assert!(found == Some((then.known, then.changed)));
+    }
+}
+
+#[test]
 fn a_job_answers_a_guess_as_the_store_does() {
     let (disk, root, changes) = long::<NodeLog>(8000);
     let (store, stranger) = (open::<NodeLog>(&disk), change(root.id(), &[changes[7].id()], "stranger").id());
