@@ -75,6 +75,10 @@ impl Layout {
         matches!(self.phase, Phase::Sealed { .. })
     }
 
+    pub fn is_withdrawn(&self) -> bool {
+        matches!(self.phase, Phase::Withdrawn { .. })
+    }
+
     /// Whether a node may still have a space that an earlier change of map took from it. None has before the first change,
     /// or after one that all nodes have seen through.
     pub fn may_have_former_owners(&self) -> bool {

@@ -53,7 +53,23 @@ fn remove_erased(files: &Files, sweep: &Sweep, log: &DurableLog, since: Option<u
     Ok(has_found_any)
 }
 
+/// Tells the spaces that a withdrawn change may have begun to copy here. Their payloads come ahead of their records.
+fn abandoned_copies(log: &Log, ledger: &Ledger) -> impl Fn(SpaceId) -> bool + use<> {
+    let is_withdrawn = ledger.confirmed && ledger.layout.is_withdrawn();
+    let known = is_withdrawn.then(|| (ledger.clone(), log.spaces()));
+    move |space| {
+        known.as_ref().is_some_and(|(ledger, logged)| {
+            !ledger.place(space).is_holder(ledger.me()) && ledger.may_free(space) && !logged.contains(&space)
+        })
+    }
+}
+
 impl Payloads {
+    /// Has the payloads looked through as at a start, if a change of map has been withdrawn.
+    pub(super) fn note_withdrawal(&mut self, ledger: &Ledger) {
+        self.removal.deletions.take_if(|_| ledger.layout.is_withdrawn());
+    }
+
     /// Has the payloads looked through again, since a dead one has arrived.
     pub fn note_dead_arrival(&mut self) {
         self.removal.again_at = Some(Now::ZERO);
@@ -91,12 +107,15 @@ impl Payloads {
             !ledger.place(*space).is_holder(ledger.me()) && ledger.may_free(*space) && log.has_nothing_of(*space)
         };
         let left = BTreeSet::from_iter(ledger.dropped.keys().copied().filter(has_left));
+        let is_abandoned = abandoned_copies(log, ledger);
         // The sweep spares whatever is stored from now on, as when a space comes back.
         let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
         let is_repeat = removal.again_at.is_some_and(|at| now >= at);
         let since = removal.deletions.filter(|_| !is_repeat);
         let (job, ticket) = Job::new("remove payloads", move || {
-            let of_types = remove(&files, &sweep, |space, ty| left.contains(&space) || durable.is_type_dead(space, ty));
+            let of_types = remove(&files, &sweep, |space, ty| {
+                left.contains(&space) || is_abandoned(space) || durable.is_type_dead(space, ty)
+            });
             Ok(remove_erased(&files, &sweep, &durable, since)? | of_types?)
         });
         ready.start(job);

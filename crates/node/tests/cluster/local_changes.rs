@@ -199,6 +199,26 @@ fn a_withdrawal_drops_what_was_copied_and_the_next_change_copies_it_again() {
 }
 
 #[test]
+fn a_withdrawal_in_the_middle_of_a_copy_leaves_no_payload_behind() {
+    let mut cluster = Cluster::new(4);
+    let space = cluster.fill(1, 20)[0];
+    cluster.run(seconds(1));
+    let owners = cluster.owners(space);
+    let taker = (0..4).find(|node| !owners.contains(node)).unwrap();
+    cluster.machines[taker].held_label = Some("index a copy");
+    cluster.propose(taker, &Vec::from_iter((0..4).filter(|node| *node != owners[0])));
+    cluster.run(seconds(1));
+    let files = cluster.machines[taker].disk.files();
+    assert!(files.iter().any(|(path, _)| path.starts_with(&format!("payloads/{space}"))));
+    assert_eq!(cluster.status(taker).spaces, 0);
+    cluster.withdraw(owners[1]);
+    cluster.until_changed();
+    cluster.machines[taker].held_label = None;
+    cluster.run(seconds(1));
+    cluster.assert_placed(&[space], 20);
+}
+
+#[test]
 fn a_withdrawal_that_races_the_seal_ends_in_one_map() {
     let outcomes = BTreeSet::from_iter((0..8).map(|late| {
         let (mut cluster, spaces) = in_zones(6, 8);
