@@ -13,6 +13,8 @@ pub struct Stats {
     pub catching_up: usize,
     /// Spaces that this node relays for an owner.
     pub relayed_spaces: usize,
+    /// The streams that it sends to relays.
+    pub supplied_relays: usize,
     /// Connections that fetched a page in the last few seconds.
     pub widening: usize,
     /// The memory in history, cached runs, waiting requests and frames on their way.

@@ -39,6 +39,7 @@ impl Feed {
             in_rings: self.rings.seats(),
             catching_up,
             relayed_spaces: self.relays.relayed_spaces(),
+            supplied_relays: self.relays.supplied().count(),
             widening,
             memory_bytes: spaces.memory_bytes
                 + runs.memory_bytes

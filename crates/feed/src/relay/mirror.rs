@@ -320,14 +320,15 @@ impl Mirror {
             outbox.push_back((rival.owner, self.space, Note::Up(rival.id, Up::Leave)));
         }
         let owners = &self.owners;
-        let is_homing =
-            is_flowing && self.is_filled() && now >= self.home_at && self.owner() != owners.first().copied();
+        let is_in_reach = |owner| self.rostered.get(owner).is_some_and(|at| now < *at + STALE);
+        // Stored runs are named by one owner's log, so each change of owner has them all fetched again.
+        let has_better = owners.iter().take_while(|owner| Some(**owner) != self.owner()).any(is_in_reach);
+        let is_homing = is_flowing && self.is_filled() && now >= self.home_at && has_better;
         if self.rival.is_some() || now < self.retry_at || is_flowing && !is_homing {
             return;
         }
         let last = owners.iter().position(|owner| Some(*owner) == self.tried).filter(|_| !is_homing);
         let mut next = owners.iter().cycle().skip(last.map_or(0, |last| last + 1)).take(owners.len());
-        let is_in_reach = |owner| self.rostered.get(owner).is_some_and(|at| now < *at + STALE);
         let Some(&owner) = next.find(|owner| Some(**owner) != self.owner() && is_in_reach(*owner)) else { return };
         (self.numbered, self.attempts) = (self.numbered + 1, self.attempts + 1);
         (self.tried, self.home_at) = (Some(owner), now + HOMING);

@@ -78,9 +78,13 @@ impl Feed {
                 continue;
             }
             if mirror.ranked_by != Some(self.map.version) {
-                // Each owner is the first choice of a third of the relays.
+                // Each owner is the first choice of a third of the relays. If it fails, the two others get half of those each.
                 let (ranking, mut owners) = (self.map.ranking(&space), self.map.owners(&space).to_vec());
-                owners.rotate_left(ranking.iter().position(|node| *node == me).unwrap_or(0) % OWNERS);
+                let rank = ranking.iter().position(|node| *node == me).unwrap_or(0);
+                owners.rotate_left(rank % OWNERS);
+                if (rank / OWNERS).is_multiple_of(2) {
+                    owners[1..].reverse();
+                }
                 (mirror.owners, mirror.ranked_by) = (owners, Some(self.map.version));
             }
             mirror.tend(self.spaces.follow_copy(space, now), &mut self.relays.outbox, now);

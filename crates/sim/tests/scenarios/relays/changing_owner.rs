@@ -219,3 +219,26 @@ fn a_relay_that_loses_its_link_at_any_moment_misses_no_change_and_no_request() {
     assert!(hot.node_of(reader) == Some(relay) && !hot.moves.take().contains(&reader));
     hot.world.settle();
 }
+
+#[test]
+fn a_dead_owners_relays_are_shared_by_the_two_others_and_stay_with_them() {
+    let mut hot = HotSpace::quiet(9, 36, FeedConfig { serve_bytes_per_s: 100, ..FeedConfig::default() });
+    hot.write_for(10);
+    let owners = hot.world.owners(hot.space);
+    let supplied = |hot: &HotSpace, owner: usize| hot.world.node(owners[owner]).feed_stats().supplied_relays;
+    assert_eq!([0, 1, 2].map(|owner| supplied(&hot, owner)), [2, 2, 2]);
+    hot.world.crash(owners[0], Crash::Kill);
+    hot.write_for(3);
+    assert_eq!([1, 2].map(|owner| supplied(&hot, owner)), [3, 3]);
+
+    // Two relays that traded places would not show, so one of the dead owner's goes too.
+    let relay = hot.world.nodes()[usize::from(hot.world.map().ranking(&hot.space)[3])];
+    hot.world.crash(relay, Crash::Kill);
+    hot.write_for(3);
+    let shares = [1, 2].map(|owner| supplied(&hot, owner));
+    for second in 0..70 {
+        hot.world.edit(hot.writer, hot.objects[0]);
+        hot.world.run_for(secs(1));
+        assert_eq!([1, 2].map(|owner| supplied(&hot, owner)), shares, "after {second} s");
+    }
+}
