@@ -9,3 +9,8 @@ One machine of 32 cores plays a tenth of Larkspur. The whole of it sends 20 to 4
 2. Can 20 nodes bring 10,000 tablets back from a million missed changes at their links' speed, while a zone is down? Relays then fetch stored runs from two owners, which a tenth of the crowd on six nodes does not strain.
 
 The smallest cluster for the first is that of 0.7.0: 31 machines for nodes and 78 for devices, of which some were full in each crowd.
+
+Each first run found a fault, and each fix left one question that needs the same machines again.
+
+3. Relays no longer change owner every 30 s. Do two owners then keep up with 18 relays to the end of the shift?
+4. Devices are now handed to the idlest relay. Does that shorten a crowd's tail where a fifth of the relays are weak? The one earlier try of this kind had gained nothing.
