@@ -61,7 +61,7 @@ struct Followed {
     /// If it has compared while it held content: up to when it held that.
     compared_from: Option<Time>,
     state: Option<TypeState>,
-    codebook: Option<Codebook>,
+    codebook: Option<Arc<Codebook>>,
     pending: Pending,
 }
 
@@ -162,12 +162,20 @@ impl Holdings {
         self.locating = 0;
     }
 
+    /// A node does not send a codebook again that another type has.
+    fn take_codebook(&mut self, kind: usize, batch: &[u8]) {
+        if let Some(codebook) = Codebook::brought_by(batch) {
+            self.types[kind].codebook = Some(codebook.into());
+        } else if let Some(name) = Codebook::named_by(batch) {
+            let mut known = self.types.iter().filter_map(|followed| followed.codebook.as_ref());
+            self.types[kind].codebook = known.find(|codebook| codebook.name() == name).cloned();
+        }
+    }
+
     /// Takes in a frame, and notes what it has passed over.
     pub fn feed(&mut self, frame: Frame<'_>) -> Result<()> {
         let Frame { kind, batch, cursor, behind, state, goal_at } = frame;
-        if let Some(codebook) = Codebook::brought_by(batch) {
-            self.types[kind].codebook = Some(codebook);
-        }
+        self.take_codebook(kind, batch);
         let is_selected = self.selected.has(kind);
         let has_content = is_selected && self.look_into(kind, batch)?;
         let followed = &mut self.types[kind];
@@ -278,7 +286,7 @@ impl Holdings {
     /// Says whether a batch has changes, and wants their large payloads. It inflates no more than that takes.
     fn look_into(&mut self, kind: usize, batch: &Bytes) -> Result<bool> {
         let (ty, may_be_large) = (&self.plan.types[kind], self.plan.may_be_large(kind));
-        let items = BatchReader::with_codebook(batch, self.space, ty, self.types[kind].codebook.as_ref())?;
+        let items = BatchReader::with_codebook(batch, self.space, ty, self.types[kind].codebook.as_deref())?;
         let mut has_content = items.has_payloads();
         if has_content && !may_be_large {
             return Ok(true);
