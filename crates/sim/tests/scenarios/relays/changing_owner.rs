@@ -224,6 +224,8 @@ fn a_relay_that_loses_its_link_at_any_moment_misses_no_change_and_no_request() {
 fn a_dead_owners_relays_are_shared_by_the_two_others_and_stay_with_them() {
     let mut hot = HotSpace::quiet(9, 36, FeedConfig { serve_bytes_per_s: 100, ..FeedConfig::default() });
     hot.write_for(10);
+    // Each relay begins with the owner that invited it first, and turns to its first choice after 30 s.
+    hot.write_for(25);
     let owners = hot.world.owners(hot.space);
     let supplied = |hot: &HotSpace, owner: usize| hot.world.node(owners[owner]).feed_stats().supplied_relays;
     assert_eq!([0, 1, 2].map(|owner| supplied(&hot, owner)), [2, 2, 2]);
