@@ -65,11 +65,6 @@ fn abandoned_copies(log: &Log, ledger: &Ledger) -> impl Fn(SpaceId) -> bool + us
 }
 
 impl Payloads {
-    /// Has the payloads looked through as at a start, if a change of map has been withdrawn.
-    pub(super) fn note_withdrawal(&mut self, ledger: &Ledger) {
-        self.removal.deletions.take_if(|_| ledger.layout.is_withdrawn());
-    }
-
     /// Has the payloads looked through again, since a dead one has arrived.
     pub fn note_dead_arrival(&mut self) {
         self.removal.again_at = Some(Now::ZERO);
@@ -119,7 +114,8 @@ impl Payloads {
             Ok(remove_erased(&files, &sweep, &durable, since)? | of_types?)
         });
         ready.start(job);
-        let after_new = (deletions != removal.deletions).then_some(now + PAUSE);
+        let is_put_off = ledger.layout.is_withdrawn() && ledger.losses.may_hold_last_copies();
+        let after_new = (deletions != removal.deletions || is_put_off).then_some(now + PAUSE);
         let again_at = removal.again_at.filter(|_| !is_repeat).or(after_new);
         *removal = Removal { deletions, job: Some(ticket), again_at };
         self.roll.prune();
