@@ -106,6 +106,18 @@ fn a_late_write_is_dropped_and_the_rest_of_its_batch_is_saved() {
 }
 
 #[test]
+fn a_write_that_crosses_the_purge_on_its_way_is_not_called_saved() {
+    let (mut world, space, _) = cluster(Options::small(14));
+    let tablet = world.join(space, &["order"]);
+    let object = personal(&mut world, tablet);
+    world.set_link(tablet, link(10.0, 400));
+    erase(&mut world, object);
+    let batch = world.write_batch(tablet, vec![(new_order(), None), (append(object), None)]).unwrap();
+    world.settle();
+    assert!(world.is_saved(batch[0].change) && !world.is_saved(batch[1].change));
+}
+
+#[test]
 fn a_refused_write_leaves_its_list() {
     let (mut world, space, _) = cluster(Options::small(4));
     let tablet = world.join(space, &["order"]);
@@ -168,13 +180,15 @@ fn neither_a_key_nor_a_name_brings_an_erased_object_back() {
 
 #[test]
 fn a_sync_ends_although_what_it_waits_for_is_erased_meanwhile() {
-    for wait_ms in [0, 300, 600, 900, 1500, 2500] {
+    for wait_ms in [0, 60, 120, 300, 600, 900, 1500, 2500] {
         let (mut world, space, _) = cluster(Options::large(7));
         let writer = world.join(space, &["order"]);
         let objects =
             [fill(&mut world, writer, "order", 3, Some(60_000)), fill(&mut world, writer, "order", 30, Some(5000))];
-        let reader = world.join(space, &["order"]);
+        let reader = world.join(space, &[]);
+        world.sync(reader);
         world.set_link(reader, link(1.0, 100));
+        world.select(reader, &["order"]);
         let sync = world.start_sync(reader).unwrap();
         world.run_for(ms(wait_ms));
         for object in objects.concat().into_iter().step_by(2) {
