@@ -29,9 +29,26 @@ It searches every file for the signatures and payloads of erased objects. The fi
 - Records that a power cut had taken back lay beyond the end of a narrowed type, where nothing looked.
 - Payloads and outbox files that had been removed earlier, without an fsync, came back after a power cut, since the wiping had found nothing to sync.
 
+## Figures
+
+Three nodes and a device on one machine, whose load was several times its cores; an optimised debug build; each once. A script searched every changed file, and each zstd frame in it, for a marker, and its time is included.
+
+| gone after | a node | the device's store | its tables |
+|---|---|---|---|
+| 100,000 objects: 71 MB on a node, 128 MB of tables. One is erased | 3.5 s | 0.3 s | 1.3 s |
+| 240,000 objects: 1,056 MB on a node, 598 MB on the device. One is erased | 7.5 s | 1.9 s | |
+| 20 of those, which lie in all 16 files of the log | 52 s, and 19 core-seconds | 1.9 s | |
+| the same, and one node is killed after 2 s | **163 s** on that node, 78 s on another | 4.7 s | |
+
+So a restart misses the target: the scrub reads 16 MB a second, and takes turns with the packing. The command took 0.03 to 0.13 s. A command that saves one write took a median of 0.13 s before and 0.20 s meanwhile, and at worst 0.95 s.
+
+## A wrong guess
+
+A `sync` that has paused the feed would wait for content that is erased meanwhile, so it first took a further round for that. With that taken out, it ended at most 0.13 s later: a pause ends by itself when no content comes.
+
 ## Left
 
 - A node keeps each purge in memory for good, also once a cutoff has overtaken it, and each new link goes through all of them. Millions have not been tried.
-- `changes` keeps the ids of an erased long history, and a node's sizes by type still count its large payloads until their records' files are packed.
+- `changes` keeps the ids of an erased long history.
 - A device at the end of its disk takes no content, and so no purge.
 - A device that fetches on demand nearly always has strays, so each erasure in that type has it copy what it holds of the type. That is little, by the nature of such types.

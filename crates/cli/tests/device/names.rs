@@ -82,3 +82,29 @@ fn a_deleted_object_does_not_stop_the_next_import() {
     assert_eq!(changed.json(), json!({"imported": 1, "passed_over": 1}));
     assert_eq!(tablet.run("unsaved").text().lines().count(), 4);
 }
+
+#[test]
+fn over_http_an_erased_object_says_so_and_fails_no_list() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "order");
+    let id = office.pipe("put - --type order --name K-1 --wait", r#"{"name": "Ann"}"#).text();
+    let api = office.serve();
+    cluster.admin(&format!("erase {} --named order K-1 --yes", cluster.space));
+    office.sync();
+    for path in [
+        format!("objects/{id}"),
+        format!("objects/{id}/changes"),
+        format!("objects/{id}/content"),
+        "named/order/K-1".into(),
+    ] {
+        api.call(&format!("GET /{path}")).fails(410, "erased");
+    }
+    api.send("PUT /named/order/K-1", JSON, "{}").fails(410, "erased");
+    api.call(&format!("DELETE /objects/{id}")).fails(410, "erased");
+    for path in ["objects?with=deleted", "changed", "v1/changed?with=value"] {
+        let listed = &api.call(&format!("GET /{path}")).json(200)["objects"][0];
+        assert_eq!(json!([listed["id"], listed["erased"], listed["deleted"]]), json!([id, true, true]));
+    }
+    assert_eq!(api.call("GET /contents").json(200)["objects"][0]["deleted"], true);
+    assert_eq!(api.call("GET /conflicts").json(200)["objects"], json!([]));
+}

@@ -110,3 +110,33 @@ fn the_journal_erases_again_what_a_backup_or_an_old_tablet_brings_back() {
         wait_for(folder, || files_with_marker(&shell.path(folder)).is_empty().then_some(()));
     }
 }
+
+#[test]
+fn only_a_rebuilt_cluster_can_be_restored_to_before_an_erasure() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    for device in ["ada", "ben"] {
+        enrol(&shell, device, "north");
+    }
+    let object = put(&shell, "ada", MARKER.as_bytes());
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    let until = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    shell.run(&format!("space erase north {object} --yes {ACCESS}"));
+    shell.run("cluster backup c b");
+    let restore = || {
+        shell.run(&format!("cluster restore c b --until {until} --yes"));
+        shell.run("cluster open c");
+    };
+    restore();
+    sync(&shell, "ada");
+    shell.fails(3, &format!("get {object} --device ada"), "has been erased");
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    restore();
+    sync(&shell, "ben");
+    assert_eq!(shell.run(&format!("get {object} --device ben")), MARKER);
+}

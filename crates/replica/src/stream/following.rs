@@ -282,8 +282,6 @@ impl Following {
 
     pub(super) fn heed(&mut self, demand: Demand) {
         let followed = match &demand {
-            // A sync then takes one more round.
-            Demand::Overtaken { .. } => return self.is_level = false,
             Demand::Pending { ty, .. } => Some(self.types.entry(ty.clone()).or_default()),
             other => self.types.get_mut(other.ty()),
         };

@@ -79,11 +79,10 @@ impl Trees {
         // A purge may overtake a change on its way, and a first change would fit any history.
         if !change.parents.iter().any(|parent| stub.held.heads.has(parent)) {
             let purge = stub.id.erased_head();
-            if change.id() != purge && (stub.known.has(&purge) || stub.held.heads.has(&purge)) {
-                return Ok(Outcome::NotNeeded);
-            } else if change.id() == purge && !stub.known.has(&purge) {
-                // Only the feed moves heads. A sync that has paused it would wait in vain for the content of the old ones.
-                self.downloads.note_overtaken(ty);
+            let is_dead = change.id() != purge && (stub.known.has(&purge) || stub.held.heads.has(&purge));
+            // Only the feed moves heads.
+            let is_early = change.id() == purge && !stub.known.has(&purge);
+            if is_dead || is_early {
                 return Ok(Outcome::NotNeeded);
             }
         }

@@ -14,8 +14,6 @@ const WANTED: usize = 1024;
 /// What has changed in the content that is to be fetched.
 #[derive(Debug)]
 pub(crate) enum Demand {
-    /// A node has erased a pending tree since it gave its heads, so their content will never come.
-    Overtaken { ty: TypeName },
     /// A tree has turned out pending. It `is_busy` if so many of its changes wait that its pull should not.
     Pending { ty: TypeName, tree: TreeId, is_busy: bool, is_wanted: bool },
     /// The application waits for a tree.
@@ -37,7 +35,6 @@ impl Demand {
         | Self::Downloading { ty, .. }
         | Self::Unstored { ty, .. }
         | Self::Settled { ty, .. }
-        | Self::Overtaken { ty }
         | Self::Unknown { ty }) = self;
         ty
     }
@@ -187,10 +184,6 @@ impl Downloads {
 
     pub(super) fn note_stored(&mut self, change: &Change) {
         self.stash.note_stored(change);
-    }
-
-    pub(super) fn note_overtaken(&mut self, ty: &TypeName) {
-        self.demands.push_back(Demand::Overtaken { ty: ty.clone() });
     }
 
     /// Has a type's pending trees looked for afresh.

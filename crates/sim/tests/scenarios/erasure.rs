@@ -199,6 +199,27 @@ fn a_sync_ends_although_what_it_waits_for_is_erased_meanwhile() {
     }
 }
 
+/// What is written during a sync has it pause the feed, which is the only way for the erased head to come.
+#[test]
+fn a_sync_that_has_paused_the_feed_does_not_wait_for_what_is_erased() {
+    for (count, bytes) in [(1, 3_000_000), (200, 15_000)] {
+        let (mut world, space, _) = cluster(Options::large(15));
+        let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+        world.settle();
+        world.set_link(reader, link(1.0, 100));
+        fill(&mut world, writer, "order", 1, Some(500_000));
+        let sync = world.start_sync(reader).unwrap();
+        world.run_for(ms(400));
+        let writes = (0..count).map(|at: usize| (at.checked_sub(1).map_or(new_order(), Target::After), Some(bytes)));
+        let object = world.write_batch(writer, writes.collect()).unwrap()[0].object;
+        world.run_for(secs(7));
+        fill(&mut world, writer, "order", 1, Some(20_000));
+        erase(&mut world, object);
+        world.wait_until("the sync ends", secs(8), |world| world.has_synced(reader, sync));
+        world.settle();
+    }
+}
+
 #[test]
 fn nothing_comes_back_from_an_absent_owner_an_old_disk_or_an_old_tablet() {
     let (mut world, space, [old, wiped, absent]) = cluster(packing(8));

@@ -302,7 +302,6 @@ impl Filler {
                 self.end_parts(tree, requests);
                 self.hints.remove(&tree);
             }
-            Demand::Overtaken { .. } => {}
             Demand::Unknown { .. } => {
                 for tree in Vec::from_iter(self.parts.keys().copied()) {
                     self.end_parts(tree, requests);
