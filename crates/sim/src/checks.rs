@@ -207,7 +207,8 @@ impl World {
     /// After a restore a change may be saved and yet lost. A tablet in step with the restored cluster shows no such head.
     fn check_cluster_has_heads(&self, tablet: Tablet, entries: &[Entry]) {
         for head in entries.iter().flat_map(|entry| entry.heads.iter()) {
-            let is_kept = self.nodes.iter().any(|node| self.has_record(*head, *node));
+            let is_kept =
+                self.nodes.iter().any(|node| self.has_record(*head, *node) || self.has_deletion_of(*head, *node));
             assert!(is_kept, "{} is in step with the head {head:?}, which no node has", self.name(tablet));
         }
     }
