@@ -57,4 +57,12 @@ A fetched change can be a part of a batch. So a `sync` ends only with none in th
 
 ## Limits
 
-Large payloads share the link with the round, and wait while the session does. Pins that exist already are not looked up at a return, since there can be 65,536.
+Large payloads share the link with the round, and wait while the session does.
+
+## Pins at a return
+
+A pinned object of a skipped type came last of all: after every type's heads, and then by a pull. A return now looks its pins up, once it has lasted 0.1 s and four round trips.
+In the simulator's story of a backlog of 12 s, both pins are current within 1 s.
+
+There can be 65,536 pins, and a look-up each would cost a crowd's nodes more than the catch-up. So it stops at 256, in order of id, and the rest come with the feed.
+One message that asks which of many trees have moved would lift that limit. It was not built.

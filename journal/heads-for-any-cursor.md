@@ -76,3 +76,18 @@ So the cliff is gone, but no run has met the 3 ms. Nothing has been profiled.
 
 **Not measured:** any row at full size, `tunnel`, a week away, bytes against their true floor, and a tablet's peak memory.
 `night-hundredth` was cut off after 450 s of a play of 260 s, on a machine with a load of nearly 200. Why it had not ended is not known.
+
+## At full size
+
+[The manual](../docs/performance.md#longer-absences-and-new-tablets) has the runs on a quiet machine, which came later.
+
+Before them, half of `tunnel`'s crowd returned on a machine with a load of 80. It took 54 s at p99 where the link needs 29, although the nodes used under 4 cores.
+Each node had made 4,000 to 7,000 runs in jobs, and a link seemed to run dry whenever one was late. Two things were changed, and their gains were not measured apart.
+
+- A session asks three runs ahead, not one.
+- Goals were shared for half a second, so a crowd that came over 5 s had ten sets of runs. That time now grows with the round, to 8 s after ten minutes away.
+
+The crowd after five minutes still costs more CPU than in 0.8.0: 7.3 ms for each MB against 4.6. It has not been profiled. Its 500 tablets have fewer to share each run with.
+
+`night-hundredth` ran over again on a busy machine, and this time the nodes' counters were read. The crowd was in step, but the writers had saved only 1.8M of their 2.2M changes.
+The machine could not write the night that fast. The row has still not been played to its end on 0.9.0.

@@ -196,3 +196,15 @@ nodes, on 8 cores each, were all too starved to compare.
 | a device turns sooner from a silent node (6a81143) | changes that reach another owner ahead of their parents rest with a growing pause. The first sighting was before it |
 | sessions wait for rebuilt history (ba03147) | but no node had been restarted before the first kill |
 | saving with one co-owner (8424fa9) | the first sighting was before it |
+
+## 0.9.0 against 0.8.0
+
+`tools/coming-back.sh headline` at full size on a quiet machine of 32 cores, alternately at 05f3fbe2 and f047549d, on seeds 7310 to 7312. No run broke a promise.
+
+| | 0.8.0 | 0.9.0 |
+|---|---|---|
+| the crowd's p99 | 6.68, 6.05, 5.65 s | 5.90, 5.85, 5.87 s |
+| work orders at p99 | 2.2 to 2.6 s | 1.2 to 1.7 s |
+| the nodes' core-seconds | 205, 195, 199 | 230, 209, 206 |
+
+So the time to step is within the old range, and misses 5.7 s. The median is 5.1 to 5.2 s, and the machine was up to 83% busy.

@@ -54,7 +54,7 @@ In the third run of the candidate the host took 823 s from the machine's process
 - **That the simulator could show calm on a slow link.** Each of its connections had the whole link, so every race was won. The story now has them share it. Other stories and the seeds still do not.
 - **That a node without a pool knows when it is busy.** In the simulator nobody tells it, and saturated nodes gave 155 bursts in 251 races. It now also goes by whether widening has made it late.
 
-## Open: a device stays with a slow node while the others' machines are busy
+## A device stayed with a slow node while the others' machines were busy
 
 Three real nodes shared an overloaded machine, and a tablet on 8 Mbit/s returned to 2 MB, which takes 2.2 s. With its node held to 1 Mbit/s it stayed in 5 returns of 6, for 11 to 18 s,
 and at 2 Mbit/s in 3 of 4. At 200 kbit/s its `sync` timed out after 35 s. All answers were right, and a paused node was left at once.
@@ -63,5 +63,6 @@ The first guess was that a chance packet loses the race, and that the sounding t
 The device raced on time, and in every lost race **no sounding came**. The idle nodes took themselves for 72 to 99% busy, since that figure includes the whole machine's processors.
 In the two returns in which one reported under 60%, the tablet moved, and took 3.6 and 6.1 s.
 
-So a node refuses without knowing how slow the other is. It could give the smallest soundings even when busy, but that may send a crowd round nodes that are all full, and needs the crowds' benchmarks first.
-These returns have not been repeated on a quiet machine.
+So a node refused without knowing how slow the other was. But the size of the sounding tells it: that is what the other node sends in the device's patience.
+A node for which no devices queue now gives those of up to 75 kB, or 2.4 Mbit/s, however busy its machine is. It gives five a second, so that no crowd goes round nodes that are all full.
+In the simulator, a node that falls to 0.8 Mbit/s among busy ones had cost a return 52 s, and now costs under 4. The real returns above have not been repeated.

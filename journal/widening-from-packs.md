@@ -17,20 +17,49 @@ in the tests' build on an overloaded machine, so only their ratios count.
 | from the stale page, and the 1% of changes that are newer | 12.7, 12.6, 12.5 |
 | from the stale page, if no tree of it has changed | 0.13 (one run) |
 
-So packing had made pages 2.5 times as dear. A stale page is now kept for ten minutes, within the same budget. The first pass over a type still costs 2.5 times as much, and a later one at most 0.84.
+So packing had made pages 2.5 times as dear. So a stale page is kept, to make the next from. The first pass over a type still costs 2.5 times as much, and a later one at most 0.84.
 By arithmetic, a widening of a busy type is within a tenth of 0.8.0's cost after 7 passes, which is 3.5 minutes, and that of a quiet type is cheaper after 3.
 Two jobs build 6.6 MB of pages a second from packs at these times, so a single tablet on 20 Mbit/s does not wait for the first pass.
 
-## Why widenings do not use stored runs
+## Why widenings do not take content in log order
 
 They could: a widening is content that trails the heads from offset 0. That was not built, for these reasons.
 
 - Content that trails takes a session out of its ring for the whole widening. A page is a request, and 10,000 tablets that fetch pages keep their seats.
 - The device paces pages by its free disk space and its large payloads, and the node by its spare time.
 - In log order a busy object is present only at the very end. In a page it is present at once.
+- An owner cannot translate old places for its co-owners, so a device that changed node would start again. The index says which pages are still needed, on any node.
 
-## Left open
+## Pages became stored runs
 
-- A type whose pages exceed the cache's 256 MiB pays the full price in each pass.
-- Pulls of short histories still read under the saver's lock, and that takes several times as long in packs. A widening pulls the trees that have moved since their page was built.
-- No widening of real processes has been timed on a packed log.
+Pages had a cache of their own, in memory. A type of over 256 MiB paid the full price in each pass. A relay passed on each device's request for a page that it lacked, so a crowd in lockstep fetched it many times.
+And erasure had a second cache to empty. A page is now one more form of [stored run](../docs/old-changes.md#pages), and that cache and its path through the relay's stream are deleted. f047549d has them.
+
+A stored run depends on its name alone, so a page needed an edge in the log to end at. That also keeps a relay from getting changes from after a revocation that it has not heard of, now that pages travel beside its stream.
+
+| the edge | result |
+|---|---|
+| the roundest offset of the last 30 s, as for heads, so that all nodes agree unasked | built first. A lone tablet that widened just after an import pulled up to an eighth of the type tree by tree, and two tests of a widening's requests and time failed |
+| each relay's own newest cut | not run. Cuts differ by milliseconds, so a crowd's start would cost an owner a first pass for each relay |
+| **the owner's newest cut, kept for 30 s; relays get that one unless the members have changed** | chosen |
+
+Two things then made a bystander wait 3.5 and 6 s on the simulator's saturated nodes, where 3 and 5 are allowed. Runs left memory after 15 s even while in use, and each request that only went off to wait took a turn.
+Both were mended together. With 30 ms a turn, the longest `sync` of six seeds is 1.8 to 2.9 s. With 4 ms a kilobyte too, it is 2.3 to 6.3 s.
+
+The first pass costs what it did. It has four jobs in place of two, and one while the serving thread is late.
+
+## Pulls and look-ups left the saver's lock
+
+An answer of 160 KiB is about 600 records, so by the figures above it held the lock for 23 ms. A visit now copies what the index knows: stubs, roots, and for a long history the places of the named changes and the milestones around them.
+A job runs the store's own search on that. Only if a record cannot be read is the answer made again under the lock, since that is how the store learns of damage.
+
+The price is two more hand-overs between threads, and an answer that the feed can overtake. A device already had to bear that on relays.
+`Locate`, and the short runs and relays' streams that are made from the history, still read under the lock. They mostly read the newest gibibyte, which is not packed.
+
+## Measured
+
+[The manual](../docs/performance.md#widening) has the run of 10,000 tablets. The gain of each change by itself was not measured on real processes, nor was a lone tablet's first pass.
+Light devices had dated a page by when they first saw it, which an edge makes too late. They now go by the first change that it lacks.
+
+Admission with `Later` was again not built. Pages wait in a queue of their own, and hold up no `sync` there. But all who widen share equally, so under overload they all end late.
+Taking them in turn should about halve the mean.
