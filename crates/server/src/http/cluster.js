@@ -1,6 +1,6 @@
 // The half of the page about the whole cluster.
 
-import { bytes, count, element, follow, percent, row, say, show } from "./drawing.js";
+import { bytes, count, element, follow, percent, row, say, show, showFigures } from "./drawing.js";
 
 // Past this many nodes, only those that need attention are listed at first.
 const LISTED_NODES = 12;
@@ -78,6 +78,24 @@ function showSpaces({ unavailable, degraded, largest }) {
   showList("degraded", degraded, copies("weak"));
   showList("largest", largest, (space) => [...named(space), figure(space.objects, count), figure(space.devices, count), figure(space.bytes, bytes)]);
 }
+
+function showDevices(fleet) {
+  say("#devices-note", fleet.gaps.join("; "));
+  showFigures("#devices", {
+    "Enrolled": count(fleet.devices),
+    "Silent for a day": count(fleet.silent_for_a_day),
+    "Silent for a week": count(fleet.silent_for_a_week),
+    "Never seen": count(fleet.never_seen),
+  });
+  showList("silent", fleet.silent, ({ id, silent_days, version, spaces, first_spaces }) => [
+    [id, "id"],
+    [silent_days === null ? "never" : `${counted(silent_days, "day")} ago`],
+    [version ?? ""],
+    [first_spaces.join(", ") + (spaces > first_spaces.length ? ` and ${count(spaces - first_spaces.length)} more` : ""), "name"],
+  ]);
+}
+
+follow("v1/cluster/devices", 120000, (fleet) => fleet && showDevices(fleet));
 
 let last;
 document.querySelector("#all-nodes").addEventListener("change", () => last && showNodes(last));

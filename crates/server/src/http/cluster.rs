@@ -1,78 +1,71 @@
 //! The whole cluster, for the status page. This node asks all others, and only while somebody looks.
-//!
-//! Anybody who reaches the port can look. So however many do, the nodes are asked at one pace, and the answer has no
-//! content, no key and no label of a device.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use bytes::Bytes;
+use axum::response::Response;
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{Client, Dialer};
+use instep_net::{Client, Dialer, clock_ms};
 use instep_node::Lack;
-use instep_survey::{Answer, Health, SpaceSummary, Survey};
+use instep_survey::{Answer, Devices, Health, SpaceSummary, Survey};
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
-use tokio::time::Instant;
 
-use super::{Failure, View};
+use super::kept::Kept;
+use super::{Failure, View, silent_devices};
 
 /// An overview is kept for this long, and longer for each node: 2 s at 20 nodes, and 16 s at 300.
 const KEPT: Duration = Duration::from_secs(1);
 const KEPT_PER_NODE: Duration = Duration::from_millis(50);
+/// The list of devices costs more, and is kept so many times as long.
+const DEVICES_KEPT_TIMES: u32 = 24;
 /// How many spaces of each kind are listed.
 const LISTED: usize = 10;
 
 pub(crate) struct ClusterView {
     /// With this node's key.
     client: Client,
-    /// The last overview as JSON, and until when it is kept.
-    last: Arc<Mutex<Option<(Bytes, Instant)>>>,
+    overview: Kept,
+    devices: Kept,
 }
 
 impl ClusterView {
     pub(crate) fn new(key: SecretKey, map: ClusterMap, dialer: Arc<dyn Dialer>) -> Self {
         let mut client = Client::new(key, map);
         client.dialer = dialer;
-        Self { client, last: Arc::default() }
+        Self { client, overview: Kept::default(), devices: Kept::default() }
     }
 }
 
-pub(super) async fn overview(State(view): State<View>) -> Result<impl IntoResponse, Failure> {
-    let mut last = view.cluster.last.clone().lock_owned().await;
-    let overview = match last.clone().filter(|(_, until)| Instant::now() < *until) {
-        Some((overview, _)) => overview,
-        None => {
-            // It is finished and kept even if this caller hangs up.
-            let renewing = tokio::spawn(async move {
-                let (overview, nodes) = look(&view).await?;
-                let overview = Bytes::from(overview.to_string());
-                *last = Some((overview.clone(), Instant::now() + KEPT + KEPT_PER_NODE * nodes));
-                Ok(overview)
-            });
-            renewing.await.map_err(unavailable)??
-        }
+pub(super) async fn overview(State(view): State<View>) -> Result<Response, Failure> {
+    let kept = view.cluster.overview.clone();
+    let make = async move {
+        let (survey, keep) = survey(&view).await?;
+        let overview = tokio::task::spawn_blocking(move || add_up(&survey)).await.map_err(Failure::unavailable)??;
+        Ok((overview, keep))
     };
-    Ok(([(header::CONTENT_TYPE, "application/json")], overview))
+    kept.or(make).await
 }
 
-fn unavailable(error: impl ToString) -> Failure {
-    Failure(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error.to_string())
+pub(super) async fn devices(State(view): State<View>) -> Result<Response, Failure> {
+    let kept = view.cluster.devices.clone();
+    let make = async move {
+        let (survey, keep) = survey(&view).await?;
+        let devices = Devices::list(&view.cluster.client, &survey).await;
+        Ok((silent_devices::summary(&devices, clock_ms()), keep * DEVICES_KEPT_TIMES))
+    };
+    kept.or(make).await
 }
 
-/// The overview, and how many nodes were asked for it.
-async fn look(view: &View) -> Result<(Value, u32), Failure> {
+/// All nodes' answers, and for how long to keep what they show.
+async fn survey(view: &View) -> Result<(Survey, Duration), Failure> {
     let own = view.inspect(|node| Answer { status: node.status(), spaces: node.spaces() }).await?;
     if own.status.removed {
-        return Err(unavailable("this node has left the cluster"));
+        return Err(Failure::unavailable("this node has left the cluster"));
     }
-    let survey = Survey::take_beside(&view.cluster.client, own).await;
-    let adding_up = move || Ok((add_up(&survey)?, survey.nodes.len() as u32));
-    tokio::task::spawn_blocking(adding_up).await.map_err(unavailable)?
+    let keep = KEPT + KEPT_PER_NODE * own.status.map.nodes.len() as u32;
+    Ok((Survey::take_beside(&view.cluster.client, own).await, keep))
 }
 
 fn add_up(survey: &Survey) -> Result<Value, Failure> {
@@ -82,7 +75,7 @@ fn add_up(survey: &Survey) -> Result<Value, Failure> {
         space.missing_on.retain(|node| space.lacks.get(node) != Some(&Lack::LostPayloads));
     }
     spaces.sort_by_key(|space| Reverse(space.bytes));
-    let health = Health::of(survey, &spaces).map_err(unavailable)?;
+    let health = Health::of(survey, &spaces).map_err(Failure::unavailable)?;
     Ok(json!({
         "healthy": health.healthy,
         "closed": health.closed,

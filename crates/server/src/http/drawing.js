@@ -11,7 +11,7 @@ export function element(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
-export function parent(tag, children) {
+function parent(tag, children) {
   const made = document.createElement(tag);
   made.append(...children);
   return made;
@@ -31,6 +31,8 @@ function fill(target, children) {
 export const show = (selector, children) => fill(document.querySelector(selector), children);
 export const row = (...cells) => parent("tr", cells.map(([text, className]) => element("td", text, className)));
 
+export const showFigures = (selector, figures) =>
+  show(selector, Object.entries(figures).map(([name, value]) => parent("div", [element("dt", name), element("dd", value)])));
 export const say = (selector, textContent, className = "") => Object.assign(document.querySelector(selector), { textContent, className });
 
 // Asks for a route once a second, for ever. `draw` gets the answer, or nothing if there is none.

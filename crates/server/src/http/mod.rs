@@ -1,6 +1,8 @@
 //! The node's HTTP routes: health, metrics and the status page. They show no content, and change nothing.
 
 mod cluster;
+mod kept;
+mod silent_devices;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -46,16 +48,18 @@ impl View {
         let (answer, answered) = tokio::sync::oneshot::channel();
         self.inbox.post(Lane::Devices, Input::Inspect(Box::new(move |node| drop(answer.send(look(node))))));
         let answer = tokio::time::timeout(ANSWER_WITHIN, answered).await;
-        answer.ok().and_then(Result::ok).ok_or(Failure(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "unavailable",
-            "the node is stuck".into(),
-        ))
+        answer.ok().and_then(Result::ok).ok_or_else(|| Failure::unavailable("the node is stuck"))
     }
 }
 
 /// A status, a code and a message.
 struct Failure(StatusCode, &'static str, String);
+
+impl Failure {
+    fn unavailable(why: impl ToString) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, "unavailable", why.to_string())
+    }
+}
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
@@ -79,6 +83,7 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
         .route("/v1/cluster", get(cluster::overview))
+        .route("/v1/cluster/devices", get(cluster::devices))
         .route("/v1/status", get(overview))
         .route("/v1/spaces/{space}", get(space))
         .fallback(async || Failure(StatusCode::NOT_FOUND, "not_found", "no such route".into()))
@@ -88,7 +93,7 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
 
 async fn health(State(view): State<View>) -> Result<&'static str, Failure> {
     match view.inspect(|node| node.is_disk_hung()).await? {
-        true => Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "unavailable", STALLED.into())),
+        true => Err(Failure::unavailable(STALLED)),
         false => Ok("ok\n"),
     }
 }

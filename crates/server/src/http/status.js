@@ -1,6 +1,6 @@
 // The half of the page about this node.
 
-import { bytes, count, element, follow, parent, percent, row, say, show } from "./drawing.js";
+import { bytes, count, element, follow, percent, row, say, show, showFigures } from "./drawing.js";
 
 const PLOTTED_S = 120;
 
@@ -44,7 +44,7 @@ function showSummary({ node, condition }) {
     "Unsaved changes": count(node.unsaved),
     "Disk": bytes(node.disk_bytes),
   };
-  show("#figures", Object.entries(figures).map(([name, value]) => parent("div", [element("dt", name), element("dd", value)])));
+  showFigures("#figures", figures);
 }
 
 function showPeers({ node }) {

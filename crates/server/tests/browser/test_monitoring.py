@@ -123,7 +123,14 @@ def test_one_nodes_page_shows_the_whole_cluster_as_a_zone_dies_and_then_a_furthe
     instep("import", "--records", "orders.jsonl", "--type", "order")
     instep("sync")
     owners = {space["name"]: space["owners"] for space in json.loads(instep("space", "list", "--json", *ACCESS))}
+    unused = instep("device", "init", "unused", "--cluster=c/cluster.toml").strip()
+    instep("space", "grant", MARKUP, "--from=-", "--role=reader", *ACCESS, stdin=f"{unused} Ada Okafor\n")
+    assert "Ada Okafor" in instep("cluster", "devices", "c")
     page.goto(url)
+    expect(page.locator("#devices dd")).to_have_text(["2", "0", "0", "1"])
+    assert page.locator("#silent td").all_text_contents() == [unused[:8], "never", "", MARKUP]
+    served = urllib.request.urlopen(url + "v1/cluster/devices").read().decode()
+    assert "Okafor" not in served and unused not in served
     verdict = page.get_by_role("status")
     expect(verdict).to_have_class("good")
     expect(page.locator("#largest small")).to_have_text("10 of 46")

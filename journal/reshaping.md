@@ -1,0 +1,73 @@
+# The operator's changes of a cluster
+
+**Problem.** A command changed one node, so a lost zone could not be rebuilt. A map was proposed before its new node existed, and whatever the disks had. Groups get equal ranges of ids, so with uneven spaces
+the fullest node had half as much again as the mean, and nothing could move a space.
+
+## Waiting for new nodes
+
+A new node can start only with a map that has it, and the map should be proposed only once the node has answered.
+
+| option | verdict |
+|---|---|
+| give the node a file of its own, and leave `cluster.toml` alone | The manual of 0.8.0 has operators copy `cluster.toml` to the new machine. Not built |
+| **put the map in `cluster.toml` as a draft** | A device may be set up with a draft that is never chosen, and would refuse another map of that version. So the next map skips the version |
+
+`--no-wait` still proposes at once. Scripts for 0.8.0 start the node after it returns, and nobody would be left to propose.
+
+Empty nodes that meet only each other take themselves for a cluster that has lost every disk. So a map has to keep one running node.
+
+## Connectivity
+
+Votes travel between co-owners, and a fitted table may fall apart without one zone. Both options were built.
+
+| option | result |
+|---|---|
+| the table gets ranges that are one prefix wide, with owners on both sides of each gap (commit 6fddc020) | Connected in every property test. A table that has grown from 3 to 300 nodes has 5.0 co-owners for each, against 4.6. It cannot use a node that is down, and helps no table that exists already |
+| **nodes add links by themselves** | It holds for any table, so the first was deleted |
+
+## Adding many nodes
+
+Node by node, the first newcomers would use up the slices, since each gives one seat in a map. So they take seats in turn. The figures are the fullest node against the mean, and the most new owners of a space.
+
+| nodes | 30 and 10 | 30 and 15 | 30 and 30 | 3 and 27 | 150 and 150 |
+|---|---|---|---|---|---|
+| | 1.11; 1 | 1.25; 1 | 1.17; 2 | 1.09; 3 | 1.33; 2 |
+
+The property test found that a newcomer could get no seat at all if the same map removed nodes. Such a node now gets a further turn.
+
+## Rebalancing
+
+| choice | not taken | why |
+|---|---|---|
+| an old cluster moves a sixteenth of every group's range | a sixteenth of all ids in one run | Six nodes would take it all, each a third of its share at once, and free only a sixteenth |
+| spaces move to groups that exist | one owner changes | That copies a third as much, but each move gives three nodes further peers, which is what groups are there to avoid |
+| small spaces move by runs of ids | a pin for each | A pin takes 34 bytes of the map, and a run about 12 |
+| load is connected devices | changes a second | Nodes count those for no single space. A space with one heavy writer is underrated |
+
+With sizes and devices that each fall as 1/n, the fullest and the busiest node against the mean:
+
+| nodes; spaces | before | after | maps | share of all copies moved | pins |
+|---|---|---|---|---|---|
+| 9; 200 | 1.54; 1.19 | 1.03; 1.04 | 4 | 16% | 7 |
+| 30; 2,000 | 1.49; 1.27 | 1.05; 1.09 | 3 | 11% | 23 |
+| 120; 6,000 | 1.40; 1.67 | 1.09; 1.09 | 2 | 9% | 80 |
+
+I had taken it that the ids before a range's first space always keep its group alive. The property test merged two ranges so that one began at a space, and the next map moved all of it. A group's last range now stays.
+
+I had also expected a node to grow by a sixteenth on the way to groups. But a file is compacted only once a fifth of it is dead. On 12 real nodes of 0.8.0 with 86 MiB each, the mean rose to 108 MiB, and the largest
+folder from 106 to 168. Ten seconds after the last map they were 86 and 92.
+
+## On real processes
+
+DRILLS
+
+## The status page
+
+| where a node gets the whole cluster | verdict |
+|---|---|
+| its own links | It has about six, so most deaths would not show |
+| gossip | It costs every node all the time, for a page that is seldom open. Not built |
+| the browser asks each node | The map has no HTTP addresses. Not built |
+| **it asks all nodes with its own key, as `cluster status` does, and keeps the answer** | One body of code for both. At 300 nodes on one machine, in a debug build: 1.1 s and 116 kB, against 0.9 s for `cluster status` |
+
+A node's key could read every space already. The page takes no key, so it shows no label of a device.
