@@ -310,9 +310,12 @@ fn a_map_command_proposes_again_if_the_only_node_with_its_proposal_is_wiped() {
     wait_for("it to answer", || (!report().is_empty()).then_some(()));
     let replace = format!("cluster replace-node c 1 --address {address} --accept-loss");
     let mut command = Running { child: shell.command(&replace).spawn().unwrap(), nodes: Vec::new() };
-    wait_for("the proposal", || (read_cluster(&shell.path("c/cluster.toml")).ok()?.version == 2).then_some(()));
-    drop(proposer);
-    in_shell(&shell, "rm -r d0");
+    let map = wait_for("the draft", || read_cluster(&shell.path("c/cluster.toml")).ok().filter(|it| it.version == 2));
+    let client = instep_net::Client::new(instep_net::read_key(&shell.path("c/admin.key")).unwrap(), map.clone());
+    let new = start(3);
+    wait_for("the proposal", || ask(&client, &map.nodes[0], &AdminRequest::Status)?.proposals.pop());
+    drop((proposer, new));
+    in_shell(&shell, "rm -r d0 d3");
     let _empty = [0, 3].map(&start);
     // The command has to look while the cluster file's map is all that any node knows.
     std::thread::sleep(std::time::Duration::from_secs(2));
