@@ -2,6 +2,7 @@
 
 import time
 import tomllib
+from collections.abc import Callable
 
 from cluster import ZONES, Cluster, expect, until
 
@@ -81,7 +82,8 @@ def do_nothing(_: Cluster) -> None:
     time.sleep(2)
 
 
-ON_A_NEW_CLUSTER = [
+Drill = Callable[[Cluster], None]
+ON_A_NEW_CLUSTER: list[Drill] = [
     do_nothing,
     rebuild_a_zone,
     add_a_third_as_many_nodes,
@@ -92,4 +94,4 @@ ON_A_NEW_CLUSTER = [
     rebalance,
     rebuild_a_silent_zone,
 ]
-AFTER_AN_UPGRADE = [do_nothing, rebalance, rebuild_a_zone]
+AFTER_AN_UPGRADE: list[Drill] = [do_nothing, rebalance, rebuild_a_zone]

@@ -28,8 +28,9 @@ function findings(cluster) {
 }
 
 function showVerdict(cluster) {
-  const [worst, ...others] = findings(cluster);
-  say("#verdict", ...(worst ?? (cluster.healthy ? ["Healthy", "good"] : ["Not healthy", "weak"])));
+  // A healthy cluster may have warnings, such as a disk that is getting full.
+  const others = findings(cluster);
+  say("#verdict", ...(cluster.healthy ? ["Healthy", "good"] : (others.shift() ?? ["Not healthy", "weak"])));
   show("#findings", others.map(([text, colour]) => element("li", text, colour)));
 }
 

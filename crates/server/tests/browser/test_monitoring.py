@@ -135,7 +135,8 @@ def test_one_nodes_page_shows_the_whole_cluster_as_a_zone_dies_and_then_a_furthe
     expect(verdict).to_have_class("good")
     expect(page.locator("#largest small")).to_have_text("10 of 46")
     expect(page.locator("#largest td").first).to_have_text(MARKUP)
-    expect(page.locator("#nodes tr")).to_have_count(0)
+    # Whether they are low on disk space depends on the machine.
+    expect(page.locator("#nodes tr", has_not_text="low on disk space")).to_have_count(0)
     page.get_by_label("list all").check()
     expect(page.locator("#nodes td:last-child")).to_have_text([re.compile(r"B \(\d+%\)$")] * 15)
     page.get_by_label("list all").uncheck()
