@@ -59,7 +59,27 @@ folder from 106 to 168. Ten seconds after the last map they were 86 and 92.
 
 ## On real processes
 
-DRILLS
+`checks/reshaping` with its defaults: 30 nodes in three zones, and 96 spaces with 260 MB. Each space has a writer that waits for each save and then for 0.25 s, which makes about 300 saves a second.
+These are debug builds, on 32 cores that other work kept at a load of about 55 in the first run and 200 in the second. Each cell has the time until the cluster was healthy, and the longest save. No answer was wrong.
+
+| drill | first run | second run |
+|---|---|---|
+| nothing | 0.19 s | 0.38 s |
+| a zone of ten is killed, and rebuilt at new addresses | 4.0; 0.46 s | 8.5; 0.82 s |
+| the same with frozen nodes, which close no connection | 57; 0.63 s | 64; 2.25 s |
+| ten nodes are added | 5.0; 0.74 s | 10.3; 1.25 s |
+| a stuck change is aborted beside a dead node | 1.9; 0.27 s | 5.5; 0.52 s |
+| a repair, with `--after 3s` | 6.4; 0.30 s | 8.4; 0.75 s |
+| a space of 50 MB is moved | 1.4; 0.29 s | 4.8; 0.65 s |
+| a node gets another address | 1.0; 0.18 s | 3.5; 0.53 s |
+| a rebalancing, in 9 maps | 13.5; 0.50 s | 22.2; 0.78 s |
+| a cluster of 0.8.0 is upgraded and rebalanced, in 23 maps | 55; 1.14 s | |
+
+A space of 400 MB moved among nine nodes in 6.3 s, with a longest save of 1.31 s at a load of 200.
+
+Beside frozen nodes, each look at the cluster waits some seconds for them. The command looks about ten times, and the drill as often again.
+
+Replacing 100 of 300 nodes took 67 s and overloaded the machine. Nodes that wait on a draft cost CPU: 14 of them beside 30 others took 1.9 cores in all.
 
 ## The status page
 

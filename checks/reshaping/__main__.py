@@ -43,7 +43,8 @@ def play(options: argparse.Namespace, cluster: Cluster) -> None:
             drill(cluster)
             cluster.wait_until_healthy()
             took = time.monotonic() - began
-        saves = f"{len(times)} saves, median {statistics.median(times):.3f} s, longest {max(times):.2f} s"
+        median, (longest, at) = statistics.median(wait for wait, _ in times), max(times)
+        saves = f"{len(times)} saves, median {median:.3f} s, longest {longest:.2f} s at second {at - began:.0f}"
         print(f"  healthy after {took:.1f} s; {saves}", flush=True)
     load.check_all()
     print(f"a new tablet has all {sum(map(len, load.saved.values()))} saved objects, and no other")

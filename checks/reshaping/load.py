@@ -91,9 +91,9 @@ class Load:
                 self.saved[space] += zip((write["id"] for write in written), values, strict=True)
 
     @contextlib.contextmanager
-    def running(self, pause: float) -> Iterator[list[float]]:
-        """Gives a list that fills with the time of each save."""
-        is_over, times = threading.Event(), list[float]()
+    def running(self, pause: float) -> Iterator[list[tuple[float, float]]]:
+        """Gives a list that fills with how long each save took, and when it began."""
+        is_over, times = threading.Event(), list[tuple[float, float]]()
 
         def repeat(step: Callable[[Tablet, str], object], tablet: Tablet, spaces: list[str]) -> None:
             for space in itertools.takewhile(lambda _: not is_over.wait(pause), itertools.cycle(spaces)):
@@ -103,7 +103,7 @@ class Load:
             value, began = {"number": next(self._numbers)}, time.monotonic()
             written = writer.call("POST", f"spaces/{space}/objects?type=order&wait=saved&{PATIENCE}", value)
             expect(written["saved"], f"a write to {space} is not saved")
-            times.append(time.monotonic() - began)
+            times.append((time.monotonic() - began, began))
             self.saved[space].append((written["id"], value))
 
         with ThreadPoolExecutor(len(self.saved) + len(self.readers)) as pool:
