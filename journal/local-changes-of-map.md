@@ -92,6 +92,7 @@ unless the node has found that map unsealed since its start, and then it cannot 
 **A new boot is taken when a dropped space comes back,** and no longer when it is dropped. Otherwise every leaver would close all its links.
 
 I had missed that a finding of a lost payload was renewed only because each node stayed a while at the seal. A bystander now passes it at once, so findings of unmoved spaces carry over. An old test caught that.
+The seeds found that a copy which a withdrawal cuts short left its payloads behind, since those come ahead of the records.
 
 ### Maps without groups
 

@@ -23,6 +23,18 @@ pub(super) struct Removal {
     /// It says whether it has found anything.
     job: Option<Ticket<io::Result<bool>>>,
     again_at: Option<Now>,
+    /// Whether the start has found a log that is set apart.
+    has_old_logs: bool,
+}
+
+impl Removal {
+    pub fn new(log: &Log, ledger: &Ledger) -> Self {
+        Self {
+            again_at: ledger.layout.may_follow_a_withdrawal().then_some(Now::ZERO),
+            has_old_logs: !log.store.logs_set_apart().is_ok_and(|logs| logs.is_empty()),
+            ..Self::default()
+        }
+    }
 }
 
 fn remove(files: &Files, sweep: &Sweep, is_dead: impl Fn(SpaceId, &TypeName) -> bool) -> io::Result<bool> {
@@ -54,9 +66,10 @@ fn remove_erased(files: &Files, sweep: &Sweep, log: &DurableLog, since: Option<u
 }
 
 /// Tells the spaces that a withdrawn change may have begun to copy here. Their payloads come ahead of their records.
-fn abandoned_copies(log: &Log, ledger: &Ledger) -> impl Fn(SpaceId) -> bool + use<> {
-    let is_withdrawn = ledger.confirmed && ledger.layout.is_withdrawn();
-    let known = is_withdrawn.then(|| (ledger.clone(), log.spaces()));
+/// Any records may be in a log that has been set apart.
+fn abandoned_copies(log: &Log, ledger: &Ledger, has_old_logs: bool) -> impl Fn(SpaceId) -> bool + use<> {
+    let may_have_any = ledger.confirmed && ledger.layout.may_follow_a_withdrawal() && !has_old_logs;
+    let known = may_have_any.then(|| (ledger.clone(), log.spaces()));
     move |space| {
         known.as_ref().is_some_and(|(ledger, logged)| {
             !ledger.place(space).is_holder(ledger.me()) && ledger.may_free(space) && !logged.contains(&space)
@@ -102,7 +115,7 @@ impl Payloads {
             !ledger.place(*space).is_holder(ledger.me()) && ledger.may_free(*space) && log.has_nothing_of(*space)
         };
         let left = BTreeSet::from_iter(ledger.dropped.keys().copied().filter(has_left));
-        let is_abandoned = abandoned_copies(log, ledger);
+        let is_abandoned = abandoned_copies(log, ledger, removal.has_old_logs);
         // The sweep spares whatever is stored from now on, as when a space comes back.
         let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
         let is_repeat = removal.again_at.is_some_and(|at| now >= at);
@@ -114,10 +127,10 @@ impl Payloads {
             Ok(remove_erased(&files, &sweep, &durable, since)? | of_types?)
         });
         ready.start(job);
-        let is_put_off = ledger.layout.is_withdrawn() && ledger.losses.may_hold_last_copies();
+        let is_put_off = ledger.layout.may_follow_a_withdrawal() && ledger.losses.may_hold_last_copies();
         let after_new = (deletions != removal.deletions || is_put_off).then_some(now + PAUSE);
         let again_at = removal.again_at.filter(|_| !is_repeat).or(after_new);
-        *removal = Removal { deletions, job: Some(ticket), again_at };
+        *removal = Removal { deletions, job: Some(ticket), again_at, ..*removal };
         self.roll.prune();
         // Those that wait their turn are passed over when their records are read.
         self.untried.append(&mut self.stuck);

@@ -163,7 +163,7 @@ impl Payloads {
         Self {
             fetcher: Fetcher::new(files.clone()),
             files: files.clone(),
-            removal: Removal::default(),
+            removal: Removal::new(log, ledger),
             roll: Roll::open(log),
             patrol: Patrol::new(files, config.scrub_trees_per_s),
             stocktaking: Some(Stocktaking::begin(ledger)),
@@ -352,9 +352,6 @@ impl Payloads {
     /// Forgets where payloads were found to be, since the stage of the map has changed. No link may be open.
     pub fn enter_stage(&mut self, ledger: &Ledger, replication: &Replication, now: Now) {
         let is_kept = |space| ledger.place(space).is_holder(ledger.me());
-        if ledger.layout.is_withdrawn() {
-            self.note_dead_arrival();
-        }
         self.lacks.start_over(is_kept);
         self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
         for (key, it) in &mut self.missing {

@@ -8,7 +8,7 @@ use instep_wire::Now;
 use super::Saver;
 use crate::{
     driver::PeerConn,
-    map::Layout,
+    map::{Lane, Layout},
     protocol::View,
     replication::Clearance,
     transition::{self, Compared, Entered},
@@ -86,6 +86,10 @@ impl Saver {
             self.replication.await_again(&self.log, &self.ledger, self.now);
         }
         self.layout_changed();
+        // The change has not gone on to its seal, so a copy may have been cut short.
+        if is_party && before.extra_lane() == Some(Lane::Copy) && *before.target() != self.ledger.layout.map {
+            self.payloads.note_dead_arrival();
+        }
         if !in_step {
             self.turn_devices_away();
         }

@@ -70,7 +70,7 @@ impl Run {
         let mut staying = Vec::from_iter(self.world.nodes.iter().copied().filter(|it| self.world.is_in_map(*it)));
         let added = self.pick(&[0, 1, 3]).min(MOST_NODES.saturating_sub(staying.len()));
         let (mut replaced, mut removed) = (Vec::new(), Vec::new());
-        for _ in 0..self.pick(&[0, 2, 4]) {
+        for _ in 0..self.pick(&[0, 2, 4]).min(staying.len() - 1) {
             let leaver = self.pick_node(&staying);
             staying.retain(|node| *node != leaver);
             let left = self.world.zone_of(leaver).iter().filter(|node| staying.contains(node)).count();
