@@ -17,6 +17,6 @@
 
 **What is left.** Until a message from the new site arrives, the old nodes and their tablets have the very inputs of a run without a rebuild, in which they must save. So no protocol can stop them sooner, and the guarantees have it as an assumption.
 
-**Cost.** A drill without `--separate` now ends the real cluster if the two ever meet. The command says so, and the old folders keep all their data. The calls never end, since an old node may come back on an older disk.
+**Cost.** A drill that is taken for a disaster ends the real cluster if the two ever meet, so [the command has to be told which it is](drill-takes-over-the-real-cluster.md). The old folders keep all their data. The calls never end, since an old node may come back on an older disk.
 
 **Test.** `rebuilds::…` in the simulator, whose seeds now wake old nodes after a rebuild. `backups::old_nodes_that_were_paused…` in `crates/cli`.

@@ -10,7 +10,9 @@ use std::{
 };
 
 use instep_disk::durable;
-use instep_model::{ChangeId, DeviceId, Grant, Members, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
+use instep_model::{
+    ChangeId, DeviceId, Grant, Members, RetentionRule, Role, Root, SpaceId, TreeId, TypeName, TypeRights,
+};
 use serde::{Deserialize, Serialize};
 
 /// In the cluster's folder.
@@ -54,9 +56,7 @@ pub enum Intent {
         /// The type.
         ty: TypeName,
         /// `None` for no limit.
-        keep_ms: Option<u64>,
-        /// Whether objects expire although they are being edited.
-        even_if_edited: bool,
+        rule: Option<RetentionRule>,
     },
     /// A type's periods that end by this time have expired.
     CutOff {
@@ -198,6 +198,13 @@ impl Journal {
     /// Whether this rule or cutoff is the last of its type.
     pub fn has_retention(&self, space: SpaceId, intent: &Intent) -> bool {
         self.retention(space).any(|entry| entry.intent == *intent)
+    }
+
+    /// The edits that have set a type's rule, newest first.
+    pub fn edits_of_rule(&self, space: SpaceId, ty: &TypeName) -> Vec<ChangeId> {
+        let is_rule = |entry: &&Entry| matches!(&entry.intent, Intent::Retain { ty: of, .. } if of == ty);
+        let entries = self.0.get(&space).into_iter().flatten().rev().filter(is_rule);
+        entries.flat_map(|entry| entry.changes.iter().copied()).collect()
     }
 
     /// The objects of a space that are erased, each with its root and the time of that.

@@ -101,6 +101,9 @@ pub struct ClusterMap {
     /// The nodes of lost clusters that this one has been rebuilt in place of, newest first. They leave when they hear of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded: Vec<NodeInfo>,
+    /// In a second cluster that was made from a copy of the first, the version with which it began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork: Option<u64>,
     /// What later releases have added, in the order of its tags.
     #[serde(rename = "section", default, skip_serializing_if = "Vec::is_empty")]
     pub sections: Vec<Section>,
@@ -114,8 +117,9 @@ impl ClusterMap {
 
     /// A first map without a table, as clusters up to 0.8.0 began with.
     pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        let (previous, signature, groups, ranges, pins, superseded, sections) = Default::default();
-        Self { admin: admin.id(), version: 1, previous, signature, nodes, groups, ranges, pins, superseded, sections }
+        let (previous, signature, groups, ranges, pins, superseded, fork, sections) = Default::default();
+        let id = admin.id();
+        Self { admin: id, version: 1, previous, signature, nodes, groups, ranges, pins, superseded, fork, sections }
             .signed(admin)
     }
 
@@ -173,12 +177,19 @@ impl ClusterMap {
         Self { superseded, ..self }.signed(admin)
     }
 
-    /// Whether the admin has put this map's cluster in the place of the `earlier` one's. A later era alone does not say so,
-    /// since a second cluster may have been made from a copy of the first.
+    /// The same map, for a second cluster beside the one that it was copied from.
+    pub fn forked(self, admin: &SecretKey) -> Result<Self, MapError> {
+        Self { fork: Some(self.version), ..self }.signed(admin)
+    }
+
+    /// Whether it is a later map of the same cluster. A fork has the same admin and a higher version, but is another cluster.
+    pub fn updates(&self, earlier: &Self) -> bool {
+        self.version > earlier.version && self.fork == earlier.fork && self.is_signed_by(&earlier.admin)
+    }
+
+    /// Whether the admin has put this map's nodes in the place of the `earlier` one's.
     pub fn supersedes(&self, earlier: &Self) -> bool {
-        self.version > earlier.version
-            && self.superseded.iter().any(|node| earlier.node_with_id(&node.id).is_some())
-            && self.is_signed_by(&earlier.admin)
+        self.superseded.iter().any(|node| earlier.node_with_id(&node.id).is_some()) && self.updates(earlier)
     }
 
     /// Which era it is of: 0 until the cluster has been restored.
@@ -217,9 +228,7 @@ impl ClusterMap {
 
     fn check(&self) -> Result<(), MapError> {
         self.check_nodes()?;
-        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag)
-            || self.sections.iter().any(|it| it.tag <= form::SUPERSEDED)
-        {
+        if !self.sections.is_sorted_by(|a, b| a.tag < b.tag) || self.sections.iter().any(|it| it.tag <= form::FORK) {
             return Err(MapError::SectionOrder);
         }
         Ok(self.check_table()?)

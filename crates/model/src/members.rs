@@ -12,8 +12,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, Change, Deletion, DeviceId, Extension, Grant, Kind, Payload, Retention, Right, Role, Root, SpaceId, TreeId,
-    TypeName, TypeRights, codec::Reader, limits::INLINE_PAYLOAD_BYTES,
+    Body, Change, ChangeId, Deletion, DeviceId, Extension, Grant, Kind, Payload, Retention, Right, Role, Root, SpaceId,
+    TreeId, TypeName, TypeRights, codec::Reader, limits::INLINE_PAYLOAD_BYTES,
 };
 
 /// The room for an edit's groups, so that it stays inline.
@@ -28,8 +28,8 @@ type SetRole = (u64, Option<Role>);
 /// What an edit has seen of one device: the edits that stood, and the [`MemberEdit::Set`] that ranked highest.
 pub(crate) type Seen = (Vec<EditTag>, SetRole);
 
-fn tag_of(change: &Change) -> EditTag {
-    change.id().0.as_chunks().0[0]
+pub(crate) fn tag_of(edit: ChangeId) -> EditTag {
+    edit.0.as_chunks().0[0]
 }
 
 fn rank((generation, role): &SetRole) -> impl Ord + use<> {
@@ -181,7 +181,7 @@ impl Members {
 
     fn apply_extension(&mut self, change: &Change, extension: Extension) {
         match extension {
-            Extension::Grant { rights, groups } => self.grant_types(tag_of(change), rights, groups),
+            Extension::Grant { rights, groups } => self.grant_types(tag_of(change.id()), rights, groups),
             Extension::Label(labels) => {
                 for (device, label) in labels {
                     let latest = self.labels.entry(device).or_default();
@@ -189,7 +189,7 @@ impl Members {
                 }
             }
             Extension::Retain { ty, rule, replaces } if ty.is_plain() => {
-                self.retention.entry(ty).or_default().set_rule(tag_of(change), rule, replaces);
+                self.retention.entry(ty).or_default().set_rule(tag_of(change.id()), rule, replaces);
             }
             Extension::Expire { ty, now_ms, .. } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().tell_time(now_ms);
@@ -226,7 +226,7 @@ impl Members {
     }
 
     fn replace(&mut self, change: &Change, role: Option<Role>, groups: Vec<(Seen, Vec<DeviceId>)>) {
-        let tag = tag_of(change);
+        let tag = tag_of(change.id());
         for (seen, devices) in groups {
             devices.into_iter().for_each(|device| self.name_member(device, role).assign(tag, role, &seen));
         }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Extension, TypeName,
-    members::{EditTag, REPLACED},
+    ChangeId, Extension, TypeName,
+    members::{EditTag, REPLACED, tag_of},
 };
 
 /// So live objects span at most 1.25 times `keep`.
@@ -119,12 +119,18 @@ impl Retention {
 
     /// The edit that has `ty` kept for `keep_ms`, or for ever with `None`, in place of all edits seen here.
     pub fn edit(&self, ty: &TypeName, keep_ms: Option<u64>, even_if_edited: bool, now_ms: u64) -> Extension {
-        let since_ms = self.rule().map_or(now_ms, |rule| rule.since_ms);
-        Extension::Retain {
-            ty: ty.plain(),
-            rule: keep_ms.map(|keep_ms| RetentionRule { keep_ms, since_ms, even_if_edited }),
-            replaces: self.standing.iter().map(|(tag, _)| *tag).take(REPLACED).collect(),
-        }
+        self.edit_to(ty, keep_ms.map(|keep_ms| self.next_rule(keep_ms, even_if_edited, now_ms)), &[])
+    }
+
+    /// The rule that follows from keeping objects for `keep_ms` from now on.
+    pub fn next_rule(&self, keep_ms: u64, even_if_edited: bool, now_ms: u64) -> RetentionRule {
+        RetentionRule { keep_ms, since_ms: self.rule().map_or(now_ms, |rule| rule.since_ms), even_if_edited }
+    }
+
+    /// The edit that sets this `rule`, in place of all edits seen here, and of `lost` ones that a device may bring back.
+    pub fn edit_to(&self, ty: &TypeName, rule: Option<RetentionRule>, lost: &[ChangeId]) -> Extension {
+        let tags = self.standing.iter().map(|(tag, _)| *tag).chain(lost.iter().copied().map(tag_of));
+        Extension::Retain { ty: ty.plain(), rule, replaces: tags.take(REPLACED).collect() }
     }
 
     /// The latest cutoff that the rule allows at this time.

@@ -1,12 +1,12 @@
 //! `instep space erase`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::PathBuf;
-use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use instep_api::Code;
+use instep_api::{Code, as_utf8};
 use instep_backup::Intent;
 use instep_model::{Name, Role, Root, SECRET_MARK, SpaceId, TreeId, TypeName};
 use instep_net::FoundObject;
@@ -14,6 +14,7 @@ use instep_net::FoundObject;
 use super::space::{Access, in_space, space_id};
 use crate::exit::{bad_input, failure};
 use crate::output::{count, is_answered_yes, note};
+use crate::transfer::open_input;
 
 #[derive(Args)]
 pub struct Erase {
@@ -80,13 +81,13 @@ impl Erase {
         let listed = match &self.from {
             None => String::new(),
             Some(path) => {
-                let text =
-                    if path.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+                let text = io::read_to_string(as_utf8(open_input(path)?));
                 text.map_err(|error| bad_input(format!("nothing was erased: cannot read {}: {error}", path.display())))?
             }
         };
         let mut objects = BTreeMap::new();
-        for text in self.objects.iter().map(String::as_str).chain(listed.lines().filter(|line| !line.is_empty())) {
+        for text in self.objects.iter().map(String::as_str).chain(listed.lines().filter(|line| !line.trim().is_empty()))
+        {
             ensure!(!text.contains(SECRET_MARK), bad_input("nothing was erased: that is a secret, and no object"));
             let id = match &self.named {
                 Some(ty) => {

@@ -118,7 +118,9 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
     let mut names = journal.0[&space].iter().map(|entry| entry.name.as_str()).chain(members.name());
     let name = names.find(|name| SpaceId::named(&client.id(), name) == space);
     let mut lacking = journal.lacking(space, &members, &edits);
-    let unerased = Vec::from_iter(unerased(client, journal, space).await?.into_values().map(|(root, _)| root.clone()));
+    let roots = unerased(client, journal, space).await?.into_values().map(|(root, _)| root.clone());
+    // A purge expires with its period, and the cutoff then keeps the object out.
+    let unerased = Vec::from_iter(roots.filter(|root| !members.has_expired(&root.ty)));
     if !unerased.is_empty() {
         lacking.insert(0, Intent::Erase(unerased));
     }
@@ -135,8 +137,8 @@ async fn replay_space(folder: &ClusterFolder, client: &Client, journal: &Journal
                 (client.set_grant(space, devices, intent.grant().as_ref()).await?.changes, what)
             }
             Intent::DeleteSpace => (vec![client.delete_space(space).await?], "deleted".into()),
-            Intent::Retain { ty, keep_ms, even_if_edited } => {
-                let edit = members.retention(ty).edit(ty, *keep_ms, *even_if_edited, clock_ms());
+            Intent::Retain { ty, rule } => {
+                let edit = members.retention(ty).edit_to(ty, *rule, &journal.edits_of_rule(space, ty));
                 (vec![client.extend(space, &edit).await?], format!("set the retention of {ty:?} in"))
             }
             Intent::CutOff { ty, end_ms } => {

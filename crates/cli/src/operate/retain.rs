@@ -88,8 +88,8 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
             bad_input(format!("at most {RETAINED_TYPES} of a space's types can ever have retention"))
         );
         if let Some(keep_ms) = keep_ms {
-            let since_ms = periods.members.retention(&ty).rule().map_or(clock_ms(), |rule| rule.since_ms);
-            forecast(&client, space, &ty, &periods, RetentionRule { keep_ms, since_ms, even_if_edited }).await?;
+            let rule = periods.members.retention(&ty).next_rule(keep_ms, even_if_edited, clock_ms());
+            forecast(&client, space, &ty, &periods, rule).await?;
             if !yes {
                 note("Expired objects are deleted for good, on nodes and devices. Go on? [y/N]");
                 ensure!(is_answered_yes()?, bad_input("nothing was changed: answer y, or give --yes"));
@@ -98,9 +98,11 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
             ensure!(rules.contains_key(&ty), bad_input(format!("the type {ty:?} has never had retention")));
         }
         let members = client.members_among(space, &[]).await.map_err(in_space(&given))?;
-        let edit = members.retention(&ty).edit(&ty, keep_ms, even_if_edited, clock_ms());
+        let retention = members.retention(&ty);
+        let rule = keep_ms.map(|keep_ms| retention.next_rule(keep_ms, even_if_edited, clock_ms()));
+        let edit = retention.edit_to(&ty, rule, &[]);
         let change = client.extend(space, &edit).await.map_err(in_space(&given))?;
-        let (name, intent) = (members.name().unwrap_or_default(), Intent::Retain { ty, keep_ms, even_if_edited });
+        let (name, intent) = (members.name().unwrap_or_default(), Intent::Retain { ty, rule });
         access.journal(&client).record(space, name, intent, vec![change])?;
         periods = client.periods(space).await.map_err(in_space(&given))?;
     }

@@ -62,7 +62,8 @@ fn erased_objects_leave_the_files_of_nodes_devices_tables_and_backups() {
         &format!("space erase north {photo} --yes --cluster c/cluster.toml --admin ada/device.key"),
         "admins",
     );
-    fs::write(shell.path("names"), String::from_iter((0..2000).map(|at| format!("K-{}\n", 2 * at)))).unwrap();
+    let names = String::from_iter((0..2000).map(|at| format!("K-{}\r\n", 2 * at)));
+    fs::write(shell.path("names"), format!("\u{feff}{names} \n")).unwrap();
     for objects in [&photo, "--named customer --from names", &photo] {
         shell.run(&format!("space erase north {objects} --yes {ACCESS}"));
     }

@@ -3,6 +3,7 @@
 use std::{fs, time::Duration};
 
 use instep_net::clock_ms;
+use instep_server::testing::wait_for;
 use serde_json::{Value, json};
 
 use super::{
@@ -99,4 +100,54 @@ fn a_mistaken_expiry_is_undone_by_a_restore_and_the_old_backup_then_takes_no_mor
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
     assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
     shell.fails(1, "cluster backup c b --undo-days 0", "new folder");
+}
+
+#[test]
+fn a_restore_passes_over_the_erasure_of_an_object_that_has_since_expired() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let note = put(&shell, "ada", b"personal");
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    shell.run(&format!("space erase north {note} --yes {ACCESS}"));
+    let rules = shell.json(&format!("space retain north --type note --keep 1s --even-if-edited --yes {ACCESS}"));
+    sleep_until(&rules[0]["next_expiry_ms"]);
+    assert_eq!(shell.json("cluster expire c --yes")[0]["expired"], 1);
+
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    assert_eq!(objects(&shell), 0);
+}
+
+#[test]
+fn a_rule_that_was_lifted_and_set_again_after_the_backup_stands_from_that_time_whatever_a_tablet_brings_back() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let retain = format!("space retain north {ACCESS} --type note --yes --keep");
+    shell.run(&format!("{retain} 30d"));
+    shell.run("cluster backup c b");
+    shell.run(&format!("{retain} forever"));
+    // So that the tablet's return shows in the members.
+    let witness = instep_net::generate_key().id().to_string();
+    shell.run(&format!("space grant north {witness} --role reader {ACCESS}"));
+    sync(&shell, "ada");
+    put(&shell, "ada", b"in no period of its own");
+    sync(&shell, "ada");
+    let rules = shell.json(&format!("{retain} 30d"));
+
+    drop(nodes);
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    wait_for("the tablet to bring back the edits and the note", || {
+        sync(&shell, "ada");
+        let has_edits = shell.run(&format!("space members north {ACCESS}")).contains(&witness);
+        (has_edits && shell.json(&format!("space list {ACCESS}"))[0]["objects"] == 1).then_some(())
+    });
+    assert_eq!(shell.json(&format!("space retain north {ACCESS}")), rules);
 }

@@ -15,7 +15,9 @@ use crate::{DeviceId, Digest};
 /// The tag of the section that has the groups, ranges and pins. A map in which all three are empty has none.
 const TABLE: u16 = 0;
 /// That of the superseded nodes, if there are any.
-pub(super) const SUPERSEDED: u16 = 1;
+const SUPERSEDED: u16 = 1;
+/// That of the version with which a fork began.
+pub(super) const FORK: u16 = 2;
 
 /// A part of a map that this release does not know. It is signed with the rest, so it is kept and passed on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +59,8 @@ impl ClusterMap {
         let table = has_table.then(|| Section { tag: TABLE, bytes: encode(&(&self.groups, &self.ranges, &self.pins)) });
         let superseded =
             (!self.superseded.is_empty()).then(|| Section { tag: SUPERSEDED, bytes: encode(&self.superseded) });
-        table.into_iter().chain(superseded).chain(self.sections.iter().cloned()).collect()
+        let fork = self.fork.map(|_| Section { tag: FORK, bytes: encode(&self.fork) });
+        table.into_iter().chain(superseded).chain(fork).chain(self.sections.iter().cloned()).collect()
     }
 }
 
@@ -112,6 +115,7 @@ impl<'de> Visitor<'de> for Binary {
             if nodes.is_empty() { parts.next_element()?.ok_or_else(short)? } else { (nodes, Vec::new()) };
         let (groups, ranges, pins) = take_section(&mut sections, TABLE).map_err(de::Error::custom)?;
         let superseded = take_section(&mut sections, SUPERSEDED).map_err(de::Error::custom)?;
-        Ok(ClusterMap { admin, version, previous, signature, nodes, groups, ranges, pins, superseded, sections })
+        let fork = take_section(&mut sections, FORK).map_err(de::Error::custom)?;
+        Ok(ClusterMap { admin, version, previous, signature, nodes, groups, ranges, pins, superseded, fork, sections })
     }
 }

@@ -40,6 +40,11 @@ fn a_map_supersedes_only_the_clusters_that_its_admin_has_put_it_in_place_of() {
     assert!(!site(50, &other_admin).superseding(&other_admin, &first).unwrap().supersedes(&first));
     assert!(!ClusterMap { superseded: first.nodes.clone(), ..separate }.supersedes(&first));
     assert_eq!(ClusterMap::from_toml(&third.to_toml()).unwrap(), third);
+
+    let fork = site(35, &admin()).forked(&admin()).unwrap();
+    let opened = fork.begin_era(&admin(), 0, 36).unwrap();
+    assert!(third.updates(&first) && opened.updates(&fork) && !opened.updates(&first) && !third.updates(&fork));
+    assert!(!ClusterMap { fork: None, ..fork }.updates(&first));
 }
 
 /// So many nodes, dealt out to so many zones, or with none.

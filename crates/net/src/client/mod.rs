@@ -138,7 +138,7 @@ impl Client {
     /// Keeps `offered` if it is a newer map of the same cluster.
     pub fn learn(&self, offered: &ClusterMap) {
         let mut map = self.map.lock().unwrap_or_else(PoisonError::into_inner);
-        if offered.version > map.version && offered.is_signed_by(&map.admin) {
+        if offered.updates(&map) {
             *map = offered.clone();
         }
     }

@@ -355,11 +355,11 @@ impl Replica {
         }
     }
 
-    /// Goes by this map from now on, if it is newer and the admin has signed it. Drivers pass on one that an unknown key has shown
+    /// Goes by this map from now on, if it is a later one of the same cluster. Drivers pass on one that an unknown key has shown
     /// at a node's address, as those of a rebuilt cluster do.
     pub fn learn_map(&mut self, map: ClusterMap) {
         let core = &mut self.core;
-        if map.version <= core.config.map.version || !map.is_signed_by(&core.config.map.admin) {
+        if !map.updates(&core.config.map) {
             return;
         }
         if let Err(error) = core.transact(|core| Ok(core.store.put_meta(meta::MAP_KEY, &instep_wire::encode(&map))?)) {

@@ -74,8 +74,7 @@ impl Replica {
             return Err(Error::Storage(io::Error::other(format!("the folder has the unknown format {format:?}"))));
         }
         if let Some(map) = stored(meta::MAP_KEY)?.and_then(|map| meta::decode::<ClusterMap>(&map).ok())
-            && map.version > config.map.version
-            && map.is_signed_by(&config.map.admin)
+            && map.updates(&config.map)
         {
             config.map = map;
         }

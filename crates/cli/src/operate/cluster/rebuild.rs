@@ -1,6 +1,6 @@
 //! `instep cluster rebuild`: a lost cluster's next map, of a new era and with none of its nodes.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use instep_model::NodeIndex;
 use instep_net::{clock_ms, read_cluster, read_key, write_cluster, write_key};
@@ -9,6 +9,7 @@ use super::proposing::take_turn;
 use super::restore::Unfinished;
 use super::retirement::{Retirement, numbers_in, unused_index};
 use super::{Folder, admin_client, first_map};
+use crate::exit::bad_input;
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{note, print};
 
@@ -19,7 +20,10 @@ pub struct Rebuild {
     /// The new nodes, as for `cluster init`. Devices find them by themselves if one has an address that they know
     #[arg(value_name = "HOST:PORT[@ZONE]", required = true)]
     nodes: Vec<String>,
-    /// Make a second cluster from a copy of the folder, as for a drill, and leave the old nodes alone
+    /// The cluster is lost: its devices go to the new nodes, and any old node that turns up leaves for good
+    #[arg(long, conflicts_with = "separate")]
+    replace: bool,
+    /// Make a second cluster from a copy of the folder, as for a drill, and leave the old nodes and their devices alone
     #[arg(long)]
     separate: bool,
 }
@@ -29,7 +33,15 @@ pub fn era_clock() -> u32 {
     (clock_ms() / 1000).try_into().unwrap_or(u32::MAX)
 }
 
-pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
+pub async fn run(Rebuild { folder, nodes, replace, separate }: Rebuild) -> Result<()> {
+    // A cluster that is out of reach looks like a lost one, and either wrong guess loses saved writes.
+    ensure!(
+        replace || separate,
+        bad_input(
+            "nothing was changed: for a drill, give --separate, in a copy of the folder. If the cluster is lost, give \
+             --replace, which ends whatever is left of it for good"
+        )
+    );
     let folder = folder.files();
     let client = admin_client(&folder)?;
     let _turn = take_turn(&folder.admin_key()).await?;
@@ -37,8 +49,8 @@ pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
     // With the old keys or numbers, the old site or an old folder could join, and bring its members unchecked.
     let (map, keys) = first_map(&admin, &nodes, unused_index(&folder, &lost)?)?;
     let map = map.begin_era(&admin, lost.version, era_clock())?;
-    let map = if separate { map } else { map.superseding(&admin, &lost)? };
-    if !separate && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
+    let map = if separate { map.forked(&admin)? } else { map.superseding(&admin, &lost)? };
+    if replace && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
         bail!(
             "nothing was changed: node {} still answers at {}; stop all the old nodes first. To make a second cluster \
              beside them, copy the folder, and rebuild the copy with --separate",
@@ -65,7 +77,7 @@ pub async fn run(Rebuild { folder, nodes, separate }: Rebuild) -> Result<()> {
             folder.node_key(node.index).display()
         ));
     }
-    if !separate {
+    if replace {
         note(
             "Any old node that the new ones reach leaves its cluster for good. If this is a drill, do not start them: rebuild a fresh copy of the folder with --separate.",
         );
