@@ -108,13 +108,18 @@ impl Retention {
 
     /// The type in the root of an object of `ty` that is created when the device's clock shows `clock_ms`.
     ///
-    /// It is never a period that is known to be deleted. Without a rule it is the first that is not.
+    /// It is never a period that is known to be deleted.
     pub fn period_for(&self, ty: &TypeName, clock_ms: u64) -> TypeName {
         let end_ms = match self.rule() {
             Some(rule) => rule.period_end_ms(clock_ms.max(self.told_ms)),
-            None => self.cutoff_ms.map_or(0, |cutoff_ms| cutoff_ms + 1),
+            None => self.undated_end_ms(),
         };
         ty.in_period(end_ms)
+    }
+
+    /// The end of the period for objects whose authors know of no rule: the first that is not deleted. It does not tell their age.
+    pub fn undated_end_ms(&self) -> u64 {
+        self.cutoff_ms.map_or(0, |cutoff_ms| cutoff_ms + 1)
     }
 
     /// The edit that has `ty` kept for `keep_ms`, or for ever with `None`, in place of all edits seen here.

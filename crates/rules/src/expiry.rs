@@ -2,16 +2,29 @@
 //!
 //! Nothing that is in use is to vanish, so a period must have been left alone for one period's length. A change's own time
 //! cannot show that: it may come from a wrong clock, or have waited in an outbox. So whoever signs cutoffs watches the
-//! periods' digests. If it loses its notes, it only waits longer.
+//! periods' digests. If it loses its notes, it waits for that long again.
+//!
+//! A device that has not heard of the rule puts new objects with those from before it. So that period must also have gained
+//! no object for all of `keep`.
 
 use std::collections::BTreeMap;
 
 use instep_model::{Digest, Extension, Retention, TypeName};
 use serde::{Deserialize, Serialize};
 
-/// Each period that one type has, by its end: its digest, and when that was first seen.
+/// Each period that one type had at the last look, by its end.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeriodWatch(BTreeMap<u64, (Digest, u64)>);
+pub struct PeriodWatch(Option<BTreeMap<u64, Seen>>);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Seen {
+    digest: Digest,
+    /// When that digest was first seen.
+    since_ms: u64,
+    objects: u64,
+    /// When it was last seen to have gained any.
+    grown_ms: Option<u64>,
+}
 
 /// What is to become of a type's periods at one time. They go by their ends, oldest first.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -25,24 +38,32 @@ pub struct Expiry {
 }
 
 impl PeriodWatch {
-    /// Takes in the digests of the type's `periods`, and decides. They must have been read before `now_ms`.
+    /// Takes in the end, digest and number of objects of each of the type's `periods`, and decides. They must have been read before `now_ms`.
     pub fn look(
         &mut self,
         retention: &Retention,
-        periods: impl IntoIterator<Item = (u64, Digest)>,
+        periods: impl IntoIterator<Item = (u64, Digest, u64)>,
         now_ms: u64,
     ) -> Expiry {
         // A clock that is behind must not make a change look old.
         let seen_ms = now_ms.max(retention.told_ms());
-        let note = |(end_ms, digest)| {
-            let earlier = self.0.get(&end_ms).filter(|(earlier, _)| *earlier == digest);
-            (end_ms, (digest, earlier.map_or(seen_ms, |(_, since_ms)| seen_ms.min(*since_ms))))
+        let last_look = self.0.take();
+        let note = |(end_ms, digest, objects)| {
+            let earlier = last_look.as_ref().and_then(|periods| periods.get(&end_ms));
+            let since_ms = earlier.filter(|it| it.digest == digest).map_or(seen_ms, |it| seen_ms.min(it.since_ms));
+            let has_grown = last_look.is_some() && objects > earlier.map_or(0, |it| it.objects);
+            let grown_ms =
+                if has_grown { Some(seen_ms) } else { earlier.and_then(|it| it.grown_ms.min(Some(seen_ms))) };
+            (end_ms, Seen { digest, since_ms, objects, grown_ms })
         };
-        self.0 = periods.into_iter().map(note).collect();
+        let periods = self.0.insert(periods.into_iter().map(note).collect());
         let mut expiry = Expiry::default();
         let Some((rule, due_ms)) = retention.rule().zip(retention.due_ms(now_ms)) else { return expiry };
-        for (end_ms, (_, since_ms)) in self.0.range(..=due_ms) {
-            let quiet_ms = since_ms.saturating_add(rule.period_ms());
+        for (end_ms, seen) in periods.range(..=due_ms) {
+            let mut quiet_ms = seen.since_ms.saturating_add(rule.period_ms());
+            if let Some(grown_ms) = seen.grown_ms.filter(|_| *end_ms == retention.undated_end_ms()) {
+                quiet_ms = quiet_ms.max(grown_ms.saturating_add(rule.keep_ms));
+            }
             if !rule.even_if_edited && now_ms < quiet_ms {
                 expiry.held_until_ms.get_or_insert(quiet_ms);
             }

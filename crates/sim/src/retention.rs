@@ -45,8 +45,9 @@ impl World {
         for (ty, retention) in self.edited_members(space).retentions() {
             let store = self.node(owner).store();
             let periods = store.periods(space, ty).filter(|period| !retention.has_expired(period));
-            let digests = Vec::from_iter(periods.map(|period| (period.period_end_ms(), store.digest(space, period))));
-            let expiry = self.record.watches.entry((space, ty.clone())).or_default().look(retention, digests, now_ms);
+            let state = |it: &TypeName| (it.period_end_ms(), store.digest(space, it), store.summary(space, it).trees);
+            let states = Vec::from_iter(periods.map(state));
+            let expiry = self.record.watches.entry((space, ty.clone())).or_default().look(retention, states, now_ms);
             let Some(edit) = expiry.edit(ty, retention, now_ms) else { continue };
             let change = self.extend(space, &edit);
             let last = expiry.expiring.last().map(|end_ms| ty.in_period(*end_ms));

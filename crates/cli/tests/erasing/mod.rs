@@ -141,3 +141,16 @@ fn only_a_rebuilt_cluster_can_be_restored_to_before_an_erasure() {
     sync(&shell, "ben");
     assert_eq!(shell.run(&format!("get {object} --device ben")), MARKER);
 }
+
+#[test]
+#[should_panic = "files keep the content"]
+fn a_device_keeps_no_content_of_a_space_that_it_has_left() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    put(&shell, "ada", MARKER.as_bytes());
+    sync(&shell, "ada");
+    shell.run("leave --space north --device ada");
+    assert_eq!(files_with_marker(&shell.path("ada")), Vec::<PathBuf>::new(), "files keep the content");
+}

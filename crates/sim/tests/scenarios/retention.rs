@@ -147,6 +147,38 @@ fn objects_from_before_the_rule_wait_for_all_of_it_and_so_they_do_when_it_is_set
 }
 
 #[test]
+fn an_object_lives_for_all_of_the_rule_although_its_author_had_not_heard_of_that() {
+    create_without_the_rule(false);
+}
+
+#[test]
+#[should_panic = "it has expired early"]
+fn an_object_whose_author_had_not_heard_of_the_rule_lives_as_long_where_edits_hold_nothing_back() {
+    create_without_the_rule(true);
+}
+
+fn create_without_the_rule(even_if_edited: bool) {
+    let (mut world, space, _) = cluster(Options::small(2));
+    retain(&mut world, space, "photo", even_if_edited);
+    expire(&mut world, space);
+    world.run_for(KEEP - PERIOD);
+    let writer = world.join(space, &["photo"]);
+    let photo = world.create(writer, "photo").object;
+    world.sync(writer);
+    let expires_ms = world.replica(writer).entry(space, photo).unwrap().expires_ms.unwrap();
+    assert!(ms(expires_ms) < ms(world.true_time_ms()) + PERIOD, "the tablet knew the rule");
+    for pause in [ms(0), KEEP - secs(1)] {
+        world.run_for(pause);
+        expire(&mut world, space);
+    }
+    assert!(!world.has_expired(photo), "it has expired early");
+    world.run_for(secs(1));
+    expire(&mut world, space);
+    assert!(world.has_expired(photo));
+    world.settle();
+}
+
+#[test]
 fn an_edit_holds_its_period_back_whatever_its_authors_clock_says() {
     let (mut world, space, _) = cluster(Options::small(3));
     let writer = world.join(space, &["log"]);

@@ -62,7 +62,7 @@ impl Visit {
             let periods = client.periods(self.space.id).await?;
             for (ty, retention) in periods.members.retentions().iter().filter(|(_, it)| it.rule().is_some()) {
                 let states = periods.of(ty);
-                let digests = states.iter().map(|(end_ms, state)| (*end_ms, state.digest));
+                let digests = states.iter().map(|(end_ms, state)| (*end_ms, state.digest, state.trees));
                 let expiry = self.watches.entry(ty.clone()).or_default().look(retention, digests, clock_ms());
                 let objects = states.iter().map(|(end_ms, state)| (*end_ms, state.trees)).collect();
                 self.findings.insert(ty.clone(), Finding { retention: retention.clone(), expiry, objects });
@@ -103,7 +103,7 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
     let (journal, path) = (journal::read(&folder)?, folder.0.join("periods.json"));
-    // Without them, periods are only held back for longer.
+    // Without them, each period is watched anew before it expires.
     let mut notes: Notes = notes::read(&path).unwrap_or_default();
     // Nothing is deleted unless the journal can be written.
     notes::write(&path, &notes)?;
@@ -161,8 +161,8 @@ fn report(visits: &[Visit], format: Format) -> Result<()> {
         let (expired, held) = (finding.objects_in(&expiry.expiring), finding.objects_in(&expiry.held));
         if let Some(until_ms) = expiry.held_until_ms {
             note(format_args!(
-                "warning: {}: held back {} of type {ty:?}, since one may have been edited lately. They expire from {} \
-                 on if none is edited until then, or under `space retain --even-if-edited`",
+                "warning: {}: held back {} of type {ty:?}, since one may be new or have been edited lately. They expire \
+                 from {} on if none is edited until then, or under `space retain --even-if-edited`",
                 space.label(),
                 count(held, "old object"),
                 date(until_ms)
