@@ -51,20 +51,40 @@ impl World {
             "packing has changed a later file of {}",
             self.name(node)
         );
-        let is_compared = |record: &Record| match &record.entry {
-            _ if record.offset >= packed_end => false,
-            Entry::Change(logged, _) => !self.may_omit(node, logged),
-            Entry::Note(_) => true,
-            Entry::Dead { .. } | Entry::Damaged => false,
-        };
-        let [before, after] =
-            [before, after].map(|disk| Vec::from_iter(read_log(disk).into_iter().filter(is_compared)));
+        let [before, after] = [before, after].map(|disk| {
+            Vec::from_iter(self.live_records(node, disk).into_iter().filter(|record| record.offset < packed_end))
+        });
         let changed = before.iter().zip(&after).find(|(before, after)| before != after);
         assert!(
             changed.is_none() && before.len() == after.len(),
             "packing has changed the log of {}: {changed:?}",
             self.name(node)
         );
+    }
+
+    /// What no pack may omit. Where a batch loses its first or last record, its neighbour takes that place.
+    fn live_records(&self, node: Host, disk: SimDisk) -> Vec<Record> {
+        let (mut live, mut is_batch_begun) = (Vec::<Record>::new(), false);
+        for mut record in read_log(disk) {
+            match &mut record.entry {
+                Entry::Change(dead, _) if self.may_omit(node, dead) => {
+                    if !dead.ties.to_next
+                        && std::mem::take(&mut is_batch_begun)
+                        && let Some(Record { entry: Entry::Change(last, _), .. }) = live.last_mut()
+                    {
+                        last.ties.to_next = false;
+                    }
+                }
+                Entry::Change(logged, _) => {
+                    logged.ties.to_previous &= is_batch_begun;
+                    is_batch_begun = logged.ties.to_next;
+                    live.push(record);
+                }
+                Entry::Note(_) => live.push(record),
+                Entry::Dead { .. } | Entry::Damaged => {}
+            }
+        }
+        live
     }
 
     /// Makes a small pack's parity useless, for runs in which a little damage is to do what otherwise takes much.
