@@ -42,7 +42,9 @@ Three nodes and a device on one machine, whose load was several times its cores;
 
 So a restart misses the target: the scrub reads 16 MB a second, and takes turns with the packing. The command took 0.03 to 0.13 s. A command that saves one write took a median of 0.13 s before and 0.20 s meanwhile, and at worst 0.95 s.
 
-## A wrong guess
+## Wrong guesses
+
+A dictionary first served from the offset at which its sample began. After a failed commit, later records lay before that, and could not be read. The store's test of full disks showed it.
 
 A `sync` that has paused the feed would wait for content that is erased meanwhile, so it first took a further round for that. With that taken out, it ended at most 0.13 s later: a pause ends by itself when no content comes.
 

@@ -92,15 +92,13 @@ impl Dictionary {
 
 #[derive(Default)]
 struct Sample {
-    /// Where its first record is.
-    start: Offset,
     payloads: Vec<u8>,
     lens: Vec<usize>,
     trees: BTreeSet<TreeTag>,
 }
 
 impl Sample {
-    /// What the metadata gets, unless it would save next to nothing.
+    /// What the metadata gets after the start, unless it would save next to nothing.
     fn train(&self) -> Option<Vec<u8>> {
         let most_bytes = (self.payloads.len() / SAMPLE_BYTES_PER_DICTIONARY_BYTE).max(LEAST_DICTIONARY_BYTES);
         let is_noise = zstd::bulk::compress(&self.payloads, LEVEL).ok()?.len() * 10 >= self.payloads.len() * 9;
@@ -109,7 +107,6 @@ impl Sample {
         }
         let dictionary = zstd::dict::from_continuous(&self.payloads, &self.lens, most_bytes).ok()?;
         let mut value = Vec::new();
-        put_varint(&mut value, self.start);
         put_counted(&mut value, &Vec::from_iter(self.trees.iter().flatten().copied()));
         value.extend_from_slice(&dictionary);
         Some(value)
@@ -151,13 +148,7 @@ impl Dictionaries {
     }
 
     /// Adds a payload to a type's sample. Gives what the metadata gets, once a job has made that.
-    fn learn(
-        &mut self,
-        (number, tree): (u64, TreeId),
-        offset: Offset,
-        payload: &[u8],
-        sample_bytes: usize,
-    ) -> Option<Vec<u8>> {
+    fn learn(&mut self, (number, tree): (u64, TreeId), payload: &[u8], sample_bytes: usize) -> Option<Vec<u8>> {
         if self.learning.len() >= MOST_SAMPLES && !self.learning.contains_key(&number) {
             // Types that have fallen quiet must not keep the others out.
             let size = |(number, learning): (&u64, &Learning)| match learning {
@@ -167,7 +158,7 @@ impl Dictionaries {
             let (_, least) = self.learning.iter().map(size).min()?;
             self.learning.remove(&least);
         }
-        let fresh = || Learning::Sampling(Sample { start: offset, ..Sample::default() });
+        let fresh = || Learning::Sampling(Sample::default());
         match self.learning.entry(number).or_insert_with(fresh) {
             Learning::Sampling(sample) => {
                 sample.payloads.extend_from_slice(payload);
@@ -223,7 +214,11 @@ impl Index {
             return Ok(None);
         }
         let Some(dictionary) = self.dictionary(Section::Dictionary, number)? else {
-            if let Some(value) = self.dictionaries.learn((number, tree), offset, payload, sample_bytes) {
+            if let Some(learnt) = self.dictionaries.learn((number, tree), payload, sample_bytes) {
+                // The sample's offsets may lie beyond this, in a commit that has failed.
+                let mut value = Vec::new();
+                put_varint(&mut value, offset);
+                value.extend(learnt);
                 self.put(TableId::Meta, &Section::Dictionary.key(number), Some(&value));
             }
             return Ok(None);
