@@ -10,6 +10,7 @@ The tablet's log of changed objects grows to a million ids. With less than the u
 
 import argparse
 import base64
+import itertools
 import os
 import random
 import tempfile
@@ -43,14 +44,20 @@ class Soak:
         self.tablet = RunningDevice(site, "tablet", self.space)
         self.created: deque[tuple[float, str]] = deque()
         self.peaks: list[dict[str, int]] = [{} for _ in range(options.keeps)]
+        self.written = [0] * options.keeps
         # Periods then end between two runs of the timers, so that each keep has its runs in the same order.
         time.sleep((options.keep * 0.175 - time.time()) % (options.keep / 4))
         self.start = time.monotonic()
 
     def every(self, seconds: float, step: Callable[[int], object]) -> None:
-        for number in range(int(self.options.keeps * self.options.keep / seconds)):
+        for number in itertools.count():
             time.sleep(max(0, self.start + number * seconds - time.monotonic()))
+            if time.monotonic() >= self.start + self.options.keeps * self.options.keep:
+                return
             step(number)
+
+    def present_keep(self) -> int:
+        return int(min((time.monotonic() - self.start) / self.options.keep, self.options.keeps - 1))
 
     def write(self, number: int) -> None:
         """One keyed batch: an edit of each object of the last, and as many new ones."""
@@ -63,6 +70,7 @@ class Soak:
             writes.append({"type": ("reading", "log")[at % 2], "patch": {"text": random.randbytes(120).hex()}})
         written = self.writer.call(f"/batch?key={number}", {"writes": writes})["writes"]
         self.created.extend((now, it["id"]) for it in written[len(latest) :])
+        self.written[self.present_keep()] += count
         while self.created[0][0] < now - 2 * self.options.keep:
             self.created.popleft()
 
@@ -70,7 +78,7 @@ class Soak:
         return int(self.tablet.call("/query", {"sql": "SELECT count(*) FROM reading"})["rows"][0][0])
 
     def measure(self, _: int) -> None:
-        peaks = self.peaks[min(int((time.monotonic() - self.start) / self.options.keep), self.options.keeps - 1)]
+        peaks = self.peaks[self.present_keep()]
         sizes = {
             "node disk": max(map(folder_bytes, self.site.folders)),
             "node memory": max(map(resident_bytes, self.site.nodes)),
@@ -109,16 +117,19 @@ class Soak:
             lists.append({it["id"]: (it["type"], it["heads"]) for it in objects})
         young = {it for at, it in self.created if at > self.created[-1][0] - self.options.keep}
         assert lists[0] == lists[1] == lists[2], "the devices list different objects"
-        assert young <= lists[0].keys() <= {it for _, it in self.created}, "an object has gone early, or stayed"
+        assert young <= lists[0].keys(), "an object has gone early"
+        assert lists[0].keys() <= {it for _, it in self.created}, "an old object has stayed"
         assert self.rows() == sum(name == "reading" for name, _ in lists[0].values()), "the table has other rows"
         print(f"all three devices list the same {len(lists[0])} objects")
 
     def report(self) -> None:
-        print("keep", *(f"{name:>14}" for name in self.peaks[0]), "(MB)")
+        print("keep  objects", *(f"{name:>14}" for name in self.peaks[0]), "(MB)")
         for number, peaks in enumerate(self.peaks, 1):
-            print(f"{number:4}", *(f"{size / 1e6:14.1f}" for size in peaks.values()))
+            print(f"{number:4} {self.written[number - 1]:8}", *(f"{size / 1e6:14.1f}" for size in peaks.values()))
         growth = {name: self.peaks[-1][name] / size for name, size in self.peaks[2].items()}
-        print("    ", *(f"{ratio - 1:+14.1%}" for ratio in growth.values()))
+        print(" " * 13, *(f"{ratio - 1:+14.1%}" for ratio in growth.values()))
+        if max(self.written) > GROWTH * min(self.written):
+            raise SystemExit("the machine has not kept up, so the load was not constant")
         if grown := [name for name, ratio in growth.items() if ratio > GROWTH]:
             raise SystemExit(f"these have not levelled off: {', '.join(grown)}")
 
@@ -126,9 +137,9 @@ class Soak:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--instep", type=os.path.abspath, default="target/release/instep")
-    parser.add_argument("--keep", type=int, default=100, help="in seconds")
+    parser.add_argument("--keep", type=int, default=120, help="in seconds")
     parser.add_argument("--keeps", type=int, default=10, help="how many of those it lasts; at least 3")
-    parser.add_argument("--rate", type=int, default=4000, help="new objects a second, and as many edits")
+    parser.add_argument("--rate", type=int, default=3000, help="new objects a second, and as many edits")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as work, ExitStack() as ends:
         soak = Soak(LocalSite(options.instep, Path(work), ends), options)
