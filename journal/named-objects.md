@@ -35,6 +35,6 @@ One run of `import --records` with 50,000 rows, in a test build on a loaded mach
 - A late first put loses, with no conflict, to any later put of that field, even if its row is newer. The next put after a sync mends that.
 - A deleted name stays deleted.
 - Nothing shows an object's name yet, although its first changes have it.
-- Retention is not in force yet. When it is, it and names have to refuse each other on one type, since a period is part of the root.
+- [Retention](retention.md) and names refuse each other on one type, since a period is part of the root.
 
 **Tests.** `names` in `crates/sim` and in `crates/cli`; `patch_between` has a property test in `crates/model`.

@@ -64,4 +64,4 @@ On real processes, keys and tags that 0.8.0 had made were still known after an u
 - If the original is saved only after its repeat, it is in conflict with an edit that only the repeat has seen, and can lose to it. That history is the very one in which the original has to keep its turn,
   and only the order of arrival differs. So no rule of replay can serve both.
 - A key that 0.8.0 has stored matches only the same bytes, since its record has no more than their hash.
-- With retention, a root's type has the period. A repeat in a later period would be another object, so the period of a keyed write has to come from a time that the caller gives.
+- With [retention](retention.md), a root's type has the period. A restored device's repeat in a later period is another object, unless the key ends in a time.

@@ -47,7 +47,9 @@ class LocalSite:
             self.nodes.append(self.start(*words, f"--http={free_address()}", "--log=warn"))
 
     def start(self, *words: str) -> subprocess.Popen[bytes]:
-        process = self.ends.enter_context(subprocess.Popen([self.instep, *words], cwd=self.work, stdout=subprocess.DEVNULL))
+        process = self.ends.enter_context(
+            subprocess.Popen([self.instep, *words], cwd=self.work, stdout=subprocess.DEVNULL)
+        )
         self.ends.callback(process.kill)
         return process
 
