@@ -1,0 +1,72 @@
+# Retention
+
+**Problem.** Every device has a stub for each object, and nothing ever went away. [Periods and cutoffs](deletions.md) had their formats, and no replica acted on them.
+[The manual](../docs/retention.md) says how they behave now.
+
+## Decisions
+
+| question | chosen | rejected |
+|---|---|---|
+| how a feed drops a period | it vacates the type's place, and a later type takes that over. Sessions go on | resetting the space, as its deletion does. All devices would subscribe again, and the feed would lose its histories, four times in each `keep` |
+| codebooks | a type's periods share one, which is stored and sent once | one for each period. A new period would start without one |
+| how a device drops a period | in one commit. Then it tells apps in slices, from a snapshot of before | tree by tree. Every read and every frame would have to hide what is dead and still there |
+| how `cluster expire` knows of edits | it compares each period's digest with its notes from earlier runs | the changes' times, which a wrong clock or a long stay in the outbox makes useless; times of arrival, which differ among owners and after a copy |
+| where the cutoff is | at the end of the last due period that exists | at now less `keep`. Each run would add an edit to the membership, which is never trimmed |
+| a key's repeat in a later period | keys are looked up by the plain type. A key that ends in `@` and a time chooses its period | a parameter for the time, in every write of every interface |
+| a wrong cutoff | intake checks it against the logged rule and the node's clock | trusting the command. One wrong clock would delete everything |
+
+The price of the digests is that a first run always holds a period back for a quarter of `keep`. The price of the snapshot is that a crash before apps were told ends their cursors.
+
+A rule and a first named object can pass each other on the way to the log. So intake also refuses a cutoff of a type that has names.
+
+## What periods cost
+
+`tools/cost-of-periods.py` runs two sites side by side: 300,000 objects, 5,000 changes a second, and a tablet that is away for 30 s. In one, all nine types have five periods, and edits fall evenly on them.
+That is the worst case, since real edits favour new objects. These are three cycles of a release build, on a machine with a load of about 90.
+
+| | without periods | with | more |
+|---|---|---|---|
+| a return: bytes | 4.87 MB | 5.08 MB | 4% |
+| a return: the tablet's CPU | 0.53 to 0.60 s | 0.61 to 0.73 s | 11 to 38% |
+| a return: the nodes' CPU | about 0.2 s | | −5 to 33% |
+| in step: bytes | 4.55 MB | 5.1 MB | 12% |
+| in step: the tablet's CPU | | | 27 to 36% |
+| in step: the nodes' CPU | | | 9 to 14% |
+
+The aim was a tenth. A return that the link limits meets it. Bytes in step and the tablet's CPU do not. Nobody has profiled that, or run the main job at full size with periods.
+
+## Levelling off
+
+`tools/retention-soak.py` writes new objects and as many edits at a constant rate, with expiry and backups on timers. The aim is that each peak of the tenth `keep` is within 5% of the third's.
+These are single runs of a release build on a loaded machine, with peaks in MB. In each, three devices listed the same objects at the end, and none had gone early or stayed.
+
+| `keep`, new objects a second | which `keep` | node's disk | its memory | tablet's disk | its memory | backup |
+|---|---|---|---|---|---|---|
+| 60 s, 1,000 | 3rd | 139 | 209 | 84 | 81 | 33.2 |
+| | 10th | 132 | 229 | 128 | 105 | 35.0 |
+| 8 s, 500 | 3rd | 22 | 99 | 13 | 37 | 2.5 |
+| | 10th | 20 | 125 | 14 | 42 | 2.5 |
+| | 21st | 25 | 151 | 19 | 45 | 2.5 |
+| | 32nd | 21 | 155 | 24 | 45 | 2.6 |
+
+Nodes' disks and backups level off at once. **Memory misses the aim.** It creeps up for longer, and the cause is not known. In the short run it had all but stopped after the 21st `keep`.
+The tablet's disk grows with its log of changed objects, until that has its million ids. The tool's usual rate fills the log before the third `keep`.
+
+## Tests
+
+A third of the seeds play `retain` and `expire` among their faults. 300 of them made 1,384 cutoffs. Seeds that restore the cluster play none, since the simulator's operator would build on edits that the restore has lost.
+`retention` in `crates/cli` tests restores on real processes. The scenarios are `retention` and `relays::expiry` in `crates/sim`.
+
+A seed found that `fetch` could succeed with neither an object's last change nor its cutoff, while the membership was still on its way. A device now waits for that before it believes that a period is empty.
+
+Eight planted bugs were seen caught. Two more were not, by 48 seeds, and have no test:
+
+- A session keeps its cursor in a place that another type has taken.
+- The feed records a change that was logged before its cutoff was saved.
+
+## Left
+
+- A device that has never synced puts new objects in the plain type. Once that has expired, they are refused.
+- A tablet with no room at all cannot store the cutoff that would free some.
+- Tables have no column for `expires_ms`.
+- The timer has not been run under systemd.
