@@ -62,7 +62,7 @@ du -sm backup c/node-0
 stop
 rm -r c/node-?
 mapfile -t addresses < <(sed -n 's/^address = "\(.*\)"/\1/p' c/cluster.toml)
-instep cluster rebuild c --replace "${addresses[@]}" >>commands.log 2>&1
+instep cluster rebuild c --yes "${addresses[@]}" >>commands.log 2>&1
 start
 timed restore instep cluster restore c backup --yes
 instep cluster status c --wait 300 >/dev/null 2>&1 || true

@@ -164,7 +164,7 @@ class Cluster:
         for node in self.nodes:
             node.wipe()
         self.nodes = []
-        self.operate("rebuild", "--replace", *(node.front.port for node in self.spare[:3]))
+        self.operate("rebuild", "--yes", *(node.front.port for node in self.spare[:3]))
         for _ in range(3):
             self.admit()
         self.wait_until_whole()

@@ -33,7 +33,7 @@ fn members(shell: &Shell, space: &str) -> String {
 
 /// Rebuilds the cluster at these addresses, and starts its nodes.
 pub fn rebuild(shell: &Shell, addresses: &[String], start: impl Fn(usize) -> Running) -> Vec<Running> {
-    shell.run(&format!("cluster rebuild c --replace {}", addresses.join(" ")));
+    shell.run(&format!("cluster rebuild c {}", addresses.join(" ")));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     map.nodes.iter().map(|node| start(node.index.into())).collect()
 }
@@ -78,11 +78,10 @@ fn a_cluster_is_backed_up_under_load_and_rebuilt_elsewhere_and_only_its_revoked_
     shell.run(&format!("space revoke north {stolen} {ACCESS}"));
     let ports = [(); 2].map(|()| reserve_port());
     let elsewhere = [ports[0].1.to_string(), ports[1].1.to_string(), addresses(&shell).remove(1)];
-    shell.fails(1, &format!("cluster rebuild c --replace {}", elsewhere.join(" ")), "still answers");
+    shell.fails(1, &format!("cluster rebuild c {}", elsewhere.join(" ")), "still answers");
     drop(nodes);
     in_shell(&shell, "rm -r d0 d1 d2");
     put(&shell, "stolen", b"from a thief");
-    shell.fails(2, &format!("cluster rebuild c {}", elsewhere.join(" ")), "for a drill");
 
     let _nodes = rebuild(&shell, &elsewhere, &start);
     assert_eq!(once_recovered(&shell, "c")["closed"], true);
@@ -251,7 +250,7 @@ fn a_space_that_was_deleted_after_the_backup_stays_so_except_in_a_separate_clust
     assert_eq!(shell.run("verify later"), verified, "the old deletion has pruned a live space");
 
     drop(up);
-    shell.run(&format!("cluster rebuild c --replace {}", addresses(&shell).join(" ")));
+    shell.run(&format!("cluster rebuild c {}", addresses(&shell).join(" ")));
     let _up = shell.start("cluster up c", "ready");
     shell.run("cluster restore c b --yes");
     once_recovered(&shell, "c");
@@ -265,7 +264,7 @@ fn a_local_cluster_that_is_rebuilt_at_other_addresses_starts_none_of_its_old_nod
     let up = shell.start("cluster up c", "ready");
     let ports = [(); 3].map(|()| reserve_port());
     drop(up);
-    shell.run(&format!("cluster rebuild c --replace {} {} {}", ports[0].1, ports[1].1, ports[2].1));
+    shell.run(&format!("cluster rebuild c {} {} {}", ports[0].1, ports[1].1, ports[2].1));
     assert_eq!(shell.start("cluster up c", "ready").nodes.len(), 3);
 }
 
@@ -294,4 +293,21 @@ fn a_tablet_saves_nothing_in_a_separate_cluster_at_its_own_nodes_addresses() {
     sync(&shell, "ada");
     enrol(&shell, "ben", "north");
     assert_eq!(shell.json("status --device ben")["present"], 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn on_a_terminal_a_rebuild_asks_whether_the_cluster_is_lost() {
+    use std::io::Write;
+
+    let shell = Shell::new();
+    let (_start, _ports) = three_nodes(&shell);
+    for (answer, is_rebuilt) in [("n", false), ("y", true)] {
+        // A new terminal echoes what is written to it.
+        let mut terminal = fs::File::options().read(true).write(true).open("/dev/ptmx").unwrap();
+        writeln!(terminal, "{answer}").unwrap();
+        let line = format!("cluster rebuild c {}", addresses(&shell).join(" "));
+        assert_eq!(shell.command(&line).stdin(terminal).output().unwrap().status.success(), is_rebuilt);
+        assert_eq!(shell.path("c/node-3.key").exists(), is_rebuilt);
+    }
 }

@@ -75,9 +75,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  instep cluster restore prod /mnt/backup/prod\n  instep cluster open prod")]
     Restore(restore::Restore),
     /// Give a lost cluster new, empty nodes with new keys, to restore into
-    #[command(
-        after_help = "Example:\n  instep cluster rebuild prod --replace a.example:7400 b.example:7400 c.example:7400"
-    )]
+    #[command(after_help = "Example:\n  instep cluster rebuild prod a.example:7400 b.example:7400 c.example:7400")]
     Rebuild(rebuild::Rebuild),
     /// Let devices into the spaces that a restore, or a loss of data on two of their owners, has closed
     #[command(

@@ -76,7 +76,7 @@ fn ensure_no_stray_node(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> 
         strays.is_empty(),
         "nothing was opened: this folder knows nodes {strays:?}, which are neither in the map nor retired. If they were \
          added after the backups and still run, they save apart from the cluster. Let them reach the other nodes, or \
-         switch them off and run `instep cluster remove-node` for each. Or stop all nodes, and use `instep cluster rebuild --replace`"
+         switch them off and run `instep cluster remove-node` for each. Or stop all nodes, and use `instep cluster rebuild`"
     );
     Ok(())
 }
@@ -105,7 +105,7 @@ fn ensure_no_space_is_left_behind(survey: &Survey) -> Result<()> {
     ensure!(
         kept.is_empty(),
         "nothing was opened: the folders of nodes {:?} have spaces that have moved since their backups, and the owners \
-         may lack those. Stop all nodes, run `instep cluster rebuild --replace`, and then `instep cluster restore` with their \
+         may lack those. Stop all nodes, run `instep cluster rebuild`, and then `instep cluster restore` with their \
          folders. If those have been restored from already, or are not needed, give --accept-loss",
         Vec::from_iter(kept.keys())
     );

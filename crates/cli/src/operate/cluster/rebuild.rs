@@ -1,5 +1,7 @@
 //! `instep cluster rebuild`: a lost cluster's next map, of a new era and with none of its nodes.
 
+use std::io::{IsTerminal, stdin};
+
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use instep_model::NodeIndex;
@@ -11,7 +13,7 @@ use super::retirement::{Retirement, numbers_in, unused_index};
 use super::{Folder, admin_client, first_map};
 use crate::exit::bad_input;
 use crate::operate::survey::{Depth, Survey};
-use crate::output::{note, print};
+use crate::output::{is_answered_yes, note, print};
 
 #[derive(Args)]
 pub struct Rebuild {
@@ -20,12 +22,12 @@ pub struct Rebuild {
     /// The new nodes, as for `cluster init`. Devices find them by themselves if one has an address that they know
     #[arg(value_name = "HOST:PORT[@ZONE]", required = true)]
     nodes: Vec<String>,
-    /// The cluster is lost: its devices go to the new nodes, and any old node that turns up leaves for good
-    #[arg(long, conflicts_with = "separate")]
-    replace: bool,
     /// Make a second cluster from a copy of the folder, as for a drill, and leave the old nodes and their devices alone
     #[arg(long)]
     separate: bool,
+    /// Do not ask first, as it otherwise does on a terminal
+    #[arg(long)]
+    yes: bool,
 }
 
 /// The time that names an era.
@@ -33,15 +35,7 @@ pub fn era_clock() -> u32 {
     (clock_ms() / 1000).try_into().unwrap_or(u32::MAX)
 }
 
-pub async fn run(Rebuild { folder, nodes, replace, separate }: Rebuild) -> Result<()> {
-    // A cluster that is out of reach looks like a lost one, and either wrong guess loses saved writes.
-    ensure!(
-        replace || separate,
-        bad_input(
-            "nothing was changed: for a drill, give --separate, in a copy of the folder. If the cluster is lost, give \
-             --replace, which ends whatever is left of it for good"
-        )
-    );
+pub async fn run(Rebuild { folder, nodes, separate, yes }: Rebuild) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
     let _turn = take_turn(&folder.admin_key()).await?;
@@ -50,13 +44,21 @@ pub async fn run(Rebuild { folder, nodes, replace, separate }: Rebuild) -> Resul
     let (map, keys) = first_map(&admin, &nodes, unused_index(&folder, &lost)?)?;
     let map = map.begin_era(&admin, lost.version, era_clock())?;
     let map = if separate { map.forked(&admin)? } else { map.superseding(&admin, &lost)? };
-    if replace && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
+    if !separate && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
         bail!(
             "nothing was changed: node {} still answers at {}; stop all the old nodes first. To make a second cluster \
              beside them, copy the folder, and rebuild the copy with --separate",
             node.index,
             node.address
         );
+    }
+    // A cluster that is out of reach looks like a lost one.
+    if !separate && !yes && stdin().is_terminal() {
+        note(
+            "No node answers from here. Any that still run will leave for good, and their devices will go to the new \
+             nodes. A drill needs --separate. Is the cluster really lost? [y/N]",
+        );
+        ensure!(is_answered_yes()?, bad_input("nothing was changed: answer y, or give --yes or --separate"));
     }
 
     let old: Vec<NodeIndex> =
@@ -77,7 +79,7 @@ pub async fn run(Rebuild { folder, nodes, replace, separate }: Rebuild) -> Resul
             folder.node_key(node.index).display()
         ));
     }
-    if replace {
+    if !separate {
         note(
             "Any old node that the new ones reach leaves its cluster for good. If this is a drill, do not start them: rebuild a fresh copy of the folder with --separate.",
         );
