@@ -118,11 +118,11 @@ A node that only guesses at the map still asks all nodes, every 3 s, so six empt
 
 ## Figures
 
-Idle processes of the release build with one thread each, in three zones on one machine of 32 cores. Other work kept its load between 130 and 140.
+Idle processes of the release build with one thread each, in three zones on one machine of 32 cores. Other work kept its load between 100 and 140.
 
 | nodes | all ready, from the first process's start | CPU until then | cores each | `remove-node` |
 |---|---|---|---|---|
 | 30 | 0.6 s | 0.8 s | 0.010 | 1.1 s |
-| 300 | 7.1 s, of which 3.1 to start the processes | 22.5 s | 0.008 | 11.8 s |
+| 300, four runs | 2.6, 3.6, 5.8 and 7.1 s, of which about half to start the processes | 16 to 24 s | 0.008 to 0.009 | 4 to 12 s |
 
 An idle node has 6 peers and gets 48 messages a second, among 12 nodes or 48. Tests hold those counts, and that a link closes at a change just if `Change::ends_link` says so.
