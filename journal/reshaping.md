@@ -79,7 +79,8 @@ A space of 400 MB moved among nine nodes in 6.3 s, with a longest save of 1.31 s
 
 Beside frozen nodes, each look at the cluster waits some seconds for them. The command looks about ten times, and the drill as often again.
 
-Replacing 100 of 300 nodes took 67 s and overloaded the machine. Nodes that wait on a draft cost CPU: 14 of them beside 30 others took 1.9 cores in all.
+Replacing 100 of 300 nodes took 67 s and overloaded the machine. The likely cause was that a node on a draft dialled its co-owners ten times a second, each time with a map to verify.
+Fourteen such nodes beside 30 others cost 2.3 cores in all. With pauses that grow tenfold they cost 0.5. The large case was not run again.
 
 ## The status page
 

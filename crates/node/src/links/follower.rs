@@ -12,7 +12,7 @@ use instep_wire::{BootId, ConnId, Now, Position, Record, limits};
 use super::{
     Backfill, Rhythm,
     backfill::BACKFILLED,
-    handshake::{ASK_AROUND, REDIAL},
+    handshake::{ASK_AROUND, GUESSING_BACKOFF, REDIAL},
     marks::Marks,
     shipper::{WINDOW_BYTES, WINDOW_FRAMES},
     stopwatch::Stopwatch,
@@ -70,6 +70,8 @@ pub(crate) struct Follower {
     pub(super) rhythm: Rhythm,
     /// The pause after a link has ended.
     pub(super) redial: Duration,
+    /// How far that grows. A new node may be turned away for minutes before its map is proposed, and is then dialled itself.
+    pub(super) longest_redial: Duration,
     /// The hashes of the peer's maps, if it has turned out to be at an earlier stage.
     pub earlier_maps: Option<[Digest; 2]>,
 }
@@ -166,6 +168,7 @@ impl Follower {
             marks.push(log.end(), *position);
         }
         let is_peer = ledger.topology().peers.contains(&peer);
+        let redial = if is_peer { REDIAL } else { ASK_AROUND };
         Self {
             peer,
             lane,
@@ -182,7 +185,8 @@ impl Follower {
             pongs: Stopwatch::default(),
             news: Vec::new(),
             rhythm: Rhythm::of(&ledger.layout),
-            redial: if is_peer { REDIAL } else { ASK_AROUND },
+            redial,
+            longest_redial: if ledger.confirmed { redial } else { redial * GUESSING_BACKOFF },
             earlier_maps: None,
         }
     }

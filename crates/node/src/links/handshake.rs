@@ -22,6 +22,8 @@ pub(super) const REDIAL: Duration = Duration::from_millis(100);
 const DIAL_WAIT: Duration = Duration::from_secs(1);
 /// How often a node that only guesses at the layout asks those that are not its peers.
 pub(super) const ASK_AROUND: Duration = Duration::from_secs(3);
+/// The pauses of such a node grow with each link that ends, up to so many times their first length.
+pub(super) const GUESSING_BACKOFF: u32 = 10;
 
 impl Links {
     pub(super) fn dial(&mut self, ledger: &Ledger, ready: &mut Ready, now: Now) {

@@ -209,6 +209,7 @@ impl Links {
                 follower.away_since = now;
             }
             follower.dial_at = now + follower.redial;
+            follower.redial = follower.longest_redial.min(follower.redial * 2);
             self.changes.lost.push(lane);
         }
     }
