@@ -7,6 +7,7 @@
 - The workspace claimed Rust 1.93, and the node no longer compiled with it: three `if let` guards. The cross builds use 1.93.1, so they now hold that claim too.
 - Error 5 is a bad sector on Unix and "access denied" on Windows, where a denied read would have been taken for damage. `disk/sys` has a list for each.
 - Android lacked two codes for damage only through `cfg(linux)`. It still lacks BBR, since `socket2` offers the option only on Linux. That affects uploads alone.
+- A closed device kept its unsynced files open for as long as the app kept its handle. On Linux they lose their names all the same, so no test saw it. Under Wine, `leave` left them in two runs of four. They now close with the lock.
 - The Swift binding compiled and synced at the first try.
 
 ## Windows

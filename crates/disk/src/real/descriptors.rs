@@ -167,6 +167,25 @@ impl Descriptors {
     }
 }
 
+/// Closes, when it is dropped, the files that are open only because nobody has fsynced them. An app keeps the handle of a
+/// closed device, and so its disk. Those files would keep their room after the next opening has removed them.
+#[derive(Debug)]
+pub(crate) struct Closing(pub Arc<Descriptors>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        let mut state = locked(&self.0.state);
+        for (path, entry) in state.named.clone() {
+            let mut slot = locked(&entry.slot);
+            // One that still has a handle closes with that.
+            slot.is_dirty = false;
+            if slot.is_done() {
+                state.forget(&path, &entry);
+            }
+        }
+    }
+}
+
 impl State {
     fn below(&self, path: &Path) -> Vec<(PathBuf, Arc<Entry>)> {
         let entries = self.named.range(path.to_owned()..).take_while(|(other, _)| other.starts_with(path));
@@ -336,6 +355,19 @@ mod tests {
             let used = file.read_at(0, &mut [0; 4]).and_then(|()| file.sync());
             assert_eq!(used.err().map(|error| error.kind()), (!is_same).then_some(crate::GONE));
         }
+    }
+
+    #[test]
+    fn without_the_lock_an_unsynced_file_is_open_only_while_it_is_used() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(folder.path()).unwrap();
+        let lock = disk.lock().unwrap();
+        disk.create("written").unwrap().write_at(0, b"data").unwrap();
+        let used = disk.create("used").unwrap();
+        assert_eq!(open_now(&disk), 2);
+        drop(lock);
+        drop(used);
+        assert!(open_now(&disk) == 0 && locked(&disk.descriptors.state).named.is_empty());
     }
 
     /// Leaves a failed write-back with the descriptor that is open now: its fsync fails, and that of a new one succeeds.

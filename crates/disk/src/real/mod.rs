@@ -18,7 +18,7 @@ use std::{
 };
 
 use self::{
-    descriptors::{Descriptors, Handle, USUAL_OPEN_FILES, locked},
+    descriptors::{Closing, Descriptors, Handle, USUAL_OPEN_FILES, locked},
     identity::{Identity, gone},
 };
 use crate::{
@@ -281,7 +281,7 @@ impl Disk for RealDisk {
         *locked(&self.claim.held) = Arc::downgrade(&identity);
         let folder = Arc::new(sys::open_to_sync(&self.root).map_err(|error| naming(&self.root, error))?);
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
-        Ok(Lock { _guard: Box::new((identity, folder, lock, second_lock)) })
+        Ok(Lock { _guard: Box::new((Closing(self.descriptors.clone()), identity, folder, lock, second_lock)) })
     }
 }
 
