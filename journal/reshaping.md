@@ -60,7 +60,7 @@ folder from 106 to 168. Ten seconds after the last map they were 86 and 92.
 ## On real processes
 
 `checks/reshaping` with its defaults: 30 nodes in three zones, and 96 spaces with 260 MB. Each space has a writer that waits for each save and then for 0.25 s, which makes about 300 saves a second.
-These are debug builds, on 32 cores that other work kept at a load of about 55 in the first run and 200 in the second. Each cell has the time until the cluster was healthy, and the longest save. No answer was wrong.
+These are debug builds, on 32 cores that other work kept at a load of about 55 in the first run and 140 to 200 in the second. Each cell has the time until the cluster was healthy, and the longest save. No answer was wrong.
 
 | drill | first run | second run |
 |---|---|---|
@@ -73,8 +73,10 @@ These are debug builds, on 32 cores that other work kept at a load of about 55 i
 | a space of 50 MB is moved | 1.4; 0.29 s | 4.8; 0.65 s |
 | a node gets another address | 1.0; 0.18 s | 3.5; 0.53 s |
 | a rebalancing, in 9 maps | 13.5; 0.50 s | 22.2; 0.78 s |
-| a cluster of 0.8.0 is upgraded and rebalanced, in 23 maps | 55; 1.14 s | |
+| a cluster of 0.8.0 is upgraded and rebalanced, in 23 and 22 maps | 55; 1.14 s | 67; 1.34 s |
+| one of its zones is then rebuilt | 4.9; 0.51 s | 9.2; 1.15 s |
 
+The one save of 2.25 s has not been explained. A third run of that drill, at a load of 120, gave 0.49 s.
 A space of 400 MB moved among nine nodes in 6.3 s, with a longest save of 1.31 s at a load of 200.
 
 Beside frozen nodes, each look at the cluster waits some seconds for them. The command looks about ten times, and the drill as often again.
