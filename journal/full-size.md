@@ -14,3 +14,5 @@ Each first run found a fault, and each fix left one question that needs the same
 
 3. Relays no longer change owner every 30 s. Do two owners then keep up with 18 relays to the end of the shift?
 4. Devices are now handed to the idlest relay. Does that shorten a crowd's tail where a fifth of the relays are weak? The one earlier try of this kind had gained nothing.
+
+The second run of Larkspur gets 120 machines for devices. With 78, a fifth of the returns were on machines that were over 80% busy, and those set the tail.
