@@ -192,7 +192,12 @@ impl Feed {
             // One that is catching up loses a few round trips by a move, which an owner's crowd is worth.
             let must = is_swamped || pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
             let spare = pool.spare() as usize;
-            let movable = self.device_sessions(id).filter(|it| it.may_move(must, now)).filter_map(|it| {
+            let mut movable = Vec::from_iter(self.device_sessions(id).filter(|it| it.may_move(must, now)));
+            // A catch-up would be the newest on the next relay too, and so be passed round a pool that is past its limit.
+            if pool.own().duty != Duty::Owner && pool.own().busy_percent < SWAMPED_PERCENT {
+                movable.sort_by_key(|it| it.session.behind);
+            }
+            let movable = movable.into_iter().filter_map(|it| {
                 // Only a device that holds its cursors can go on elsewhere.
                 it.session.reached(space)?;
                 Some((it.conn, it.channel, pool.hand(it.session.guest(), is_swamped, now)?))

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use instep_sim::{Crash, Host, Tablet, ms, secs};
+use instep_node::FeedConfig;
+use instep_sim::{Crash, Host, Link, Tablet, ms, secs};
 
 use super::HotSpace;
 use crate::link;
@@ -89,4 +90,35 @@ fn a_relay_answers_a_fetch_ahead_of_the_catch_up() {
     assert!(hot.relayed().iter().any(|(other, _)| *other == reader));
     assert!(hot.world.status(reader).counts.present < hot.orders / 2);
     hot.world.settle();
+}
+
+#[test]
+fn a_relay_that_has_too_many_devices_and_time_to_spare_hands_on_those_in_step_and_finishes_a_return() {
+    let mut hot = HotSpace::quiet(9, 24, FeedConfig { serve_bytes_per_s: 100, ..FeedConfig::default() });
+    hot.write_for(5);
+    let ranking = hot.world.map().ranking(&hot.space);
+    let absent = Vec::from_iter(ranking[4..].iter().map(|node| hot.world.nodes()[usize::from(*node)]));
+    for node in &absent {
+        hot.world.crash(*node, Crash::Kill);
+    }
+    hot.write_for(5);
+    let (reader, relay) = hot.relayed()[0];
+    hot.world.isolate(reader);
+    hot.world.drop_connections(reader, None);
+    for _ in 0..400 {
+        hot.make_order();
+    }
+    hot.world.set_link(reader, Link { bits_per_second: 800_000, ..Link::LAN });
+    hot.bring_readers_back();
+    hot.write_for(1);
+    assert_eq!(hot.node_of(reader), Some(relay));
+
+    let before = hot.spread()[&relay];
+    hot.moves.take();
+    for node in absent {
+        hot.world.start(node);
+    }
+    hot.write_for(12);
+    assert!(hot.spread()[&relay] < before && !hot.world.status(reader).in_step, "{before}, {:?}", hot.spread());
+    assert!(!hot.moves.take().contains(&reader));
 }
