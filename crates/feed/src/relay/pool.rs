@@ -292,6 +292,8 @@ impl Pool {
         member.load.devices.saturating_sub(match member.load.duty {
             _ if member.shedding > 0 => member.load.devices.saturating_mul(1000 - member.shedding) / 1000,
             Duty::Owner => self.share.saturating_mul(owner).div_ceil(relay),
+            // The share leaves a hot relay's devices out, so it can drop for that alone.
+            _ if member.hot_since.is_some() => member.load.devices,
             _ => self.share.saturating_add(self.share / 4 + 1),
         })
     }
