@@ -8,6 +8,7 @@ use memchr::memmem;
 use serde_json::json;
 
 use crate::backups::{addresses, enrol, put, rebuild, sync};
+use crate::retention::expire_the_note;
 use crate::{ACCESS, Shell, three_nodes};
 
 /// One word, so that a search index has it whole.
@@ -143,14 +144,42 @@ fn only_a_rebuilt_cluster_can_be_restored_to_before_an_erasure() {
 }
 
 #[test]
-#[should_panic = "files keep the content"]
 fn a_device_keeps_no_content_of_a_space_that_it_has_left() {
     let shell = Shell::new();
     let _up = shell.start("cluster up c", "ready");
-    shell.run(&format!("space create north {ACCESS}"));
-    enrol(&shell, "ada", "north");
-    put(&shell, "ada", MARKER.as_bytes());
-    sync(&shell, "ada");
+    save_marked_note(&shell);
     shell.run("leave --space north --device ada");
-    assert_eq!(files_with_marker(&shell.path("ada")), Vec::<PathBuf>::new(), "files keep the content");
+    assert_eq!(files_with_marker(&shell.path("ada")), Vec::<PathBuf>::new());
+}
+
+#[test]
+fn a_device_keeps_nothing_of_an_object_that_was_erased_and_has_expired_in_its_absence() {
+    erase_and_expire_in_an_absence(false);
+}
+
+#[test]
+#[should_panic = "rows.sqlite"]
+fn a_table_keeps_nothing_of_an_object_that_was_erased_and_has_expired_in_its_devices_absence() {
+    erase_and_expire_in_an_absence(true);
+}
+
+fn save_marked_note(shell: &Shell) -> String {
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(shell, "ada", "north");
+    fs::write(shell.path("note.json"), json!({"name": MARKER}).to_string()).unwrap();
+    shell.run("put note.json --type note --wait --device ada").trim().into()
+}
+
+fn erase_and_expire_in_an_absence(has_table: bool) {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    let note = save_marked_note(&shell);
+    if has_table {
+        shell.run("table note --device ada");
+        assert!(shell.command("query --device ada").arg("SELECT id FROM note").output().unwrap().status.success());
+    }
+    shell.run(&format!("space erase north {note} --yes {ACCESS}"));
+    expire_the_note(&shell);
+    sync(&shell, "ada");
+    assert_eq!(files_with_marker(&shell.path("ada")), Vec::<PathBuf>::new());
 }

@@ -25,6 +25,13 @@ fn put_and_age(shell: &Shell) {
     sleep_until(&shown["expires_ms"]);
 }
 
+/// Sets a rule by which the one note so far expires, and waits for that.
+pub fn expire_the_note(shell: &Shell) {
+    let rules = shell.json(&format!("space retain north --type note --keep 1s --even-if-edited --yes {ACCESS}"));
+    sleep_until(&rules[0]["next_expiry_ms"]);
+    assert_eq!(shell.json("cluster expire c --yes")[0]["expired"], 1);
+}
+
 fn objects(shell: &Shell) -> Value {
     shell.json(&format!("space retain north {ACCESS}"))[0]["objects"].clone()
 }
@@ -88,9 +95,7 @@ fn a_mistaken_expiry_is_undone_by_a_restore_and_the_old_backup_then_takes_no_mor
     sync(&shell, "ada");
     shell.run("cluster backup c b");
     let before = humantime::format_rfc3339_millis(std::time::SystemTime::now());
-    let rules = shell.json(&format!("space retain north --type note --keep 1s --even-if-edited --yes {ACCESS}"));
-    sleep_until(&rules[0]["next_expiry_ms"]);
-    assert_eq!(shell.json("cluster expire c --yes")[0]["expired"], 1);
+    expire_the_note(&shell);
     shell.run("cluster backup c b");
 
     drop(nodes);
@@ -112,9 +117,7 @@ fn a_restore_passes_over_the_erasure_of_an_object_that_has_since_expired() {
     sync(&shell, "ada");
     shell.run("cluster backup c b");
     shell.run(&format!("space erase north {note} --yes {ACCESS}"));
-    let rules = shell.json(&format!("space retain north --type note --keep 1s --even-if-edited --yes {ACCESS}"));
-    sleep_until(&rules[0]["next_expiry_ms"]);
-    assert_eq!(shell.json("cluster expire c --yes")[0]["expired"], 1);
+    expire_the_note(&shell);
 
     shell.run("cluster restore c b --yes");
     shell.run("cluster open c");

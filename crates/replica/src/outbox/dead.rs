@@ -73,6 +73,7 @@ impl Local {
             fits
         });
         core.clock.again();
+        core.store.wipe_outbox();
         self.drop_dead(core, slice.collect(), Death::Expired)
     }
 

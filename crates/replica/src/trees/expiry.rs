@@ -90,6 +90,8 @@ impl Trees {
         }
         self.expiry.untold.push_back(Untold { period: period.clone(), stubs, last_told: None, are_logged });
         core.store.remove_type(self.space, period);
+        // Its purges expire with it, so the device cannot tell whether any of it was erased.
+        core.store.wipe_logs();
         core.txn.set_purpose(Purpose::Clearing);
         core.txn.write_at_once();
         if self.remains.has(period) {

@@ -122,7 +122,9 @@ fn periods_are_one_type_to_an_app_which_is_told_of_each_object_that_expires_whil
         assert!(world.disk(tablet).files().iter().all(|(path, _)| !path.starts_with("payloads/")));
     }
     assert_eq!(streams.get(), 0);
-    assert!(disk_bytes(&world, writer) < bytes / 20, "{bytes} bytes have become {:?}", world.disk(writer).files());
+    // A flush has taken the log of changed objects out of the commits. It and its spare name each one.
+    let left = disk_bytes(&world, writer) - 2 * size_of_val(&old[..]) as u64;
+    assert!(left < bytes / 20, "{bytes} bytes have become {:?}", world.disk(writer).files());
     world.wait_until_expired_are_freed();
     world.settle();
 }

@@ -94,8 +94,13 @@ impl Store {
     /// Has the records wiped that have left the outbox.
     pub fn wipe_outbox(&mut self) {
         if self.index.outbox.is_used() {
-            self.plan(Task::fresh(Kind::Clear, 0, &self.index), &[]);
+            self.wipe_logs();
         }
+    }
+
+    /// Has the commit log and the outbox's files cleared of all that has been removed so far.
+    pub fn wipe_logs(&mut self) {
+        self.plan(Task::fresh(Kind::Clear, 0, &self.index), &[]);
     }
 
     pub(crate) fn recall_wiping(&mut self) {
