@@ -16,7 +16,10 @@ pub(crate) mod second_look;
 mod spliced;
 mod unsaved;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
 
 pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
@@ -135,6 +138,8 @@ pub(crate) struct Log {
     lately: Lately,
     /// Only for spaces in use.
     members: BTreeMap<SpaceId, Membership>,
+    /// The names of other spaces that have been read. A space's id is a hash of its name, so that never changes.
+    names: RefCell<HashMap<SpaceId, String>>,
     /// Where the last edit of any space's members ends, if one has been logged since the start.
     pub members_edited_to: Offset,
     tail: VecDeque<Shipment>,
@@ -184,6 +189,7 @@ impl Log {
             fresh_changes: 0,
             lately: Lately::default(),
             members: BTreeMap::new(),
+            names: RefCell::default(),
             members_edited_to: 0,
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -516,15 +522,20 @@ impl Log {
         self.store.history(space, &ty, tree, &tip).try_for_each(|stored| stored.map(|it| take(&it.change)))
     }
 
-    /// The space's name, read from its first change if its members are not in memory.
+    /// The space's name, read once from its first change if its members are not in memory. That may inflate a whole block.
     pub fn name(&self, space: SpaceId) -> Option<String> {
-        let (mut members, ty) = (Members::new(space, self.admin), TypeName::members());
-        if !self.members.contains_key(&space) {
-            let stub = self.store.stub(space, &ty, members.tree()).ok()??;
-            let start = self.store.changes_after(space, &ty, stub.id, &stub.held, &Heads::default(), 0).ok()?;
-            members.apply(&start.changes.first()?.change);
+        if let Some(known) = self.members.get(&space) {
+            return known.saved.name().map(str::to_owned);
         }
-        self.members.get(&space).map_or(&members, |known| &known.saved).name().map(str::to_owned)
+        let mut names = self.names.borrow_mut();
+        if let Some(name) = names.get(&space) {
+            return Some(name.clone());
+        }
+        let (mut members, ty) = (Members::new(space, self.admin), TypeName::members());
+        let stub = self.store.stub(space, &ty, members.tree()).ok()??;
+        let start = self.store.changes_after(space, &ty, stub.id, &stub.held, &Heads::default(), 0).ok()?;
+        members.apply(&start.changes.first()?.change);
+        Some(names.entry(space).or_insert(members.name()?.to_owned()).clone())
     }
 
     /// Frees the members of the spaces that are neither `busy` nor waiting for a change to be saved, if they are few.
@@ -532,6 +543,7 @@ impl Log {
         self.members.retain(|space, members| {
             busy(space) || members.saved.named() > MANY_MEMBERS || self.unsaved.contains_key(space)
         });
+        self.names.get_mut().retain(|space, _| self.store.types(*space).next().is_some());
         self.unsaved.values_mut().for_each(Unsaved::shrink);
         self.unsaved.shrink_to(2 * self.unsaved.len());
         self.spare = Vec::new();

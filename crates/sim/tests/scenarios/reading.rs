@@ -80,3 +80,15 @@ fn a_look_up_that_is_read_across_a_revocation_is_not_sent() {
     story.world.wait_saved(revocation);
     story.let_it_read();
 }
+
+#[test]
+fn listing_idle_spaces_again_reads_nothing_from_the_log() {
+    let mut world = World::new(Options::large(1));
+    let space = world.create_space();
+    world.run_for(secs(25));
+    let owner = world.owners(space)[0];
+    let name = world.node(owner).spaces()[0].name.clone();
+    assert!(name.is_some());
+    world.disk(owner).fail_reads("store/log/00000000", 0..1 << 20);
+    assert_eq!(world.node(owner).spaces()[0].name, name);
+}
