@@ -16,3 +16,64 @@ Each first run found a fault, and each fix left one question that needs the same
 4. Devices are now handed to the idlest relay. Does that shorten a crowd's tail where a fifth of the relays are weak? The one earlier try of this kind had gained nothing.
 
 The second run of Larkspur gets 120 machines for devices. With 78, a fifth of the returns were on machines that were over 80% busy, and those set the tail.
+
+## Larkspur
+
+[docs/scale.md](../docs/scale.md#larkspur) has the figures. The nodes took 24 cores between crowds, where 0.7.0 took 33, and no return took a minute any more. The p99 was still 6.5 to 10.7 s, against a roofline of 5.0.
+
+**Full machines of the fleet explain a part.** Real tablets took 5.1 s at the median where their machine's host stole under a quarter of a core, and 10.7 to 13.2 s where it stole over one.
+The machine with the main writer lost 4.6 of its 8 cores for the last minute, and that writer's saves queued for 9 s in front of the library.
+
+**The rest were sent to the wrong relays.** A node named the relay with the fewest devices, weighted a little by how busy it was. That was the weak machine that had just shed its own, and all nodes chose the same one.
+One such went from 19 catch-ups to 70 in two seconds, became hot, and shed them again. The slowest tablets saw five relays, while others had two idle cores and got none.
+
+| change | by itself |
+|---|---|
+| choose by a running mean of how busy and starved a relay is, and count what has just been sent to it | in a test of seven relays, 24 devices go in equal parts to the four idle ones, and none to the emptiest |
+| a relay that is often hot or starved passes arrivals on in between too | tested, but not measured by itself |
+| a light device forgets its failures after 2 s of a stream, as a real one does | no gain of the product. It had paused for about 0.8 s at its third redirect |
+| prefetch a run's entries before its heads are encoded | 146 to 195 ns an entry, against 183 to 225. That is 1% of a relay's machine in a crowd, so it was dropped |
+| open a payload's file once to see that it is there | the second opening was 2% of a node's profile |
+
+A crowd adds 0.27 of a core to each relay for encoding, two thirds of it for heads. Only 37 tablets share a relay's runs, and they come over ten goals.
+
+**What a relay does between crowds,** as shares of its process. The tunnel takes half as much again on top.
+
+| work | share |
+|---|---|
+| writing to devices | 23% |
+| the saver's turns | 18% |
+| the feed | 15% |
+| reading from devices, with signatures | 11% |
+| looking for payloads, sweeping the log and measuring the folder | 8% |
+| writing the log, with 115 to 165 fsyncs a second | 5% |
+
+The profile is as flat as [on one machine](ticks.md#what-is-left). Relays on the best machines took 0.55 to 0.6 of a core, so thirty such would still take 17 cores against the target of 14.
+A change took 2.1 to 2.8 peer messages, where one machine shows 1.2. That includes the relays' notes, and the rest is not explained.
+
+## Back from a shift
+
+The first run had a median of 27.3 s and a p99 of 99 s. Content came at the link's rate, and then heads trickled.
+
+The owners took turns, every 30 s, at making 200 stored runs a second. Eight relays fetched four times as many runs as the others.
+A relay looks for its first choice of owner every 30 s, and took the first in reach that was not its present one. So with that choice dead, it went to and fro between the two others.
+Stored runs are named by one owner's log, and each change had them all fetched again, with new edges for their stubs. The tenth on one machine had ended after 100 s of that, under a load that hid it.
+
+| | before | a relay changes only to a better owner |
+|---|---|---|
+| median; p99; longest | 27.3; 99; 154 s | 25.8; 36.8; 51 s |
+| within 30 s | 64% | 88% |
+| runs that the owners made, each second | 189 | 110 |
+
+The second run had another seed, other machines, and other changes, such as the choice of relays above. In the first, returns of the middle 100 s had a p99 of 66 s if they met one of the eight relays, and of 30 s if not.
+
+The bottleneck then moved. In the last 100 s most relays were past their limit of 2 Gbit/s, with one or two cores idle. Such a relay handed on its newest connections, which are the catch-ups.
+Those were the newest on the next relay too, so some were moved eight times, at about a second each. Relays now hand on devices in step first. A story in the simulator shows that; it has not been run on machines.
+
+## Larkspur again
+
+**Loading stalled.** One owner of the busy space fell behind, and lost its peers for seconds at a time. A profile had 72% of it in listing its spaces for the runner's 151 parts, under the saver's lock.
+The name of each idle space was read from the log every time, which now inflates a packed block. With the parts paused, that owner caught up in 20 s. A node now reads each name once.
+
+Meanwhile another owner, which was far behind, once refused a co-owner's heads because they did not add up to that one's sums. It asked again, and went on.
+The cause is not known. A guess is that it had changes from the third owner which the giver lacked.

@@ -59,7 +59,7 @@ The collapse also showed what the small spaces cost by themselves: with no relay
 
 ## Two whole runs
 
-At e011028, hot relays pass arrivals on and shed catch-ups. [docs/scale.md](../docs/scale.md#larkspur) has the figures: medians of 5.1 to 5.4 s, and p99s of 7.2 to 18.9 s against a target of 6. The roofline is 5.0 s, which is 4.8 for the bytes and the rest for the dial.
+At e011028, hot relays pass arrivals on and shed catch-ups. [scale-0.7.0.md](scale-0.7.0.md) has the figures: medians of 5.1 to 5.4 s, and p99s of 7.2 to 18.9 s against a target of 6. The roofline is 5.0 s, which is 4.8 for the bytes and the rest for the dial.
 
 - In the first crowds the slow returns sat on about five relays a run, whose serving threads were 60 to 80% busy and whose hosts took up to 1.2 cores. Those examined were moved after 3 to 9 s, some to another hot relay, and some three or four times.
 - **A refilled owner can send a returning tablet ten times its bytes.** Three returns that were examined got 125 MB at their link's full rate, each from the owner that had been wiped, once it was whole. That is about all of the run's changes, so it probably could not place their cursors. This was not fixed. In seed 6 such a tablet returned just before the end, and digests agreed only 54 s after play.

@@ -107,7 +107,7 @@ class Machine:
         (self.stores / "complete").touch()
 
     def start_part(self) -> subprocess.Popen[str]:
-        command = [self.fleet, "part", self.options.workload, "--keep", f"--parts={len(self.parts)}"]
+        command: list[str | Path] = [self.fleet, "part", self.options.workload, "--keep", f"--parts={len(self.parts)}"]
         command += ["--nodes", ",".join(f"{node}:{NODE_PORT}" for node in self.nodes)]
         command += ["--start-file", self.folder / "start", "--dir", self.folder / "data"]
         command += ["--record", self.folder / "results/record"]
