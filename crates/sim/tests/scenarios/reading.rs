@@ -83,12 +83,17 @@ fn a_look_up_that_is_read_across_a_revocation_is_not_sent() {
 
 #[test]
 fn listing_idle_spaces_again_reads_nothing_from_the_log() {
-    let mut world = World::new(Options::large(1));
+    let mut world = World::new(Options { recent_bytes: Some(0), ..Options::large(1) });
     let space = world.create_space();
-    world.run_for(secs(25));
     let owner = world.owners(space)[0];
-    let name = world.node(owner).spaces()[0].name.clone();
-    assert!(name.is_some());
-    world.disk(owner).fail_reads("store/log/00000000", 0..1 << 20);
-    assert_eq!(world.node(owner).spaces()[0].name, name);
+    // The end of the log stays in memory.
+    for _ in 0..100 {
+        world.create_space();
+    }
+    world.run_for(secs(25));
+    let before = world.disk(owner).reads();
+    let names = || Vec::from_iter(world.node(owner).spaces().into_iter().filter_map(|space| space.name));
+    let [first, second] = [(); 2].map(|()| (names(), world.disk(owner).reads()));
+    assert!(first.0.len() == 101 && first.1 > before, "{} names, {before} to {} reads", first.0.len(), first.1);
+    assert_eq!(second, first);
 }
