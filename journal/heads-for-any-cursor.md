@@ -91,3 +91,18 @@ The crowd after five minutes still costs more CPU than in 0.8.0: 7.3 ms for each
 
 `night-hundredth` ran over again on a busy machine, and this time the nodes' counters were read. The crowd was in step, but the writers had saved only 1.8M of their 2.2M changes.
 The machine could not write the night that fast. The row has still not been played to its end on 0.9.0.
+
+## Against absence
+
+![Time, bytes and the nodes' CPU against what was missed](plots/absences.svg)
+
+That is `instep-fleet plot crowds` of `absences 57` and `absences-after-restart 57`, with the nodes of ca40ac1b, no large payloads and one change in each preloaded object.
+The points stand for 1, 5, 10 and 25 minutes, 1 and 3 hours, and a week at 5% of the peak rate. Neither run broke a promise.
+
+Both ran on a machine with a load of about 200, so the times are too long. The writer was up to 45 s behind, which adds as many minutes to each absence, so the first four points say little.
+
+| stands for | MB | the link's time | p99; after a restart | CPU added, in ms for each MB |
+|---|---|---|---|---|
+| 1 hour | 4.9 to 5.4 | 2 s | 4.2; 3.5 s | 2.0; 2.2 |
+| 3 hours | 10.3 to 10.8 | 4.2 s | 8.4; 7.7 s | 2.3; 2.7 |
+| a week | 23.5 to 23.8 | 9.5 s | 14.3; 19.1 s | 2.3; 2.8 |

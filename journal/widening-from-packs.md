@@ -58,7 +58,10 @@ The price is two more hand-overs between threads, and an answer that the feed ca
 
 ## Measured
 
-[The manual](../docs/performance.md#widening) has the run of 10,000 tablets. The gain of each change by itself was not measured on real processes, nor was a lone tablet's first pass.
+[The manual](../docs/performance.md#widening) has the runs. On nodes of one core a crowd's widening takes a quarter longer than in 0.8.0, and 6 core-seconds more on each node.
+That is about what the first pass over packs should add, but no profile was taken. Reading the first pass in the log's order would inflate each block once, and is the next thing to try.
+
+The gain of each change by itself was not measured on real processes, nor was a lone tablet's first pass.
 Light devices had dated a page by when they first saw it, which an edge makes too late. They now go by the first change that it lacks.
 
 Admission with `Later` was again not built. Pages wait in a queue of their own, and hold up no `sync` there. But all who widen share equally, so under overload they all end late.
