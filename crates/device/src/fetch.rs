@@ -79,6 +79,8 @@ impl Inquiry {
         if must_pin {
             space.pin(self.object)?;
         }
+        // Even a present object can have payloads that wait to be sent. If it is not kept, the wait below says why.
+        self.driver.update(|core, now| Ok(core.replica.want(self.space, self.object, now)?)).ok();
         loop {
             let is_checked = self.wait_present(slice.saturating_sub(began.elapsed()))?;
             // Reading takes several steps, so the object may have moved on, or been dropped.

@@ -236,12 +236,20 @@ fn fail_if_denied(space: &Space) -> Result<()> {
     }
 }
 
+/// Has the node send its heads now, since the next beat may be far off. A question about an unknown object takes a read
+/// barrier, which does that. Unlike a sync, it moves no payload that the pace holds back. The answer is of no use.
+fn ask_for_heads(space: &Space) {
+    let request = space.get("/object-id").query("prefix", "0".repeat(32)).query("ask", true).query("timeout_ms", 0);
+    space.client.open(request).ok();
+}
+
 /// The status, once the index has all that was saved before the call and no wanted object is pending, or once nothing has
 /// got any nearer to that for a while. Unlike a sync, it waits neither for own writes nor for the content of other types.
 pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<Status> {
     let started = Instant::now();
     // The device may be in the pause between two dials.
     space.client.open(Request::new(Method::POST, "wake"))?;
+    ask_for_heads(space);
     let mut standstill = Standstill::new();
     let (mut status, mut is_current, mut told) = (space.status()?, false, false);
     let is_whole = |status: &Status| {

@@ -18,6 +18,8 @@ const LINE_ENDS: [char; 7] = ['\n', '\r', '\x0b', '\x0c', '\u{85}', '\u{2028}', 
 /// Room for a million devices. It keeps a wrong path from filling memory.
 const LIST_BYTES: usize = 128 << 20;
 const DEVICES_NAMED: usize = 10;
+/// The longest run of hex digits in a label. A tablet's serial number or UDID has at most so many.
+const LABEL_DIGITS: usize = 40;
 
 #[derive(Args)]
 pub struct Devices {
@@ -91,15 +93,13 @@ fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
     ensure!(!text.contains('\0'), "it is not UTF-8 text: save it as UTF-8");
     let mut devices = Vec::new();
     for (number, line) in (1..).zip(text.split(LINE_ENDS)) {
-        // Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
-        let padding = |c: char| c.is_whitespace() || "\u{feff}\",;".contains(c);
-        let entry = line.split('#').next().unwrap_or_default().trim_matches(padding);
+        let entry = without_comment(line).trim_matches(is_padding);
         if !entry.is_empty() {
             let advice = " (put `#` before titles and notes; `cut` takes one column of a table)";
-            let (id, label) = entry.split_once(padding).unwrap_or((entry, ""));
-            let label = label.trim_matches(padding);
-            // Labels are public too, and a second id would be passed over.
-            let has_key = label.split(|c: char| !c.is_ascii_hexdigit()).any(|digits| digits.len() >= 64);
+            let (id, label) = entry.split_once(is_padding).unwrap_or((entry, ""));
+            let label = label.trim_matches(is_padding);
+            // Labels are public too, and a second id would be passed over, even a mistyped one.
+            let has_key = label.split(|c: char| !c.is_ascii_hexdigit()).any(|digits| digits.len() > LABEL_DIGITS);
             let id = if has_key || label.contains(SECRET_MARK) { entry } else { id };
             let id = parse_id(id, advice).map_err(|why| anyhow!("line {number} {why}"))?;
             ensure!(
@@ -112,6 +112,22 @@ fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
     }
     ensure!(!devices.is_empty(), "it names no device");
     Ok(devices)
+}
+
+/// Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
+fn is_padding(c: char) -> bool {
+    c.is_whitespace() || "\u{feff}\",;".contains(c)
+}
+
+/// The line up to its comment. Once a label has begun, as in `Van #3`, only a `#` between spaces starts one.
+fn without_comment(line: &str) -> &str {
+    let stands_alone = |at: usize| {
+        line[..at].ends_with(char::is_whitespace) && line[at + 1..].chars().next().is_none_or(char::is_whitespace)
+    };
+    let is_in_label = |at: usize| line[..at].trim_matches(is_padding).contains(is_padding);
+    let first = line.find('#').filter(|at| !is_in_label(*at));
+    let start = first.or_else(|| line.match_indices('#').map(|(at, _)| at).find(|at| stands_alone(*at)));
+    &line[..start.unwrap_or(line.len())]
 }
 
 /// The id, or what is wrong with it, in words that quote too little to give a secret away.
@@ -141,7 +157,16 @@ fn a_label_follows_its_id_and_is_never_a_key() {
     for line in [format!("{id} Van 3, Åsa"), format!("\"{id}\",\"Van 3, Åsa\""), format!("{id}\tVan 3, Åsa # new")] {
         assert_eq!(parse_list(line.as_bytes()).unwrap(), [(id, "Van 3, Åsa".into())]);
     }
-    for label in [id.to_string(), format!("van {SECRET_MARK}1"), "a\x1b[2J".into(), "x".repeat(LABEL_BYTES + 1)] {
+    for (rest, label) in [(" Van #3", "Van #3"), (",Van#3 # new", "Van#3"), (" #3", ""), ("#lost", "")] {
+        assert_eq!(parse_list(format!("#id,label #1\n{id}{rest}").as_bytes()).unwrap(), [(id, label.into())]);
+    }
+    for label in [
+        id.to_string(),
+        id.to_string()[1..].into(),
+        format!("van {SECRET_MARK}1"),
+        "a\x1b[2J".into(),
+        "x".repeat(LABEL_BYTES + 1),
+    ] {
         assert!(parse_list(format!("{id} {label}").as_bytes()).is_err(), "{label}");
     }
 }

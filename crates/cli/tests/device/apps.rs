@@ -56,6 +56,37 @@ fn the_pace_outlasts_a_kill_and_a_thrifty_upload_waits_for_a_sync() {
 }
 
 #[test]
+fn a_fetch_on_a_thrifty_tablet_sends_its_objects_photo_and_no_other() {
+    let cluster = Cluster::start();
+    let tablet = cluster.device("tablet", "job --on-demand photo");
+    tablet.run("pace thrifty").text();
+    let api = tablet.serve();
+    let [_, urgent] =
+        ["axle", "crack"].map(|name| api.send("POST /objects?type=photo", &[], noise_bytes(name, 300_000)).json(200));
+    let [object, change] = ["id", "change"].map(|field| urgent[field].as_str().unwrap());
+    api.call(&format!("POST /objects/{object}/fetch?timeout_ms=60000")).json(200);
+    api.call(&format!("GET /objects/{object}/changes/{change}/saved?timeout_ms=60000")).json(200);
+    assert_eq!(api.call("GET").json(200)["unsaved"], 1);
+}
+
+#[test]
+fn an_import_waits_for_no_beat_and_sends_no_held_photo() {
+    let cluster = Cluster::start();
+    let tablet = cluster.device("tablet", "job --on-demand photo");
+    tablet.run("pace thrifty").text();
+    let api = tablet.serve();
+    tablet.sync();
+    api.send("POST /objects?type=photo", &[], noise_bytes("axle", 300_000)).json(200);
+    let began = std::time::Instant::now();
+    for _ in 0..2 {
+        tablet.pipe("import --records - --type job --name-field n", r#"{"n": 1}"#).text();
+    }
+    assert!(began.elapsed().as_secs() < 30, "each import has waited for a beat");
+    let status = api.call("GET").json(200);
+    assert!(status["by_type"]["job"]["present"] == 1 && status["bytes_sent"].as_u64() < Some(100_000), "{status}");
+}
+
+#[test]
 fn one_cursor_follows_all_spaces_through_joining_and_leaving() {
     let cluster = Cluster::start();
     let [office, tablet] = ["office", "tablet"].map(|name| cluster.device(name, "--all"));

@@ -213,7 +213,7 @@ impl Replica {
     }
 
     /// Moves a pending object to the front of the queue; [`crate::Event::Changed`] tells when it has come. A skipped
-    /// object has to be pinned, which does this too.
+    /// object has to be pinned first. Its large payloads then travel both ways even if the pace is thrifty.
     pub fn want(&mut self, space: SpaceId, object: TreeId, now: Now) -> Result<()> {
         let (space, core) = self.enter(space, now)?;
         space.want(core, object)

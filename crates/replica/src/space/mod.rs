@@ -283,6 +283,10 @@ impl Space {
 
     pub fn want(&mut self, core: &mut Core, tree: TreeId) -> Result<()> {
         self.local.want(core, tree)?;
+        if core.pace == Pace::Thrifty {
+            self.uploader.release(self.local.for_upload().0, tree);
+            core.clock.again();
+        }
         self.pass_news(core);
         Ok(())
     }

@@ -142,7 +142,7 @@ impl Uploader {
         if commit > round.facts.durable {
             return Some(if round.facts.is_disk_stuck { OfferState::Stranded } else { OfferState::Unsynced(commit) });
         }
-        if round.facts.holds(outbox, last) {
+        if self.releases.is_held(outbox, round.facts, last) {
             return Some(OfferState::Held);
         }
         let is_ahead = |parent: &Seq| self.offers.sent(*parent).is_some_and(|sent| sent.is_ahead_on(round.conn));

@@ -4,13 +4,7 @@ use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now, Standing};
 
-use crate::{
-    Result,
-    clock::Clock,
-    links::Links,
-    outage::Outage,
-    outbox::{Outbox, Seq},
-};
+use crate::{Result, clock::Clock, links::Links, outage::Outage, outbox::Seq};
 
 /// The clock, the links, and the records to send.
 pub(crate) trait Io {
@@ -57,11 +51,6 @@ pub(crate) struct Facts {
 }
 
 impl Facts {
-    /// Whether a batch waits for that. What the cluster has lost goes back at any pace.
-    pub(super) fn holds(&self, outbox: &Outbox, last: Seq) -> bool {
-        self.holds_uploads && outbox.size(last).payload.is_some() && !outbox.was_saved(last)
-    }
-
     /// Whether the feed has had its chance to show what was saved over earlier connections.
     pub(super) fn may_doubt(&self) -> bool {
         self.is_caught_up || self.is_denied

@@ -16,6 +16,7 @@ mod offers;
 mod parts;
 mod places;
 mod probing;
+mod releases;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use self::{
     lingering::Lingering,
     offers::{OfferState, Offers, Sent},
     probing::Probing,
+    releases::Releases,
     window::Window,
 };
 pub(crate) use self::{
@@ -60,6 +62,7 @@ pub(crate) struct Uploader {
     fresh: Seq,
     rest: Rest,
     doubts: Doubts,
+    releases: Releases,
 
     window: Window,
     /// When its last frame left.
@@ -104,6 +107,7 @@ impl Uploader {
                 Notice::SavedEarlier(seq) => self.doubts.doubt(seq),
                 Notice::Gone(seq) => {
                     self.doubts.note_gone(seq);
+                    self.releases.note_gone(seq);
                     self.note_decided(seq);
                 }
             }

@@ -25,7 +25,7 @@ pub(super) enum OfferState {
     InTurn,
     /// For this batch, which it follows, to be saved or ahead of it on the link.
     Blocked(Seq),
-    /// For a `sync` or another pace, since it has a large payload.
+    /// For a `sync`, a `fetch` or another pace, since it has a large payload.
     Held,
     /// For a place among the uploads.
     Unplaced(Box<Share>),
@@ -243,6 +243,12 @@ impl Offers {
 
     pub fn is_any_held(&self) -> bool {
         !self.held.is_empty()
+    }
+
+    pub fn wake_if_held(&mut self, last: Seq) {
+        if self.held.contains(&last) {
+            self.set(last, OfferState::Due);
+        }
     }
 
     pub fn wake_held(&mut self) {

@@ -126,7 +126,7 @@ impl Uploader {
             if outbox.commit_of(last).is_none() {
                 continue;
             }
-            if self.offers.begun_at(last) == Some(round.node) && !round.facts.holds(outbox, last) {
+            if self.offers.begun_at(last) == Some(round.node) && !self.releases.is_held(outbox, round.facts, last) {
                 self.begin_parts(io, outbox, round, Choice { last, turn: None });
             } else if outbox.size(last).payload.is_some() || outbox.is_batch(last) {
                 // A recall tells only that the node shows a change, and nothing of its large payloads. Nor does it tell of

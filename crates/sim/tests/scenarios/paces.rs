@@ -66,6 +66,18 @@ fn large_payloads_wait_both_ways_for_a_sync_or_fetch_and_hold_up_nothing_else() 
 }
 
 #[test]
+fn a_fetch_sends_its_objects_payloads_and_the_edits_on_top() {
+    let (mut world, _, tablet) = crew(Options::small(7), Pace::Thrifty);
+    let [other, urgent] = [(); 2].map(|()| world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap());
+    let caption = world.edit(tablet, urgent.object);
+    world.run_for(secs(2));
+    world.start_fetch(tablet, urgent.object);
+    world.run_for(secs(60));
+    assert!(world.is_saved(caption) && !world.is_saved(other.change));
+    world.settle();
+}
+
+#[test]
 fn the_first_object_of_a_selected_type_does_not_wait_for_the_beat() {
     let (mut world, office, tablet) = crew(Options::small(6), Pace::Thrifty);
     for (ty, count, idle) in [("order", 1, secs(3)), ("photo", 2, secs(65))] {

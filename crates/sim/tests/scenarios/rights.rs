@@ -1,7 +1,7 @@
 //! Writers of some types, and those that may only create objects.
 
 use instep_replica::{Error, SaveState, Target, Written};
-use instep_sim::{Options, Tablet, World};
+use instep_sim::{Link, Options, Tablet, World, ms};
 
 use crate::cluster;
 
@@ -51,6 +51,30 @@ fn a_second_first_change_does_not_rewrite_a_saved_signoff() {
     world.settle();
     assert!(matches!(world.replica(ben).save_state(ben.space, second.change), Ok(SaveState::Refused(_))));
     assert_eq!(world.heads(ben, first.object), instep_model::Heads::one(first.change));
+}
+
+/// Open: journal/bugs/second-signoff-is-merged-into-a-saved-one.md.
+#[test]
+#[should_panic(expected = "a saved sign-off has changed")]
+fn a_first_put_that_only_an_absent_owner_has_logged_does_not_rewrite_a_saved_signoff() {
+    let (mut world, [ada, ben]) = crew();
+    let [absent, others @ ..] = world.owners(ada.space);
+    world.reach_only(ada, absent);
+    world.sync(ada);
+    // What it ships is still on this link when the link is cut.
+    world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
+    world.put_named(ada, "signoff", "WO-1", r#"{"by":"ada"}"#).unwrap();
+    assert!(world.run_until_logged(absent));
+    world.isolate(absent);
+    for other in others {
+        world.drop_connections(absent, Some(other));
+    }
+    let saved = world.put_named(ben, "signoff", "WO-1", r#"{"by":"ben"}"#).unwrap().unwrap();
+    world.sync(ben);
+    let heads = instep_model::Heads::one(saved.change);
+    assert!(world.is_saved(saved.change) && world.heads(ben, saved.object) == heads);
+    world.settle();
+    assert_eq!(world.heads(ben, saved.object), heads, "a saved sign-off has changed");
 }
 
 #[test]

@@ -115,6 +115,6 @@ fn check_ids(
     let named = name_some(&strangers);
     let cause = format!("nothing was changed: no space has ever had {named}; `instep cluster devices` shows the ids");
     ensure!(!has_all_grants, failure(Code::NotFound, cause));
-    note(format_args!("no grant was found for {named}; check that no id is mistyped"));
+    note(format_args!("no space that could be checked has a grant for {named}; is an id mistyped?"));
     Ok(())
 }
