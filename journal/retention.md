@@ -68,5 +68,6 @@ Eight planted bugs were seen caught. Two more were not, by 48 seeds, and have no
 
 - A device that has never synced puts new objects in the plain type. Once that has expired, they are refused.
 - A tablet with no room at all cannot store the cutoff that would free some.
+- While a tablet's disk is full or hung, a batch with a write to an expired object waits as a whole. The simulator's check of progress excuses that.
 - Tables have no column for `expires_ms`.
 - The timer has not been run under systemd.
