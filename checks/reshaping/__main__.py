@@ -11,6 +11,7 @@ from pathlib import Path
 import drills
 from cluster import Cluster
 from load import Load
+from storm import Storm
 
 
 def upgrade(cluster: Cluster, load: Load, program: Path) -> None:
@@ -50,6 +51,16 @@ def play(options: argparse.Namespace, cluster: Cluster) -> None:
     print(f"a new tablet has all {sum(map(len, load.saved.values()))} saved objects, and no other")
 
 
+def play_a_storm(options: argparse.Namespace, cluster: Cluster) -> None:
+    # An earlier release has only made the map.
+    cluster.program = options.instep
+    # Slow copies leave time for faults.
+    cluster.node_flags = ["--copy-rate=1", "--pledge-after=5"]
+    cluster.start(cluster.nodes())
+    cluster.wait_until_healthy()
+    Storm(cluster, options.spaces, options.storm).play(options.seconds, options.pause, options.only)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--instep", type=Path, default=Path("target/release/instep"))
@@ -58,12 +69,14 @@ def main() -> None:
     parser.add_argument("--spaces", type=int, default=96)
     parser.add_argument("--largest-mb", type=int, default=50, help="the n-th space gets an n-th of this")
     parser.add_argument("--pause", type=float, default=0.25, help="seconds between the saves in each space")
-    parser.add_argument("only", nargs="*", help="play only the drills with one of these words in their names")
+    parser.add_argument("--storm", type=int, metavar="SEED", help="play random changes with faults, and not the drills")
+    parser.add_argument("--seconds", type=float, default=180, help="how long a storm goes on beginning changes")
+    parser.add_argument("only", nargs="*", help="play only the drills or faults with one of these words in their names")
     options = parser.parse_args()
     work = Path(tempfile.mkdtemp(prefix="reshaping-"))
     cluster = Cluster(options.upgrade_from or options.instep, work / "site", options.nodes)
     try:
-        play(options, cluster)
+        (play if options.storm is None else play_a_storm)(options, cluster)
     except BaseException:
         print(f"the folders and logs are kept in {work}", file=sys.stderr)
         raise

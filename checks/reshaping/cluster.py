@@ -1,12 +1,15 @@
 """A cluster of real processes in three zones, and the commands of its operator."""
 
+import contextlib
 import json
+import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
 import tomllib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +40,9 @@ class Cluster:
         self.file = self.folder / "cluster.toml"
         self.admin = ["--cluster", self.file, "--admin", self.folder / "admin.key"]
         self.running: dict[int, subprocess.Popen[bytes]] = {}
+        self.node_flags: list[str] = []
+        # Where each node serves HTTP.
+        self.pages: dict[int, str] = {}
         self._children: list[subprocess.Popen[bytes]] = []
         self._reservations: list[socket.socket] = []
         work.mkdir()
@@ -58,8 +64,9 @@ class Cluster:
 
     def spawn(self, log: str, *words: object) -> subprocess.Popen[bytes]:
         with (self.work / f"{log}.log").open("ab") as output:
-            self._children.append(subprocess.Popen([self.program, *map(str, words)], stdout=output, stderr=output))
-        return self._children[-1]
+            child = subprocess.Popen([self.program, *map(str, words)], stdout=output, stderr=output)
+        self._children.append(child)
+        return child
 
     def run(self, *words: object, code: int = 0) -> str:
         """Gives the command's output, or if it is to fail, its complaint."""
@@ -86,9 +93,19 @@ class Cluster:
         return {node["index"]: node for node in tomllib.loads(self.file.read_text())["node"]}
 
     def start(self, nodes: Iterable[int]) -> None:
+        """Each machine gets the cluster file as it is now."""
         for node in nodes:
-            files = ["--cluster", self.file, "--key", self.folder / f"node-{node}.key", "--data", self.work / str(node)]
-            self.running[node] = self.spawn(f"node-{node}", "node", "run", *files, "--threads", 1)
+            shutil.copy(self.file, self.work / f"{node}.toml")
+            self.restart([node])
+
+    def restart(self, nodes: Iterable[int]) -> None:
+        """With the cluster files that they had."""
+        for node in nodes:
+            file = self.work / f"{node}.toml"
+            files = ["--cluster", file, "--key", self.folder / f"node-{node}.key", "--data", self.work / str(node)]
+            self.pages[node] = self.pages.get(node) or self.new_address()
+            flags = ["--threads", 1, "--http", self.pages[node], *self.node_flags]
+            self.running[node] = self.spawn(f"node-{node}", "node", "run", *files, *flags)
 
     def kill(self, nodes: Iterable[int], cleanly: bool = False) -> None:
         children = [self.running.pop(node) for node in list(nodes)]
@@ -100,6 +117,16 @@ class Cluster:
     def freeze(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             self.running.pop(node).send_signal(signal.SIGSTOP)
+
+    @contextlib.contextmanager
+    def paused(self, nodes: Iterable[int]) -> Iterator[None]:
+        children = [self.running[node] for node in nodes]
+        for child in children:
+            child.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        yield
+        for child in children:
+            child.send_signal(signal.SIGCONT)
 
     def status(self, *words: object) -> Json:
         status: Json = json.loads(self.operate("status", "--json", *words))

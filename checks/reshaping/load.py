@@ -19,7 +19,7 @@ SPACES_PER_TABLET = 16
 
 
 class Tablet:
-    def __init__(self, cluster: Cluster, name: str, spaces: list[str]) -> None:
+    def __init__(self, cluster: Cluster, name: str, spaces: list[str], selection: Json | None = None) -> None:
         self.cluster, self.folder, self.spaces = cluster, cluster.work / name, spaces
         self.address = cluster.new_address()
         device = cluster.run("device", "init", self.folder, "--cluster", cluster.file)
@@ -27,7 +27,7 @@ class Tablet:
         self.start()
         for space in spaces:
             cluster.run("space", "grant", space, device, "--role=writer", *cluster.admin)
-            self.call("PUT", f"spaces/{space}", {"types": "all"})
+            self.call("PUT", f"spaces/{space}", selection or {"types": "all"})
 
     def start(self) -> None:
         self.process = self.cluster.spawn(self.folder.name, "device", "run", self.folder, "--http", self.address)
@@ -42,28 +42,35 @@ class Tablet:
             return bool(self.call("GET", "device"))
         return False
 
-    def call(self, method: str, route: str, body: object = None) -> Any:
-        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+    def ask(self, method: str, route: str, body: object = None) -> tuple[int, Any]:
+        media = "application/octet-stream" if isinstance(body, bytes) else "application/json"
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": media}
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body)
         with contextlib.closing(http.client.HTTPConnection(self.address, timeout=150)) as connection:
-            connection.request(method, f"/v1/{route}", None if body is None else json.dumps(body), headers)
+            connection.request(method, f"/v1/{route}", data, headers)
             reply = connection.getresponse()
-            answer = json.loads(reply.read())
-        expect(reply.status < 300, f"{self.folder.name}: {method} {route} gives {answer}")
+            return reply.status, json.loads(reply.read())
+
+    def call(self, method: str, route: str, body: object = None) -> Any:
+        status, answer = self.ask(method, route, body)
+        expect(status < 300, f"{self.folder.name}: {method} {route} gives {answer}")
         return answer
 
     def sync(self, space: str) -> Json:
         status: Json = self.call("POST", f"spaces/{space}/sync?{PATIENCE}")
         return status
 
-    def contents(self, space: str) -> dict[str, Json]:
-        found: dict[str, Json] = {}
+    def listed(self, space: str, what: str) -> Iterator[Json]:
         after = ""
         while True:
-            page = self.call("GET", f"spaces/{space}/contents?type=order{after}")
-            found |= {item["id"]: item["json"] for item in page["objects"]}
+            page = self.call("GET", f"spaces/{space}/{what}?type=order{after}")
+            yield from page["objects"]
             if not page["next"]:
-                return found
+                return
             after = f"&after={page['next']}"
+
+    def contents(self, space: str) -> dict[str, Json]:
+        return {item["id"]: item["json"] for item in self.listed(space, "contents")}
 
 
 class Load:
