@@ -1,16 +1,21 @@
 //! Commands that change many nodes, move spaces or withdraw a change: what they refuse, and what they leave in the folder.
 //! `checks/reshaping` plays them under load.
 
-use std::fs;
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
 
-use instep_model::{ClusterMap, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, SpaceId};
 use instep_net::{read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest};
 use instep_server::testing::{TestCluster, block_on, reserve_port, wait_for};
 use serde_json::json;
 
+use crate::backups::{enrol, sync};
 use crate::zones_and_cuts::{create_spaces, init, start, start_all, wait_for_status};
-use crate::{ACCESS, Running, Shell};
+use crate::{ACCESS, Running, Shell, signal};
 
 const SIX: [&str; 6] = ["@a", "@b", "@c", "@a", "@b", "@c"];
 
@@ -114,6 +119,170 @@ fn an_aborted_replacement_leaves_the_old_node_unmarked_and_can_be_made_again() {
     shell.run(&format!("{replace} --no-wait"));
     let _new = start(&shell, 4, "");
     assert_eq!(shell.run(&replace), "map version 4 is in force, with 3 nodes\n");
+}
+
+#[test]
+fn a_cluster_file_whose_draft_replaces_all_owners_of_a_space_serves_commands_and_new_devices() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 4]);
+    let mut nodes = start_all(&shell, 4, "");
+    create_spaces(&shell, 1);
+    shell.run("cluster status c --wait 30");
+    let (owners, ports) = (owners_of(&map_of(&shell), 0), [(); 3].map(|()| reserve_port()));
+    let places = Vec::from_iter(owners.iter().zip(&ports).map(|(node, (_, address))| format!("{node}={address}")));
+    let mut command = spawn(&shell, &format!("cluster replace-node c {}", places.join(" ")));
+    wait_for("the draft", || map_of(&shell).node(4).map(drop));
+    let device = enrol(&shell, "ada", "s0");
+
+    nodes.extend((4..7).map(|node| start(&shell, node, "")));
+    assert!(command.child.wait().unwrap().success());
+    for owner in owners {
+        nodes[usize::from(owner)].end_with("KILL");
+    }
+    sync(&shell, "ada");
+    shell.run(&format!("space revoke s0 {device} {ACCESS}"));
+}
+
+#[test]
+fn a_cluster_file_that_is_ahead_of_a_move_serves_backups_and_the_writes_of_new_devices() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &SIX);
+    let _nodes = start_all(&shell, 6, "");
+    create_spaces(&shell, 1);
+    shell.run("cluster status c --wait 30");
+    let (map, admin) = (map_of(&shell), read_key(&shell.path("c/admin.key")).unwrap());
+    let others = owners_of(&map, 0).map(|owner| (owner + 3) % 6);
+    let next = map.with_space_on(&admin, SpaceId::named(&map.admin, "s0"), others).unwrap();
+    write_cluster(&shell.path("c/cluster.toml"), &next).unwrap();
+    shell.run("cluster backup c backup");
+    enrol(&shell, "ada", "s0");
+    fs::write(shell.path("order.json"), r#"{"crew": 4}"#).unwrap();
+    shell.run("put order.json --type order --device ada");
+    sync(&shell, "ada");
+}
+
+#[test]
+#[should_panic(expected = "the draft hides the owners")]
+fn a_draft_behind_another_change_serves_commands_too() {
+    let cluster = TestCluster::start(4);
+    let (space, map) = (cluster.create_space("north"), cluster.client().map());
+    let replace = |old: &NodeInfo| match map.owners(&space).contains(&old.index) {
+        true => NodeInfo { index: old.index + 4, id: instep_net::generate_key().id(), ..old.clone() },
+        false => old.clone(),
+    };
+    let first = map.successor(cluster.admin(), map.nodes.clone()).unwrap();
+    let draft = first.successor(cluster.admin(), map.nodes.iter().map(replace).collect()).unwrap();
+    let mut client = instep_net::Client::new(cluster.admin().clone(), draft);
+    client.patience = std::time::Duration::from_secs(3);
+    assert!(block_on(client.members_among(space, &[])).is_ok(), "the draft hides the owners");
+}
+
+#[test]
+fn a_new_node_at_an_old_ones_address_gives_callers_no_draft() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let (map, admin) = (map_of(&shell), read_key(&shell.path("c/admin.key")).unwrap());
+    let (key, mut nodes) = (instep_net::generate_key(), map.nodes.clone());
+    nodes[2] = NodeInfo { index: 3, id: key.id(), ..nodes[2].clone() };
+    instep_net::write_key(&shell.path("c/node-3.key"), &key).unwrap();
+    write_cluster(&shell.path("c/cluster.toml"), &map.successor(&admin, nodes).unwrap()).unwrap();
+    let _new = start(&shell, 3, "");
+    wait_for_status(&shell, "the node", |status| status["zones"][0]["up"] == 1);
+    let client = instep_net::Client::new(admin, map.clone());
+    assert!(block_on(instep_survey::ask(&client, &map.nodes[2], &AdminRequest::Status)).is_err());
+    assert_eq!(client.map(), map);
+}
+
+#[test]
+fn an_abort_says_why_it_waits_and_withdraws_a_draft_that_is_chosen_under_its_hands() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let _nodes = start_all(&shell, 2, "");
+    wait_for_status(&shell, "two nodes", |status| status["zones"][0]["up"] == 2);
+    let (map, admin, (_port, address)) =
+        (map_of(&shell), read_key(&shell.path("c/admin.key")).unwrap(), reserve_port());
+    let with_a_new_node = || {
+        let id = instep_net::generate_key().id();
+        let new = NodeInfo { index: 3, id, address: address.to_string(), zone: String::new() };
+        map.successor(&admin, [&map.nodes[..], &[new]].concat()).unwrap()
+    };
+    // The nodes prefer the higher hash.
+    let rival = ClusterMap { version: 3, ..map.successor(&admin, map.nodes.clone()).unwrap() }.hash();
+    let draft = std::iter::repeat_with(with_a_new_node).find(|draft| draft.hash() > rival).unwrap();
+    write_cluster(&shell.path("c/cluster.toml"), &draft).unwrap();
+
+    let child = shell.command("cluster abort c").stderr(Stdio::piped()).spawn().unwrap();
+    let mut abort = Running { child, nodes: Vec::new() };
+    let mut notes = BufReader::new(abort.child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notes.nth(1).unwrap().starts_with("Nodes [2] do not answer, and nodes [0, 1] cannot vote"));
+    let client = instep_net::Client::new(admin, map.clone());
+    for node in &map.nodes[..2] {
+        block_on(instep_survey::ask(&client, node, &AdminRequest::Propose(draft.clone()))).unwrap();
+    }
+    let _third = start(&shell, 2, "");
+    assert!(abort.child.wait().unwrap().success(), "{:?}", Vec::from_iter(notes));
+    assert_eq!((map_of(&shell).previous, map_of(&shell).nodes), (draft.hash(), map.nodes));
+    assert_eq!(shell.json("cluster status c --wait 30")["map_version"], 3);
+}
+
+#[test]
+fn a_command_that_has_missed_both_the_choice_of_its_map_and_the_abort_does_not_begin_again() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let _nodes = start_all(&shell, 2, "");
+    wait_for_status(&shell, "two nodes", |status| status["zones"][0]["up"] == 2);
+    let (map, (_port, address)) = (map_of(&shell), reserve_port());
+    let mut command = spawn(&shell, &format!("cluster add-node c {address}"));
+    wait_for("the draft", || map_of(&shell).node(3).map(drop));
+    let mut new = start(&shell, 3, "");
+    let client = instep_net::Client::new(read_key(&shell.path("c/admin.key")).unwrap(), map.clone());
+    wait_for("the proposal", || match block_on(instep_survey::ask(&client, &map.nodes[0], &AdminRequest::Status)) {
+        Ok(AdminReply::Status(status)) => status.proposals.first().map(drop),
+        _ => None,
+    });
+    assert!(signal("STOP", command.child.id()));
+    new.end_with("KILL");
+    let _third = start(&shell, 2, "");
+    shell.run("cluster abort c");
+    assert!(signal("CONT", command.child.id()));
+    assert_eq!(wait_for("the command to end", || command.child.try_wait().unwrap()).code(), Some(1));
+    assert_eq!(map_of(&shell).nodes, map.nodes);
+}
+
+#[test]
+fn an_abort_outranks_a_draft_that_was_to_follow_the_withdrawn_change() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let _nodes = start_all(&shell, 3, "");
+    shell.run("cluster status c --wait 30");
+    let [(_a, first), (_b, second)] = [(); 2].map(|()| reserve_port());
+    shell.run(&format!("cluster add-node c {first} --no-wait"));
+    wait_for_status(&shell, "the change", |status| status["moving_to_version"] == 2);
+    let mut queued = spawn(&shell, &format!("cluster add-node c {second}"));
+    let draft = wait_for("the draft", || Some(map_of(&shell)).filter(|map| map.nodes.len() == 5));
+    queued.end_with("KILL");
+    shell.run("cluster abort c");
+    // A device that was set up with the draft takes no other map of its version.
+    assert_eq!(shell.json("cluster status c --wait 30")["map_version"], draft.version + 1);
+    assert_eq!((map_of(&shell).version, map_of(&shell).nodes.len()), (draft.version + 1, 3));
+}
+
+#[test]
+fn a_node_that_has_another_address_after_a_power_cut_is_found_there() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let mut nodes = start_all(&shell, 3, "");
+    create_spaces(&shell, 1);
+    shell.run("cluster status c --wait 30");
+    for node in &mut nodes {
+        node.end_with("KILL");
+    }
+    let _others = start_all(&shell, 2, "");
+    wait_for_status(&shell, "two nodes", |status| status["zones"][0]["up"] == 2);
+    let (_port, address) = reserve_port();
+    shell.run(&format!("cluster set-address c 2 {address} --no-wait"));
+    let _moved = start(&shell, 2, "");
+    wait_for_status(&shell, "the new map", |status| status["healthy"] == true && status["map_version"] == 2);
 }
 
 #[test]

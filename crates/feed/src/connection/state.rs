@@ -52,8 +52,10 @@ pub(crate) struct Connection {
     /// How that stood when it was last read.
     pub gauge: Gauge,
     depth: Depth,
-    /// The latest map that it is known to have.
+    /// The latest map that it is known to have, or 0.
     map_version: u64,
+    /// The last one that it has been sent, or 0.
+    sent_version: u64,
     pub sessions: Sessions,
     /// Why started streams have ended, until the device closes them. One that waits for places hears it only in that answer.
     pub ends: BTreeMap<Channel, End>,
@@ -90,7 +92,8 @@ impl Connection {
             port,
             gauge: Gauge::default(),
             depth: Depth::default(),
-            map_version: 1,
+            map_version: 0,
+            sent_version: 0,
             sessions: Sessions::default(),
             ends: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -130,8 +133,16 @@ impl Connection {
     /// Keeps a device's map current, so that it is not left knowing only nodes that have gone. Call it once the caller has
     /// spoken as a device, since a node that this one does not know yet could not read it.
     pub fn tell_map(&mut self, map: &ClusterMap) {
-        if self.map_version < map.version {
-            self.map_version = map.version;
+        if self.map_version.max(1) < map.version {
+            self.show_map(map);
+        }
+    }
+
+    /// The same ahead of a redirection. A device may have a later map from its cluster file, which has other owners.
+    pub fn show_map(&mut self, map: &ClusterMap) {
+        if self.map_version != map.version && self.sent_version != map.version {
+            self.sent_version = map.version;
+            self.note_map(map.version);
             self.push(&ToDevice::Map(map.clone()));
         }
     }

@@ -257,7 +257,7 @@ impl Feed {
         // Nothing of its ring may follow the end.
         connection.alight(&mut self.rings, channel, Now::ZERO);
         if matches!(why, End::Redirect(_)) {
-            connection.tell_map(&self.map);
+            connection.show_map(&self.map);
         }
         let is_refused = why.is_denial();
         connection.note_end(channel, &why);

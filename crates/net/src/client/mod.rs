@@ -90,6 +90,8 @@ pub struct Client {
     key: SecretKey,
     endpoint: Endpoint,
     map: Arc<Mutex<ClusterMap>>,
+    /// The one before that, if a node still goes by it.
+    earlier: Arc<Mutex<Option<ClusterMap>>>,
     measured: Arc<Mutex<session::Measured>>,
     /// How nodes are reached; TCP at first.
     pub dialer: Arc<dyn Dialer>,
@@ -107,6 +109,7 @@ impl Client {
             key,
             endpoint,
             map: Arc::new(map.into()),
+            earlier: Arc::default(),
             measured: Arc::default(),
             dialer: Arc::new(TcpDialer),
             patience: PATIENCE,
@@ -143,6 +146,22 @@ impl Client {
         }
     }
 
+    /// The same for the latest map that is in force on any node, even if the cluster file is ahead of it.
+    pub fn go_by(&self, in_force: &ClusterMap) {
+        let mut map = self.map.lock().unwrap_or_else(PoisonError::into_inner);
+        if in_force.is_signed_by(&map.admin) {
+            *map = in_force.clone();
+        }
+    }
+
+    /// Takes in the map that a node goes by. A cluster file has the next one as soon as a change is drafted.
+    fn note_in_force(&self, map: &ClusterMap) {
+        self.learn(map);
+        if self.map().previous == map.hash() {
+            *self.earlier.lock().unwrap_or_else(PoisonError::into_inner) = Some(map.clone());
+        }
+    }
+
     /// Starts to connect to one node. Messages can be sent at once.
     pub fn session(&self, node: &NodeInfo) -> Session {
         Session::open(self.clone(), node)
@@ -167,9 +186,11 @@ impl<'a> Attempts<'a> {
         Self { client, space, turn, without_progress: Stopwatch::start(), failures: Vec::new() }
     }
 
-    /// The owners in turn. After each round of them comes one other node, which may know a newer map.
+    /// The owners in turn. After each round of them comes one other node, which may know a newer map. Every second
+    /// round goes by the earlier one, if that seems to be in force still.
     fn node(&self) -> NodeInfo {
-        let map = self.client.map();
+        let earlier = || self.client.earlier.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let map = (self.turn / (OWNERS + 1) % 2 == 1).then(earlier).flatten().unwrap_or_else(|| self.client.map());
         let ranking = map.ranking(&self.space);
         let others = ranking.len() - OWNERS;
         let round = OWNERS + others.min(1);

@@ -234,7 +234,7 @@ impl Session {
         self.moved = Instant::now();
         let Some((mut message, _)) = self.fragments.read(frame)? else { return Ok(None) };
         match &mut message {
-            ToDevice::Map(map) => self.client.learn(map),
+            ToDevice::Map(map) => self.client.note_in_force(map),
             ToDevice::Payload(PayloadMessage::Piece { request, bytes }) => {
                 self.begun.entry(*request).or_default().extend_from_slice(bytes);
                 if self.begun.values().map(Vec::len).sum::<usize>() > FRAME_BYTES {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use instep_model::{DeviceId, NodeIndex};
 use instep_store::Offset;
 use instep_wire::{BootId, ConnId, Now, Position};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Follower, LINKS_UP, Links, need::Need, shipper::Shipper};
 use crate::{
@@ -39,9 +40,15 @@ impl Links {
         let Some(node) = ledger.layout.nodes().find(|node| node.index == peer) else { return };
         // An operator may have corrected an address in the cluster file.
         let file = Some(&self.cluster_file).filter(|map| map.version >= ledger.layout.map.version);
-        let node = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node).clone();
+        let usual = file.and_then(|map| map.node_with_id(&node.id)).unwrap_or(node);
         self.dials += 1;
-        ready.dial(purpose.id(self.dials), node);
+        // It may be at its next address already, and have to be read before this node can vote for that. All peers' dials are
+        // counted together, so taking turns by that count might never get there.
+        let tries_next = matches!(purpose, Dial::Stream(_)) && xxh3_64(&self.dials.to_le_bytes()).is_multiple_of(2);
+        let chosen = ledger.layout.extra_lane().map(|_| ledger.layout.target());
+        let maps = ledger.agreement.proposals.values().chain(chosen).filter(|_| tries_next);
+        let next = maps.filter_map(|map| map.node_with_id(&node.id)).find(|next| next.address != usual.address);
+        ready.dial(purpose.id(self.dials), next.unwrap_or(usual).clone());
     }
 
     /// A node that comes back dials this one, which then dials it at once. So there is no hurry, except at the start.

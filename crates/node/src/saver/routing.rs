@@ -95,6 +95,11 @@ impl Saver {
                 self.intake.answers.replies.recalled(conn, space, request);
             }
             Frame::Device(ToNode::Admin(request)) => return self.hear_operator(conn, id, request),
+            // Its guess may be a draft, which lacks nodes that the caller still needs.
+            Frame::Device(ToNode::WantMap) if !self.ledger.confirmed => {
+                self.ready.close(conn);
+                self.closed(conn, now);
+            }
             Frame::Device(ToNode::WantMap) => self.replies.map(conn, self.ledger.layout.map.clone()),
             Frame::Device(ToNode::Payload(answer)) => {
                 self.payloads.fetcher.received_from(conn, |other| self.devices.get(&other) == Some(&id), answer, now);

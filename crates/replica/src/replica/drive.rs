@@ -108,6 +108,11 @@ impl Replica {
                     self.queue(conn, beat, std::mem::take(&mut bytes));
                 }
             }
+            ToDevice::Map(map) if self.is_map_from_file && self.core.config.map.previous == map.hash() => {
+                // The nodes on these links take it to have the file's map, and would not send that once it is in force.
+                self.core.net().close_all("the cluster file's map is not in force yet");
+                self.go_by(map);
+            }
             ToDevice::Map(map) => self.learn_map(map),
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
             message => self.queue(conn, message, bytes),
@@ -365,9 +370,14 @@ impl Replica {
         if let Err(error) = core.transact(|core| Ok(core.store.put_meta(meta::MAP_KEY, &instep_wire::encode(&map))?)) {
             tracing::warn!(%error, "cannot store the cluster's new map");
         }
-        core.config.map = map;
+        self.go_by(map);
+    }
+
+    fn go_by(&mut self, map: ClusterMap) {
+        self.is_map_from_file = false;
+        self.core.config.map = map;
         for space in self.spaces.values_mut() {
-            space.remap(core);
+            space.remap(&self.core);
         }
     }
 

@@ -51,6 +51,8 @@ pub struct Replica {
     is_applying: bool,
     /// The last space whose inbox had a slice.
     last_served: SpaceId,
+    /// Whether the map is the cluster file's, and so may have yet to come into force.
+    is_map_from_file: bool,
 }
 
 impl Replica {
@@ -73,11 +75,10 @@ impl Replica {
         if let Some(format) = stored(meta::FORMAT_KEY)?.filter(|format| !meta::is_known_format(format)) {
             return Err(Error::Storage(io::Error::other(format!("the folder has the unknown format {format:?}"))));
         }
-        if let Some(map) = stored(meta::MAP_KEY)?.and_then(|map| meta::decode::<ClusterMap>(&map).ok())
-            && map.updates(&config.map)
-        {
-            config.map = map;
-        }
+        let learnt = stored(meta::MAP_KEY)?.and_then(|map| meta::decode::<ClusterMap>(&map).ok());
+        let learnt = learnt.filter(|map| map.updates(&config.map));
+        let is_map_from_file = learnt.is_none();
+        config.map = learnt.unwrap_or(config.map);
         let lacks_owner = meta::check_owner(&store, config.key.id())?;
         let scrub = Scrub::new(now, config.scrub_pause);
         let mut core = Core::open(reserve, store, config, (seed, rng), now)?;
@@ -103,6 +104,7 @@ impl Replica {
             stirred: true,
             is_applying: false,
             last_served: SpaceId::default(),
+            is_map_from_file,
         };
         replica.finish_leaving();
         replica.remove_stranded_payloads();

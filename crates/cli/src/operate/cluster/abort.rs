@@ -7,7 +7,7 @@ use instep_node::AdminRequest;
 
 use super::admin_client;
 use super::drafting::outrank;
-use super::proposing::{get_chosen, pause_after, propose};
+use super::proposing::{VoteWatch, get_chosen, pause_after, propose};
 use super::retirement::Retirement;
 use super::watching::see_through;
 use crate::operate::survey::{Depth, Survey};
@@ -19,7 +19,7 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
     let survey = once_chosen(&client).await?;
     let newest = survey.require_newest()?;
     let in_force = survey.in_force().unwrap_or(newest);
-    let map = if survey.is_changing() {
+    let mut map = if survey.is_changing() {
         ensure!(newest != in_force, too_late(newest));
         let map = in_force.withdrawal(&admin, newest)?;
         withdraw(&client, &survey, newest, &map).await?;
@@ -28,7 +28,15 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
         // This ends the command that waits for the draft's nodes.
         write_cluster(&folder.cluster_file(), in_force)?;
         let map = outrank(in_force.successor(&admin, in_force.nodes.clone())?, &file, &admin)?;
-        get_chosen(&client, &survey, &map).await?;
+        if let Err(error) = get_chosen(&client, &survey, &map).await {
+            // That command may just have proposed its draft.
+            let survey = Survey::take(&client, Depth::Nodes).await;
+            let chosen = survey.newest().filter(|chosen| !survey.is_guess() && chosen.version > in_force.version);
+            write_cluster(&folder.cluster_file(), chosen.unwrap_or(&file))?;
+            ensure!(chosen == Some(&file), error);
+            ensure!(survey.is_changing(), too_late(&file));
+            return Box::pin(run(folder)).await;
+        }
         map
     } else {
         // An earlier run may have been interrupted before it had put the folder right.
@@ -44,6 +52,13 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
     }
     write_cluster(&folder.cluster_file(), &map)?;
     see_through(&client, &map).await?;
+    // A draft that was to follow the withdrawn map is a rival of the withdrawal.
+    if file.version >= map.version && file != map {
+        map = ClusterMap { version: file.version + 1, previous: map.hash(), ..map }.signed(&admin)?;
+        get_chosen(&client, &survey, &map).await?;
+        write_cluster(&folder.cluster_file(), &map)?;
+        see_through(&client, &map).await?;
+    }
     print(format_args!(
         "the change is withdrawn; map version {} is in force, with {} nodes",
         map.version,
@@ -57,7 +72,7 @@ fn too_late(map: &ClusterMap) -> String {
 
 /// A survey in which no map is only proposed. Nodes keep a proposal until one is chosen, and only then can it be withdrawn.
 async fn once_chosen(client: &Client) -> Result<Survey> {
-    let mut has_waited = false;
+    let mut vote = VoteWatch::default();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
         let voters = survey.in_force().unwrap_or(survey.require_newest()?);
@@ -69,9 +84,7 @@ async fn once_chosen(client: &Client) -> Result<Survey> {
         if survey.is_changing() || survey.proposals().is_empty() {
             return Ok(survey);
         }
-        if !std::mem::replace(&mut has_waited, true) {
-            note("Waiting for the nodes to choose among the proposed maps.");
-        }
+        vote.explain(&survey);
         pause_after(&survey).await;
     }
 }
@@ -80,6 +93,7 @@ async fn once_chosen(client: &Client) -> Result<Survey> {
 async fn withdraw(client: &Client, survey: &Survey, target: &ClusterMap, withdrawal: &ClusterMap) -> Result<()> {
     let request = AdminRequest::Withdraw(withdrawal.clone());
     let mut outcome = propose(client, survey, withdrawal, &request).await;
+    let mut vote = VoteWatch::default();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
         if let Some(map) = survey.in_force().filter(|map| !survey.is_guess() && map.version >= target.version) {
@@ -89,6 +103,7 @@ async fn withdraw(client: &Client, survey: &Survey, target: &ClusterMap, withdra
         if let Some(refusal) = outcome.err().filter(|failure| failure.is_certain) {
             return Err(refusal.into());
         }
+        vote.explain(&survey);
         pause_after(&survey).await;
         outcome = propose(client, &survey, withdrawal, &request).await;
     }

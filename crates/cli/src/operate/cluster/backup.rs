@@ -45,7 +45,7 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
     let map = survey.in_force().context("no node answers")?;
-    client.learn(map);
+    client.go_by(map);
     let spaces = survey.spaces();
     let (mut ids, admin, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), client.id(), dest.clone());
     let live = Vec::from_iter(spaces.iter().filter(|space| !space.deleted).map(|space| space.id));

@@ -109,7 +109,7 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     notes::write(&path, &notes)?;
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
-    client.learn(survey.in_force().context("no node answers")?);
+    client.go_by(survey.in_force().context("no node answers")?);
     if let silent @ OWNERS.. = survey.nodes.len() - survey.answers().count() {
         note(format_args!("warning: {silent} nodes do not answer, so spaces may be left out"));
     }

@@ -39,6 +39,34 @@ pub async fn pause_after(survey: &Survey) {
     tokio::time::sleep(LOOK_EVERY.max(PAUSE_PER_NODE * survey.nodes.len() as u32)).await;
 }
 
+/// Says once why a vote takes long.
+#[derive(Default)]
+pub struct VoteWatch {
+    waiting: Option<Stopwatch>,
+    has_explained: bool,
+}
+
+impl VoteWatch {
+    pub fn explain(&mut self, survey: &Survey) {
+        if self.has_explained || self.waiting.get_or_insert_with(Stopwatch::start).elapsed() < LONG_TURN {
+            return;
+        }
+        self.has_explained = true;
+        note("Waiting for a majority of the nodes to choose the map.");
+        let silent = Vec::from_iter(survey.in_force().map(|map| survey.silent_in(map)).unwrap_or_default());
+        let statuses = survey.answers().map(|answer| &answer.status);
+        let mute = statuses.filter(|status| status.waits.iter().any(|wait| silent.contains(&wait.peer)));
+        let mute = Vec::from_iter(mute.map(|status| status.index));
+        if !mute.is_empty() {
+            note(format_args!(
+                "Nodes {silent:?} do not answer, and nodes {mute:?} cannot vote until they have read those."
+            ));
+        } else if !silent.is_empty() {
+            note(format_args!("Nodes {silent:?} do not answer."));
+        }
+    }
+}
+
 /// No node has said that it has taken a request.
 #[derive(Debug, thiserror::Error)]
 #[error("no node that stays has taken the new map{answers}")]
@@ -85,7 +113,7 @@ pub fn steady_map(survey: &Survey) -> Result<&ClusterMap> {
 pub async fn get_chosen(client: &Client, survey: &Survey, map: &ClusterMap) -> Result<()> {
     let request = AdminRequest::Propose(map.clone());
     propose(client, survey, map, &request).await?;
-    let mut waiting = Some(Stopwatch::start());
+    let mut vote = VoteWatch::default();
     loop {
         let survey = Survey::take(client, Depth::Nodes).await;
         if let Some(newest) = survey
@@ -99,9 +127,7 @@ pub async fn get_chosen(client: &Client, survey: &Survey, map: &ClusterMap) -> R
         if survey.proposals().is_empty() {
             _ = propose(client, &survey, map, &request).await;
         }
-        if waiting.take_if(|waiting| waiting.elapsed() >= LONG_TURN).is_some() {
-            note("Waiting for a majority of the nodes to choose the map.");
-        }
+        vote.explain(&survey);
         pause_after(&survey).await;
     }
 }

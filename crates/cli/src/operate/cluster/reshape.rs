@@ -18,7 +18,7 @@ use instep_node::AdminRequest;
 
 use super::admin_client;
 use super::drafting::Draft;
-use super::proposing::{pause_after, propose, take_turn};
+use super::proposing::{VoteWatch, pause_after, propose, take_turn};
 use super::request::Reshape;
 use super::retirement::{Retirement, unused_index};
 use super::safeguards::{ensure_fit, ensure_spare, survey_if_spare};
@@ -101,6 +101,7 @@ impl Command<'_> {
             }
         }
         let mut turn = None;
+        let mut vote = VoteWatch::default();
         loop {
             if turn.is_none() {
                 turn = Some(take_turn(&self.folder.admin_key()).await?);
@@ -111,7 +112,9 @@ impl Command<'_> {
                 return Ok((first, target));
             }
             // Another command's draft would take this one's out of the cluster file.
-            turn.take_if(|_| self.awaiting.is_none());
+            if turn.take_if(|_| self.awaiting.is_none()).is_some() && !survey.is_changing() {
+                vote.explain(&survey);
+            }
             pause_after(&survey).await;
         }
     }
@@ -131,6 +134,11 @@ impl Command<'_> {
             }
             self.announce(survey, newest)?;
             return Ok(Some(newest.clone()));
+        }
+        if let Some((own, _)) = self.announced.as_ref().filter(|(own, _)| newest.version > own.version) {
+            // An abort follows this command's map, or outranks it.
+            let is_withdrawn = [own.hash(), own.previous].contains(&newest.previous);
+            ensure!(!is_withdrawn, "map version {} has withdrawn or undone the change", newest.version);
         }
         let proposals = survey.proposals();
         self.pass_on(survey, &proposals).await;

@@ -85,7 +85,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let survey = Survey::take(&client, Depth::Nodes).await;
     survey.require_newest()?;
-    client.learn(survey.in_force().context("no node answers")?);
+    client.go_by(survey.in_force().context("no node answers")?);
 
     let bar = spinner("reading the sources");
     let mut plan = Plan::read(sources, client.id()).context("cannot read the sources")?;

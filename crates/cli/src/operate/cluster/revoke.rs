@@ -39,7 +39,7 @@ pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
     let devices = devices.read(&client.map())?.devices;
     let survey = Survey::take(&client, Depth::Spaces).await;
     let newest = survey.require_newest()?;
-    client.learn(survey.in_force().unwrap_or(newest));
+    client.go_by(survey.in_force().unwrap_or(newest));
     client.avoided = survey.silent_in(&client.map());
     // Waiting for those that cannot save would leave the devices in all the others meanwhile.
     let (spaces, stopped): (Vec<_>, Vec<_>) =
