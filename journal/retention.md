@@ -42,6 +42,8 @@ These are single runs of a release build on a loaded machine, with peaks in MB. 
 
 | `keep`, new objects a second | which `keep` | node's disk | its memory | tablet's disk | its memory | backup |
 |---|---|---|---|---|---|---|
+| 120 s, 3,000 | 3rd | 566 | 553 | 493 | 80 | 190 |
+| | 10th | 554 | 609 | 505 | 85 | 190 |
 | 60 s, 1,000 | 3rd | 139 | 209 | 84 | 81 | 33.2 |
 | | 10th | 132 | 229 | 128 | 105 | 35.0 |
 | 8 s, 500 | 3rd | 22 | 99 | 13 | 37 | 2.5 |
@@ -49,8 +51,12 @@ These are single runs of a release build on a loaded machine, with peaks in MB. 
 | | 21st | 25 | 151 | 19 | 45 | 2.5 |
 | | 32nd | 21 | 155 | 24 | 45 | 2.6 |
 
-Nodes' disks and backups level off at once. **Memory misses the aim.** It creeps up for longer, and the cause is not known. In the short run it had all but stopped after the 21st `keep`.
-The tablet's disk grows with its log of changed objects, until that has its million ids. The tool's usual rate fills the log before the third `keep`.
+The first run has the tool's defaults. Disks and the backup meet the aim there. **Memory misses it**, by growing 10% on a node and 6% on the tablet.
+That run's writer fell behind, and made up for it with 5% more objects in the tenth `keep`. Before that, the node's peaks were between 553 and 581 MB, and the tablet's were flat from the fourth on.
+In another such run, at a load of up to 300, a `keep` had between 200,000 and 550,000 objects. Peaks rose by 7 to 39% then, and the tablet's memory from 89 to 120 MB.
+
+At lower rates the tablet's disk grows with its log of changed objects, until that has its million ids. Memory creeps up for longer too, and the cause is not known.
+In the short run it had all but stopped after the 21st `keep`.
 
 ## Tests
 
