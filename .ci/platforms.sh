@@ -1,5 +1,6 @@
 # shellcheck shell=bash
 # What the steps for other systems share. They source this in place of common.sh.
+# shellcheck source=.ci/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 # Runs cargo of the oldest Rust that instep supports. conda-forge has other systems' standard libraries for it.

@@ -79,7 +79,7 @@ def a_deleted_space_is_gone(history: History) -> Iterator[str]:
 
 
 def an_erased_object_is_gone(history: History) -> Iterator[str]:
-    """From the files of nodes, tablets and a backup, although old disks have come back. The others beside it are whole."""
+    """From the files of nodes, tablets and a backup, although old disks have come back. The others are whole."""
     for entry in history.of("erased"):
         if entry.asked["files"] or entry.asked["get"] != NOT_FOUND:
             yield f"something of it is left: {entry}"
