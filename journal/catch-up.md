@@ -4,7 +4,7 @@
 to 6 s. Three things made up the excess. The feed chased the moving end, and so sent what changed during the catch-up as well. Each stub named its
 tree in full, and each change its parents. And JSON went uncompressed. On a link a little thinner than the space, `sync` never returned.
 
-[The feed](feed.md) describes the design that this one replaced; 3c8bf8e has its code. [The manual](../docs/catch-up.md) describes what was built.
+[The feed](feed.md) describes the design that this one replaced; 3c8bf8e has its code. [The manual](../docs/internals/catch-up.md) describes what was built.
 
 ## Where a catch-up ends
 

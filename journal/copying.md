@@ -19,7 +19,7 @@ The CPU is the thread's own, on a busy machine. The disk to fit has 3,000 operat
 
 The first shape was built naively, with a write for each change. One that buffered behind the shared log would need fewer, and was not measured.
 
-So the log stayed shared, and a copy is [spliced into it](../docs/copying.md) as one extent. Index keys begin with the type,
+So the log stayed shared, and a copy is [spliced into it](../docs/internals/copying.md) as one extent. Index keys begin with the type,
 so a space's index already was a few ranges. The price is that the log is still never truncated, and that a large space's giver reads all of its log.
 
 ## Rejected
@@ -128,4 +128,4 @@ A window of one or two seconds' writes changed nothing. Two writers in place of 
 
 ## What it did not replace
 
-Damage past [parity](../docs/disk-format.md#parity) was still repaired record by record, until logs were [set apart](setting-apart.md). An owner that has some of a space is still streamed the rest, and [takes heads first](far-behind.md).
+Damage past [parity](../docs/internals/disk-format.md#parity) was still repaired record by record, until logs were [set apart](setting-apart.md). An owner that has some of a space is still streamed the rest, and [takes heads first](far-behind.md).

@@ -5,7 +5,7 @@ its own index, and that moved at the speed of the replay, about 107,000 changes 
 
 ## Heads first
 
-A wiped owner already reported a copy's digest before it had any record. An owner that is behind now [begins such a copy](../docs/copying.md#an-owner-that-is-far-behind), and never lets it proceed.
+A wiped owner already reported a copy's digest before it had any record. An owner that is behind now [begins such a copy](../docs/internals/copying.md#an-owner-that-is-far-behind), and never lets it proceed.
 
 One run each with real processes, data in memory, on a machine of 32 cores with a load of 40 to 70. Before the change the digest was current only when the replay ended, so
 `whole_ms` of the same run stands for it. The old build was not run again.

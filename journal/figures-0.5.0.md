@@ -1,10 +1,10 @@
 # The figures of 0.5.0
 
-This was the page on performance at 3c8bf8e. [The manual](../docs/performance.md) has the current figures.
+This was the page on performance at 3c8bf8e. [The manual](../docs/reference/performance.md) has the current figures.
 
 Every target, beside what was measured. Times come from 32-core virtual machines (125 GB, Linux 6.18, ext4), each of which ran the three
 nodes and all devices together over loopback. Their processors were AMD EPYC of family 25, or of the faster family 26 where a run is marked *.
-[Workloads](../docs/workloads.md) defines the measures, the floors and the shaped links. [Scale](real-machines.md) has the runs on many machines. No run on this page broke a promise.
+[Workloads](../docs/internals/workloads.md) defines the measures, the floors and the shaped links. [Scale](real-machines.md) has the runs on many machines. No run on this page broke a promise.
 
 A p99 of waits needs 300 samples from real devices and four seeds; with fewer, the maximum is quoted. For saves and lags, a
 range gives each seed's p99.
@@ -29,7 +29,7 @@ range gives each seed's p99.
 ## The main job
 
 3M objects and 5,000 changes/s. 1,000 tablets return within 5 s after 60 s away, on 20 Mbit/s links with a 60 ms round
-trip, and a node dies under them. 26 of them are real; the rest are [light](../docs/workloads.md#light-devices).
+trip, and a node dies under them. 26 of them are real; the rest are [light](../docs/internals/workloads.md#light-devices).
 
 | measure | floor | target | measured | run, samples | |
 |---|---|---|---|---|---|

@@ -8,7 +8,7 @@ Each row is four seeds of `headline-json.toml`, with three crowds in each run: 3
 | e926db3 | family 25 | 5.5 to 5.6 s | 6.05 s | 6.54 s | all of the next table |
 | 7949f52 | family 26 | 5.5 s | 5.91 s | 6.27 s | a fix to offers that this job never meets |
 
-With random bytes, 4503b98 gave a p99 of 8.49 s on family 26. [The manual](../docs/performance.md) has the figures of 7949f52.
+With random bytes, 4503b98 gave a p99 of 8.49 s on family 26. [The manual](../docs/reference/performance.md) has the figures of 7949f52.
 
 ## The roofline
 

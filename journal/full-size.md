@@ -19,7 +19,7 @@ The second run of Larkspur gets 120 machines for devices. With 78, a fifth of th
 
 ## Larkspur
 
-[docs/scale.md](../docs/scale.md#larkspur) has the figures. The nodes took 24 cores between crowds, where 0.7.0 took 33, and no return took a minute any more. The p99 was still 6.5 to 10.7 s, against a roofline of 5.0.
+[docs/reference/scale.md](../docs/reference/scale.md#larkspur) has the figures. The nodes took 24 cores between crowds, where 0.7.0 took 33, and no return took a minute any more. The p99 was still 6.5 to 10.7 s, against a roofline of 5.0.
 
 **Full machines of the fleet explain a part.** Real tablets took 5.1 s at the median where their machine's host stole under a quarter of a core, and 10.7 to 13.2 s where it stole over one.
 The machine with the main writer lost 4.6 of its 8 cores for the last minute, and that writer's saves queued for 9 s in front of the library.

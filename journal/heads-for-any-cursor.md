@@ -45,7 +45,7 @@ Rebuilding a history in memory had one user left, a relay whose new owner has ju
 
 ## Measurements
 
-These are of heads, [stored content](../docs/old-changes.md) and relays together, with other changes of 0.9.0. **Each is one run**, of `tools/coming-back.sh` against 05f3fbe2.
+These are of heads, [stored content](../docs/internals/old-changes.md) and relays together, with other changes of 0.9.0. **Each is one run**, of `tools/coming-back.sh` against 05f3fbe2.
 CPU is that of all nodes, in ms for each MB: all of it, and what the crowd added.
 
 | on a quiet machine | p99 | the link's time | MB | CPU | work orders at p99 |
@@ -79,7 +79,7 @@ So the cliff is gone, but no run has met the 3 ms. Nothing has been profiled.
 
 ## At full size
 
-[The manual](../docs/performance.md#longer-absences-and-new-tablets) has the runs on a quiet machine, which came later.
+[The manual](../docs/reference/performance.md#longer-absences-and-new-tablets) has the runs on a quiet machine, which came later.
 
 Before them, half of `tunnel`'s crowd returned on a machine with a load of 80. It took 54 s at p99 where the link needs 29, although the nodes used under 4 cores.
 Each node had made 4,000 to 7,000 runs in jobs, and a link seemed to run dry whenever one was late. Two things were changed, and their gains were not measured apart.

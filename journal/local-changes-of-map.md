@@ -23,7 +23,7 @@ The wait before the seal, for all but one of the old and of the new owners of ea
 
 ## Why a barrier finds every saved change
 
-It assumes the [start rule](../docs/starting.md) within each set of three owners: a starting node acknowledges nothing before it has asked both co-owners, and votes only once it has read them. And at most one node at a time is on an old disk and has yet to recover.
+It assumes the [start rule](../docs/internals/starting.md) within each set of three owners: a starting node acknowledges nothing before it has asked both co-owners, and votes only once it has read them. And at most one node at a time is on an old disk and has yet to recover.
 
 1. **Only one of seal and withdrawal ever exists** (rule 1). So the stages form one line, and after a withdrawal no node has ever been sealed.
 2. **Once any log is final, the old owners never again save or pass a barrier.** Two of them are sealed, and the third has no link with either (rule 2). If one goes back to an old disk, it has to ask the other, and so seals again before it acknowledges anything.

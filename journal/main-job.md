@@ -2,7 +2,7 @@
 
 [The baseline](baseline.md) ran on a machine busy with builds, where real tablets waited up to 300 s. That could not tell
 the system's limits from the machine's, so the job was timed again on an otherwise idle 32-core machine.
-[docs/performance.md](../docs/performance.md) has the current figures and commands.
+[docs/reference/performance.md](../docs/reference/performance.md) has the current figures and commands.
 
 ## Two full-size runs
 

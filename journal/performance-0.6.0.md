@@ -2,7 +2,7 @@
 
 The page on performance as it stood at d17b030. Its tables of peers, thin links, age, size and saving have the last figures of those benchmarks.
 
-Every target, beside what was measured. [Workloads](../docs/workloads.md) defines the measures, the floors and the shaped links, and [Scale](../docs/scale.md) has the
+Every target, beside what was measured. [Workloads](../docs/internals/workloads.md) defines the measures, the floors and the shaped links, and [Scale](../docs/reference/scale.md) has the
 runs on many machines, with faults, refills and the rate of saving. No run on this page broke a promise. A p99 of waits needs 300 samples
 from real devices and four seeds; with fewer, the maximum is quoted.
 
@@ -11,7 +11,7 @@ Commands follow `cargo build --release`. Machines were virtual, with AMD EPYC pr
 ## The main job
 
 3M objects and 5,000 changes/s. 1,000 tablets return within 5 s after 60 s away, on 20 Mbit/s links with a 60 ms round
-trip, and a node dies under them. That happens three times in a run. 26 of the tablets are real; the rest are [light](../docs/workloads.md#light-devices), and keep no second connection.
+trip, and a node dies under them. That happens three times in a run. 26 of the tablets are real; the rest are [light](../docs/internals/workloads.md#light-devices), and keep no second connection.
 
 Each run is `instep-fleet run workloads/FILE --seed N --preload-seed 2 --summary`, alone on 32 cores, with its data in memory. Each column has seeds 1 to 4, and so
 336 returns of real tablets, 24 of them without a cursor. JSON is `headline-json.toml`, and random `headline.toml`. The commit is 7949f52. On the slower family 25 it is e926db3, which lacks one fix to offers.
@@ -32,7 +32,7 @@ Each run is `instep-fleet run workloads/FILE --seed N --preload-seed 2 --summary
 
 The median is on the link's limit. In the crowd the runner takes up to 25 of the 32 cores and the nodes 7, so on family 25 the machine is full. A saving thread's share includes time spent
 waiting for a core. About one return in a hundred takes up to a second longer, for a reason that is not known. [The journal](figures-0.6.0.md) has the roofline and the profiles.
-[In Larkspur](../docs/scale.md#larkspur), where the busy space has 10,000 tablets, crowds take much longer.
+[In Larkspur](../docs/reference/scale.md#larkspur), where the busy space has 10,000 tablets, crowds take much longer.
 
 **With two busy loops on every core, saves miss their target of 4 s by far.** In one run of 90 s on family 25 (`tools/slow-cores.py all`, random bytes), they fell further and further
 behind, and the longest took 48 s. No promise was broken. In a run of 30 s on family 26 the longest took 7.6 s, of which 7.5 passed before the write was made: the one thread that signs
@@ -78,7 +78,7 @@ The other products were measured beforehand, on a busy machine, with programs th
 The link alone needs 5.14 s for the join and 1.65 s for the widening. With `-- --lines` and 14,824 lines of the crate index's metadata, which make 11,858 objects of 1,715 bytes,
 the three take 0.37 s and 0.26 MB, 1.20 s and 1.29 MB, and 0.69 s and 0.99 MB.
 
-[A comparison](../docs/comparison.md) is what is left when neither a cursor nor a sample helps. `cargo bench -p instep-compare --bench peers` has 3M entries in one process, without framing.
+[A comparison](../docs/internals/comparison.md) is what is left when neither a cursor nor a sample helps. `cargo bench -p instep-compare --bench peers` has 3M entries in one process, without framing.
 These are bytes per changed object, for d changed, from before 0.6.0. The last two rows were measured with programs that are not in this repository.
 
 | method | d = 1 | 100 | 10,000 | 150,000 | round trips | node CPU at 150,000 |

@@ -1,6 +1,6 @@
 # Other platforms
 
-**Problem.** The library had only been built for x86-64 Linux, and tablets run Arm, Android, iOS and Windows. [The manual](../docs/platforms.md) says what runs now.
+**Problem.** The library had only been built for x86-64 Linux, and tablets run Arm, Android, iOS and Windows. [The manual](../docs/apps/platforms.md) says what runs now.
 
 ## What the first builds found
 

@@ -1,7 +1,7 @@
 # Retention
 
 **Problem.** Every device has a stub for each object, and nothing ever went away. [Periods and cutoffs](deletions.md) had their formats, and no replica acted on them.
-[The manual](../docs/retention.md) says how they behave now.
+[The manual](../docs/operating/retention.md) says how they behave now.
 
 ## Decisions
 

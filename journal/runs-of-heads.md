@@ -74,7 +74,7 @@ By its source, **on ARM it uses no SIMD at all for this**, in 0.9 and in 0.12. A
 | a run for each frame | 80 runs, which a merge then writes again. |
 | **one growing file, whose top index is in the commits** | Each frame is atomic with its cursor, and nothing is written twice. |
 
-[The format](../docs/disk-format.md#the-growing-run) has the rules. Random writes in the store's tests now include slabs, and found two faults at once: a cursor's read-ahead
+[The format](../docs/internals/disk-format.md#the-growing-run) has the rules. Random writes in the store's tests now include slabs, and found two faults at once: a cursor's read-ahead
 assumed that groups ascend in the file, and a slab's first fence was longer than a lookup's key. They also found an older one. A merge could drop a damaged stub that a commit amends, so such a merge now follows a flush.
 
 A damaged last block of a slab hides all keys up to the next slab. They come again by comparison.

@@ -1,8 +1,8 @@
 # Figures from many machines, up to 0.6.0
 
-[docs/scale.md](../docs/scale.md) has today's.
+[docs/reference/scale.md](../docs/reference/scale.md) has today's.
 
-Figures from runs on many machines. [Workloads](../docs/workloads.md#a-run-on-several-machines) says how to make such a run. Each figure is from one run
+Figures from runs on many machines. [Workloads](../docs/internals/workloads.md#a-run-on-several-machines) says how to make such a run. Each figure is from one run
 unless a count is given, and each workload's merged record was checked against every promise, except where noted. Figures are of 0.6.0. The sections that say so are from earlier builds, as is
 the figure marked †.
 
@@ -44,7 +44,7 @@ Clocks were allowed to differ by 30 ms.
 | changes saved a second, which is all that were offered | 14,399 | 14,412 |
 | saves, with round trips of up to 60 ms: median, p99, longest | 0.05, 0.26, 1.84 s | 0.04, 0.19, 1.72 s |
 | content lag; stub lag, at p99 | 0.57; 1.43 s | 0.37; 1.34 s |
-| the longest lag, but for [the runner's own](../docs/workloads.md#a-run-on-several-machines) at 0 s | 10.9 s | 20.3 s |
+| the longest lag, but for [the runner's own](../docs/internals/workloads.md#a-run-on-several-machines) at 0 s | 10.9 s | 20.3 s |
 | the other spaces' 6,000 returns of real tablets: median, p99, longest | 0.35, 1.4, 1.7 s | 0.33, 1.2, 2.3 s |
 | widenings by 400,000 trees; the real ones' median, at about their links' rate | 831; 45 s | 1,668; 41 s |
 | the node added at 260 s: digests current, whole | 12.1 s, 13.6 s; 1.0 GB | 9.0 s, 13.4 s; 1.1 GB |
@@ -67,7 +67,7 @@ A tablet that is also widening needs about 40 s more of its link. The longest re
 | 490 s | | 16.8, 34.9 s | 106 s | 12.7, 16.2 s (67 s) | 79 s |
 | 590 s | writes stop | 13.4, 16.4 s | 66 s | 12.1, 14.4 s | 60 s |
 
-**In the later crowds the limit is the three owners.** [Relays](../docs/architecture.md#hot-spaces) carry nearly all of the busy space's 28 Gbit/s. But once a relay has run for about four minutes, it sends
+**In the later crowds the limit is the three owners.** [Relays](../docs/internals/architecture.md#hot-spaces) carry nearly all of the busy space's 28 Gbit/s. But once a relay has run for about four minutes, it sends
 returning tablets back to its owner, [probably because](real-machines.md#larkspur-in-full) it then keeps less than a minute of the busiest type. Such an owner serves
 250 to 530 at once, at 2.3 to 4.2 Gbit/s, where it holds itself back, and with its serving thread 70 to 100% busy. Relays now trim their history by age, which is meant to cure this.
 That change came after these runs, and **has not been measured on machines**.
@@ -138,7 +138,7 @@ A power cut drops all that was not fsynced. Two runs shared these faults. Neithe
 | all nodes lose power for 5 s, once on slowed disks | 3 | 7.0 s |
 | all nodes lose power, and again 2 s after they start | 1 | 5.0 s |
 | all nodes and all devices lose power | 1 | 3.6 s, with the devices' own time down left out |
-| all nodes lose power, and one stays off for 30 s | 1 | 33 s: [its spaces wait for it](../docs/guarantees.md#where-they-end) |
+| all nodes lose power, and one stays off for 30 s | 1 | 33 s: [its spaces wait for it](../docs/reference/guarantees.md#where-they-end) |
 | one node is cut from the others, both ways or one way | 2 | 0.8 s |
 | nodes and devices are split in two halves, for 12 s | 1 | 12.7 s, for devices that can reach only one owner |
 | one node's disk does 30 operations a second, for 20 s | 1 | 2.8 s |
@@ -146,7 +146,7 @@ A power cut drops all that was not fsynced. Two runs shared these faults. Neithe
 
 ## The main job
 
-*Not measured again on the final code.* Here the network is the limit, so these are not the job's [figures](../docs/performance.md#the-main-job). They show what a crowd does to nodes whose links are too slow for it.
+*Not measured again on the final code.* Here the network is the limit, so these are not the job's [figures](../docs/reference/performance.md#the-main-job). They show what a crowd does to nodes whose links are too slow for it.
 No promise was broken. Waits are those of the real returning tablets, as the median and the longest.
 
 | payloads | nodes + fleet machines | returns | time to step | a return takes | longest save | what was full |

@@ -1,6 +1,6 @@
 # Larkspur with 0.7.0
 
-[slow-returns.md](slow-returns.md) has the story of these runs, and [docs/scale.md](../docs/scale.md) the machines and today's figures.
+[slow-returns.md](slow-returns.md) has the story of these runs, and [docs/reference/scale.md](../docs/reference/scale.md) the machines and today's figures.
 
 ## Larkspur
 
@@ -20,7 +20,7 @@ in seconds, over the real and light tablets that were not also widening. The 25 
 | 590 s | writes stop | 5.1, 7.5, 14.6 | 5.3, 10.8, 59.3 |
 | all six | | 92% within 6 s | 83% within 6 s |
 
-Most returns of over 6 s began on a [relay](../docs/relays.md) whose machine was full, and were moved off it some seconds later. The longest, of about a minute, have another cause, which [0.8.0 fixes](bugs/refilled-owner-sends-everything-again.md):
+Most returns of over 6 s began on a [relay](../docs/internals/relays.md) whose machine was full, and were moved off it some seconds later. The longest, of about a minute, have another cause, which [0.8.0 fixes](bugs/refilled-owner-sends-everything-again.md):
 a few tablets reached the owner that had been wiped, and were sent 125 MB in place of 12. Some fleet machines were full in most crowds. Leaving their tablets out moves a crowd's p99 by 0.6 s at most.
 
 | measure | seed 5 | seed 6 |
@@ -51,4 +51,4 @@ These are the refills in the two runs above, under full load.
 | added at 260 s, for about 180 small spaces | 17.4 and 13.4 s | 22 and 20 s | 1.2 GB |
 | an owner of the busy space, wiped and started again at 420 s | 14.5 and 13.1 s | 64 and 161 s | 6.4 and 7.0 GB |
 
-The [fault run](../docs/scale.md#faults) refilled a wiped node with 270 MB. Its digests were current after 1.5 s, and it was whole after 3.1 s.
+The [fault run](../docs/reference/scale.md#faults) refilled a wiped node with 270 MB. Its digests were current after 1.5 s, and it was whole after 3.1 s.

@@ -153,7 +153,7 @@ in 0.8.0, as their scenarios showed.
 A restored cluster used to get the time for all content on top of its 60 s, which the manual does not promise. It now gets only the time in which a device on a thin link has lost changes to upload.
 
 In a later seed, a node's index had one change of a batch of four. It had fetched that as a parent at the seal of a map, and did not serve the space, just as
-[the manual](../docs/replication.md) says. The check allowed that only after a loss. It now also does while the node changes its map, and still never for a node that serves.
+[the manual](../docs/internals/replication.md) says. The check allowed that only after a loss. It now also does while the node changes its map, and still never for a node that serves.
 
 Another seed ran `verify` 0.4 s after it had made a sector of a device's file unreadable, and `verify` rightly said so. Such a device now runs for 30 s first, in which its scrub has to mend the file.
 

@@ -11,7 +11,7 @@ served them, or whether the fleet's own machines were full. Three earlier explan
 | the nodes' logs, for each connection | not built: a starved node logs late, and says nothing of a dial that it never answered |
 | a trace in the shaper, which real and light devices share | kept. It costs a device in step one atomic load for each piece. It cannot see inside TLS, so only light devices name their redirects |
 
-A part also records its machine's busy share, with stolen time counted as busy. [docs/workloads.md](../docs/workloads.md#why-a-wait-was-long) has the keys.
+A part also records its machine's busy share, with stolen time counted as busy. [docs/internals/workloads.md](../docs/internals/workloads.md#why-a-wait-was-long) has the keys.
 
 ## One run of 0.6.0's feed
 

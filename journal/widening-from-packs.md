@@ -33,7 +33,7 @@ They could: a widening is content that trails the heads from offset 0. That was 
 ## Pages became stored runs
 
 Pages had a cache of their own, in memory. A type of over 256 MiB paid the full price in each pass. A relay passed on each device's request for a page that it lacked, so a crowd in lockstep fetched it many times.
-And erasure had a second cache to empty. A page is now one more form of [stored run](../docs/old-changes.md#pages), and that cache and its path through the relay's stream are deleted. f047549d has them.
+And erasure had a second cache to empty. A page is now one more form of [stored run](../docs/internals/old-changes.md#pages), and that cache and its path through the relay's stream are deleted. f047549d has them.
 
 A stored run depends on its name alone, so a page needed an edge in the log to end at. That also keeps a relay from getting changes from after a revocation that it has not heard of, now that pages travel beside its stream.
 
@@ -58,7 +58,7 @@ The price is two more hand-overs between threads, and an answer that the feed ca
 
 ## Measured
 
-[The manual](../docs/performance.md#widening) has the runs. On nodes of one core a crowd's widening takes a quarter longer than in 0.8.0, and 6 core-seconds more on each node.
+[The manual](../docs/reference/performance.md#widening) has the runs. On nodes of one core a crowd's widening takes a quarter longer than in 0.8.0, and 6 core-seconds more on each node.
 That is about what the first pass over packs should add, but no profile was taken. Reading the first pass in the log's order would inflate each block once, and is the next thing to try.
 
 The gain of each change by itself was not measured on real processes, nor was a lone tablet's first pass.

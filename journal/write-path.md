@@ -8,7 +8,7 @@ each core thread, against 13.6 µs at saturation. So there were two problems: th
 
 Figures are from `cargo run --release -p instep-server --example saving -- 900000`, unless another run is named, on a
 32-core AMD EPYC virtual machine. **Other work kept its load average between 15 and 125**, so only figures in one row or
-table compare. [docs/performance.md](../docs/performance.md) has the final ones.
+table compare. [docs/reference/performance.md](../docs/reference/performance.md) has the final ones.
 
 [Saving on more than one core](saving-on-cores.md) goes on from here.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `format` has the salt of every checksum, and `checkpoint` says which runs count and where the replay of commits begins. No other file had either.
 
-**Fix.** The metadata has a [note](../../docs/disk-format.md#bearings) of both, so they lie in the same files as the writes that need them. A repair finds it without the salt, and writes the file again as it was.
+**Fix.** The metadata has a [note](../../docs/internals/disk-format.md#bearings) of both, so they lie in the same files as the writes that need them. A repair finds it without the salt, and writes the file again as it was.
 The usual opening does the rest, so failed and discarded writes stay so.
 
 | not chosen | why |

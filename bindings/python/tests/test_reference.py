@@ -5,7 +5,7 @@ from pathlib import Path
 
 import instep
 
-PAGE = Path(__file__).parents[3] / "docs/python.md"
+PAGE = Path(__file__).parents[3] / "docs/reference/python.md"
 
 
 def test_every_name_and_method_is_in_the_reference() -> None:
