@@ -77,3 +77,14 @@ The name of each idle space was read from the log every time, which now inflates
 
 Meanwhile another owner, which was far behind, once refused a co-owner's heads because they did not add up to that one's sums. It asked again, and went on.
 The cause is not known. A guess is that it had changes from the third owner which the giver lacked.
+
+The stall left no time to read the replicas, so the run was stopped 48 s after it had settled, and [its figures](../docs/reference/scale.md#with-relays-chosen-by-their-spare-time) do not count.
+On sound machines of the fleet, the first two crowds had a p99 of 6.1 and 5.4 s, against 8.2 and 7.8. The next two were as before, at 5.9 and 5.7.
+Each run had other machines, and this one had fewer weak relays and other changes too. So that agrees with a gain from the choice of relays, but does not prove one.
+
+Left unexplained:
+
+- In the last crowd, the slowest tablets were those that were still catching up when writes stopped. Their streams fell silent just short of the end, and they then went round owners and relays for 3 to 6 s.
+  At that moment 6,500 other tablets return at once, and every part begins to ask every node for its spaces.
+- Widenings had a far longer tail over their links' time than in the first run. Between the two, pages had become stored runs.
+  But this run's report ends at 500 s with widenings under way, which may distort that ratio.
