@@ -77,7 +77,7 @@ I found no hole in the five steps. The rules could stop for good, though, and th
 With unproven logs and two newcomers, the model did not end in 45 s, and the run of all its tests had taken 6 GB after seven minutes. So that case has one reader and a stronger property: whoever has the old logs has the write.
 
 **Still outside the model:** pledges with several newcomers, cursors, a second change, and votes on a disk that goes back to a stage with other witnesses. The last rests on rule 5: a pair of a later map is read
-unless the node has found that map unsealed since its start, and then it cannot have voted under it. The seeds of `instep-sim --maps` play all four. Nobody but their author has reviewed the rows above or the node's code.
+unless the node has found that map unsealed since its start, and then it cannot have voted under it. The seeds of `instep-sim --maps` play all four. A [check from outside](changes-of-map-from-outside.md) has since read the node's code for stages, votes and losses.
 
 ## In the node
 
