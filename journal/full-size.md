@@ -76,7 +76,7 @@ Those were the newest on the next relay too, so some were moved eight times, at 
 The name of each idle space was read from the log every time, which now inflates a packed block. With the parts paused, that owner caught up in 20 s. A node now reads each name once.
 
 Meanwhile another owner, which was far behind, once refused a co-owner's heads because they did not add up to that one's sums. It asked again, and went on.
-The cause is not known. A guess is that it had changes from the third owner which the giver lacked.
+That happens when it has a change that the giver [has yet to index](bugs/givers-lag-taken-for-damage.md).
 
 The stall left no time to read the replicas, so the run was stopped 48 s after it had settled, and [its figures](../docs/reference/scale.md#with-relays-chosen-by-their-spare-time) do not count.
 On sound machines of the fleet, the first two crowds had a p99 of 6.1 and 5.4 s, against 8.2 and 7.8. The next two were as before, at 5.9 and 5.7.

@@ -32,7 +32,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const ASKED_AT_ONCE: usize = 32;
 
 /// A stream whose answers take this long counts as far behind, however few bytes it has left.
-const LONGEST_LAG: Duration = Duration::from_secs(5);
+/// So this is also how long a giver is given to index the changes that its taker has.
+pub(super) const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 /// Whether a stream has much left to bring, or the link or the own disk keeps that from getting here in good time.
 /// The peer's `Ping`s tell what is left even if no `Ship` has come yet.
@@ -162,7 +163,7 @@ impl HeadsFirst {
         self.givers.contains_key(&number)
     }
 
-    /// If the transfer is of heads: how far the node had its giver's log.
+    /// If the transfer is of heads: how far the node had indexed its giver's log.
     pub fn since(&self, number: u64) -> Option<Option<Position>> {
         self.givers.get(&number).map(|giver| giver.since)
     }
@@ -176,9 +177,9 @@ impl HeadsFirst {
     }
 
     pub fn began(&mut self, log: &Log, replication: &Replication, peer: NodeIndex, number: u64) {
-        // What the disk has yet to take may never reach the index.
         let follower = replication.links().followers.get(&(peer, Lane::Kept)).filter(|_| !self.in_full.contains(&peer));
-        let since = follower.and_then(|follower| follower.marks.at(log.synced()));
+        // The digest starts from the index, which trails the log. Just after a start, no mark may be as old as the index.
+        let since = follower.and_then(|it| it.marks.at(log.all_visible_to()).or_else(|| it.marks.at(log.synced())));
         self.givers.insert(number, Giver { peer, since, own_end: log.end(), offered: Vec::new() });
     }
 

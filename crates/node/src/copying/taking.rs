@@ -14,7 +14,7 @@ use instep_wire::{ConnId, Now, Position};
 
 use super::{
     Note, Want, WantHeads,
-    heads_first::{HeadsFirst, Step},
+    heads_first::{HeadsFirst, LONGEST_LAG, Step},
     last_shown::LastShown,
     sources::{Class, Sources},
     transfer::{Sink, Transfer, Work},
@@ -255,11 +255,18 @@ impl Taking {
                     self.last_shown.keep(shown);
                 }
             };
-            let outcome = transfer.advance(log, ready, &self.files, beat, &mut show);
+            let outcome = transfer.advance(log, ready, &self.files, beat, &mut show, now);
             let is_silent = transfer.covers.is_none() && now >= transfer.heard + SILENCE;
             match outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a copy")) {
                 Err(Error::Damaged(_) | Error::Invalid(_)) => failed.push((number, Failure::Refused)),
                 Err(_) => failed.push((number, Failure::Broken)),
+                Ok(()) if beat && transfer.differs_since().is_some_and(|since| now >= since + LONGEST_LAG) => {
+                    tracing::info!(
+                        giver = transfer.source,
+                        "the own heads still differ from a giver's; asking for all"
+                    );
+                    failed.push((number, Failure::Refused));
+                }
                 Ok(()) => silent.extend(is_silent.then_some((number, transfer.conn))),
             }
         }

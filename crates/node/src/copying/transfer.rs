@@ -1,6 +1,9 @@
 //! The taker's end of one copy, from its first piece until the store can install it.
 
-use std::{collections::VecDeque, io};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+};
 
 use bytes::Bytes;
 use instep_disk::{Job, Ticket};
@@ -32,6 +35,8 @@ pub(super) struct Transfer {
     pub work: Work,
     /// For heads alone: what the own index had of the spaces that were asked for since the last job began.
     pub baselines: Vec<Baseline>,
+    /// For heads alone: the spaces whose heads have come but do not add up with the own yet, and since when.
+    differing: BTreeMap<SpaceId, Now>,
     pieces: Queue<Bytes>,
     records: Writes<Records>,
     payloads: Writes<Bytes>,
@@ -127,6 +132,7 @@ impl Transfer {
             covers: None,
             work: Work::Waiting(sink),
             baselines: Vec::new(),
+            differing: BTreeMap::new(),
             pieces: Queue(VecDeque::new()),
             records: Writes::new(),
             payloads: Writes::new(),
@@ -157,6 +163,11 @@ impl Transfer {
         is_within
     }
 
+    /// Since when some space's heads have failed to add up with the own.
+    pub fn differs_since(&self) -> Option<Now> {
+        self.differing.values().copied().min()
+    }
+
     /// Collects what jobs have done, and starts the next. On the `beat` it speaks even if it has nothing new to say.
     pub fn advance(
         &mut self,
@@ -165,6 +176,7 @@ impl Transfer {
         files: &Files,
         beat: bool,
         shown: &mut impl FnMut(Shown),
+        now: Now,
     ) -> Result<()> {
         let written_before = self.written_bytes;
         if let Work::Taking(ticket) = &self.work
@@ -176,6 +188,10 @@ impl Transfer {
                     Some(records) => self.records.waiting.0.push_back((records, bytes)),
                     None => self.written_bytes += bytes,
                 }
+            }
+            if let Sink::Heads(tally) = &sink {
+                let since = |space| self.differing.get(space).copied().unwrap_or(now);
+                self.differing = tally.differing().iter().map(|space| (*space, since(space))).collect();
             }
             self.work = Work::Waiting(sink);
         }

@@ -234,3 +234,57 @@ fn it_computes_its_digest_from_its_own_heads_and_only_those_that_have_changed() 
     assert!(moved < 60_000 && !is_serving(&world, c, space), "{moved} bytes");
     let_it_catch_up(&mut world, space, [a, b, c]);
 }
+
+/// What the heads of 1,580 objects take by themselves.
+const EVERY_HEAD_BYTES: usize = 1580 * 64;
+
+/// Makes `c` ask `a` for the heads of 1,580 objects while its index has one more, which `a` has logged but cannot index
+/// until it reaches `b` again. Gives the bytes that `c` had moved before.
+fn ask_a_giver_that_lags(seed: u64) -> (World, SpaceId, [Host; 3], Tablet, usize) {
+    let (mut world, space, [a, b, c], writer) = space_with_writer(seed);
+    fill(&mut world, writer, "order", 1500, None);
+    world.settle();
+    world.isolate(c);
+    world.run_for(secs(5));
+    write_much(&mut world, writer, [a, b]);
+    world.hold_jobs(b, None);
+    world.heal();
+    world.separate(c, &[a]);
+    world.wait_until("it has caught up from b", secs(5), |world| is_serving(world, c, space));
+    world.heal();
+    world.run_for(secs(5));
+    world.reach_only(writer, b);
+    world.separate(a, &[b]);
+    fill(&mut world, writer, "order", 1, None);
+    world.run_for(secs(1));
+    assert_eq!([a, c].map(|node| reported(&world, node, space).map(|it| it.1)), [Some(1580), Some(1581)]);
+    let before = world.wire_bytes(c);
+    world.hold_jobs(c, Some("take a copy"));
+    world.separate(c, &[b]);
+    world.wait_until("the heads of a have come", secs(10), |world| world.held_jobs(c) > 0);
+    world.hold_jobs(c, None);
+    world.run_for(secs(1));
+    (world, space, [a, b, c], writer, before)
+}
+
+#[test]
+fn it_waits_for_a_giver_that_has_yet_to_index_some_of_its_own_heads() {
+    let (mut world, space, [a, b, c], writer, before) = ask_a_giver_that_lags(10);
+    assert_eq!(reported(&world, c, space), reported(&world, b, space));
+    world.set_cut(a, b, false);
+    world.set_cut(b, a, false);
+    fill(&mut world, writer, "order", 1, None);
+    world.run_for(secs(8));
+    assert_eq!(reported(&world, c, space), reported(&world, b, space));
+    let moved = world.wire_bytes(c) - before;
+    assert!(moved < EVERY_HEAD_BYTES && !is_serving(&world, c, space), "{moved} bytes");
+    let_it_catch_up(&mut world, space, [a, b, c]);
+}
+
+#[test]
+fn it_asks_for_every_head_if_its_own_go_on_differing_from_the_givers() {
+    let (mut world, space, [a, b, c], _, before) = ask_a_giver_that_lags(11);
+    world.wait_until("every head has come", secs(6), |world| world.wire_bytes(c) - before > EVERY_HEAD_BYTES);
+    wait_for_digest(&mut world, space, c, a);
+    let_it_catch_up(&mut world, space, [a, b, c]);
+}

@@ -2,8 +2,11 @@
 //!
 //! A digest that is passed on unchecked says nothing about the node that reports it. So the taker adds up every entry that
 //! comes, and takes out the heads that it replaces. The giver's sums only check the result.
+//!
+//! The own index may have changes that the giver has yet to index. The giver sends their trees once it has, so until
+//! the sums have first agreed, a difference only means that there is no digest yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use instep_model::{Digest, Heads, Prefix, SetHash, SpaceId, TreeId, TypeName};
@@ -28,6 +31,10 @@ pub struct Shown {
 #[derive(Debug, Default)]
 pub struct Tally {
     spaces: BTreeMap<SpaceId, BTreeMap<TypeName, Sum>>,
+    /// The spaces that began from the own index and have not been shown, with the types that the giver has yet to confirm.
+    unconfirmed: BTreeMap<SpaceId, BTreeSet<TypeName>>,
+    /// Those of them whose heads have all come.
+    differing: BTreeSet<SpaceId>,
 }
 
 /// What the own index had of a space at one instant, for a giver that sends only what has changed.
@@ -65,7 +72,14 @@ impl Store {
 impl Tally {
     /// Starts a space from the own index. None of its pieces may have been taken.
     pub fn start_from(&mut self, baseline: Baseline) {
+        let types = baseline.types.iter().filter(|(_, sum)| sum.trees > 0).map(|(ty, _)| ty.clone());
+        self.unconfirmed.insert(baseline.space, types.collect());
         self.spaces.insert(baseline.space, baseline.types);
+    }
+
+    /// The spaces that have no digest because the giver's heads and the own have not added up so far. They may never.
+    pub fn differing(&self) -> &BTreeSet<SpaceId> {
+        &self.differing
     }
 
     /// Takes the next piece of an export of heads, without its mark. After an error the tally is of no use.
@@ -85,17 +99,40 @@ impl Tally {
         match part {
             Part::Entries { space, ty, items } => self.sum_mut(*space, ty).list(Item::all_in(items)?)?,
             Part::Changed { space, ty, items } => self.sum_mut(*space, ty).change(Item::all_in(items)?)?,
-            Part::Summary { space, ty, trees, hash } => {
-                let sum = self.sum_mut(*space, ty);
-                if sum.trees != *trees || sum.hash != *hash {
-                    return Err(DISAGREES);
+            Part::Summary { space, ty, trees, hash } => self.check(*space, ty, *trees, hash)?,
+            Part::Deleted { space, ty } => {
+                self.spaces.entry(*space).or_default().remove(ty);
+                if let Some(types) = self.unconfirmed.get_mut(space) {
+                    types.remove(ty);
                 }
             }
-            Part::Deleted { space, ty } => _ = self.spaces.entry(*space).or_default().remove(ty),
-            Part::Shown(space) => return Ok(Some(self.shown(*space))),
+            Part::Shown(space) => return Ok(self.end_round(*space)),
             Part::Long { .. } | Part::Records(_) => {}
         }
         Ok(None)
+    }
+
+    /// Compares a type with the giver's sums.
+    fn check(&mut self, space: SpaceId, ty: &TypeName, trees: u64, hash: &SetHash) -> Result<()> {
+        let sum = self.sum_mut(space, ty);
+        let agrees = sum.trees == trees && sum.hash == *hash;
+        match self.unconfirmed.get_mut(&space) {
+            Some(types) if agrees => _ = types.remove(ty),
+            Some(types) => _ = types.insert(ty.clone()),
+            None if agrees => {}
+            None => return Err(DISAGREES),
+        }
+        Ok(())
+    }
+
+    fn end_round(&mut self, space: SpaceId) -> Option<Shown> {
+        if self.unconfirmed.get(&space).is_some_and(|types| !types.is_empty()) {
+            self.differing.insert(space);
+            return None;
+        }
+        self.unconfirmed.remove(&space);
+        self.differing.remove(&space);
+        Some(self.shown(space))
     }
 
     pub(super) fn sum(&self, space: SpaceId, ty: &TypeName) -> Option<&Sum> {

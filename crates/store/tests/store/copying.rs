@@ -318,6 +318,7 @@ fn tally_heads(from: &mut Store, to: &Store, since: u64, harm: impl Fn(&mut Vec<
             job.run();
         }
     }
+    assert_eq!(tally.differing().contains(&SPACE), digests.is_empty());
     Ok(digests)
 }
 
@@ -348,12 +349,36 @@ fn the_own_heads_and_those_that_have_changed_add_up_to_the_givers_digest() {
 fn no_digest_is_shown_of_heads_that_have_come_wrong_or_are_not_here() {
     let (mut from, to, since, change) = parted();
     let outcome = tally_heads(&mut from, &to, since, |piece| flip_first(piece, &change.id().0));
-    assert!(matches!(outcome, Err(Error::Damaged(_))), "{outcome:?}");
+    assert!(outcome.as_ref().is_ok_and(Vec::is_empty), "{outcome:?}");
 
     let (mut from, to, ..) = parted();
     let beyond_the_taker = from.log_end();
     let outcome = tally_heads(&mut from, &to, beyond_the_taker, |_| {});
+    assert!(outcome.as_ref().is_ok_and(Vec::is_empty), "{outcome:?}");
+}
+
+#[test]
+fn heads_that_come_wrong_once_the_sums_have_agreed_are_damage() {
+    let (mut from, to, since, _) = parted();
+    let changed_late = root(&ty("b"), 209).id();
+    let outcome = tally_heads(&mut from, &to, since, |piece| flip_first(piece, &changed_late.0));
     assert!(matches!(outcome, Err(Error::Damaged(_))), "{outcome:?}");
+}
+
+#[test]
+fn own_heads_that_the_giver_has_yet_to_index_only_delay_the_digest() {
+    let (mut from, mut to, since, _) = parted();
+    save(&mut to, &root(&ty("b"), 207), 10);
+    let digests = tally_heads(&mut from, &to, since, |_| {}).unwrap();
+    assert!(digests.len() == 5 && digests.iter().all(|[computed, givers]| computed == givers), "{digests:?}");
+}
+
+#[test]
+fn no_digest_is_shown_with_a_type_that_the_giver_has_not_confirmed() {
+    let (mut from, mut to, since, _) = parted();
+    save(&mut to, &root(&ty("own"), 0), 10);
+    let digests = tally_heads(&mut from, &to, since, |_| {}).unwrap();
+    assert!(digests.is_empty(), "{digests:?}");
 }
 
 #[test]
