@@ -59,10 +59,33 @@ The price is two more hand-overs between threads, and an answer that the feed ca
 ## Measured
 
 [The manual](../docs/reference/performance.md#widening) has the runs. On nodes of one core a crowd's widening takes a quarter longer than in 0.8.0, and 6 core-seconds more on each node.
-That is about what the first pass over packs should add, but no profile was taken. Reading the first pass in the log's order would inflate each block once, and is the next thing to try.
+That is about what the first pass over packs should add: see [the profile](#what-limits-it).
 
 The gain of each change by itself was not measured on real processes, nor was a lone tablet's first pass.
 Light devices had dated a page by when they first saw it, which an edge makes too late. They now go by the first change that it lacks.
 
 Admission with `Later` was again not built. Pages wait in a queue of their own, and hold up no `sync` there. But all who widen share equally, so under overload they all end late.
 Taking them in turn should about halve the mean.
+
+## What limits it
+
+The nodes' CPU does, in both releases: 85 and 104 core-seconds on three cores are 28 and 35 s, which is what the widenings took. So 6.3 s on each node are to be explained.
+
+Building pages was profiled alone: 43,000 trees with 100,000 changes of about 200 bytes of JSON numbers, in 256 pages, with no stale page. It was a release build on memory-backed files, on a machine with a load of over 40.
+
+| a page is built | µs of CPU for each change, three runs | where it goes, by `perf` |
+|---|---|---|
+| from a log that is not packed | 17.7, 18.9, 18.8 | 60% compressing the page at zstd's level 9, 6% the quick attempt before that, 5% hashing |
+| from packs | 35.6, 35.8, 39.1 | 36% inflating blocks, 6% finding the records in them, 27% compressing the page, 5% hashing |
+
+So packs add 18 µs to a change: each inflates a block of 16 KiB for one record. For the crowd's 400,000 changes that is 7 s on each owner, if all of them are packed.
+It fits, but is an upper bound, since the newest gibibyte of a log is not packed and the run did not note how much was. The run itself has still not been profiled.
+
+Nothing was changed. Trimming the code around zstd could gain under a tenth of a page's cost. A cache of blocks would have to hold most of the packed log, since a page's records are spread evenly over it. What to try, in this order:
+
+1. Run `sync-beside-widening` with `unpacked_bytes` set to `None`, which turns packing off. If the widening does not return to 28 s, the rest is in serving pages as stored runs.
+2. Build many neighbouring pages in one job, and read their records in the log's order, one generation of parents at a time. A block of 40 records has about five of that type,
+   so a job needs half of the type to halve the inflating, and all of it to save four fifths. The first page then comes late, unless it is still built alone.
+3. Compress pages at the quick level while the serving thread is late. That saves about 11 µs a change, or 4 s of the run, but costs about a tenth more bytes of payloads. A stored run would also no longer depend on its name alone.
+
+Pages are at most 15 of a node's 35 core-seconds. So even free pages would only just reach the link's 19 s.
