@@ -88,4 +88,4 @@ Nothing was changed. Trimming the code around zstd could gain under a tenth of a
    so a job needs half of the type to halve the inflating, and all of it to save four fifths. The first page then comes late, unless it is still built alone.
 3. Compress pages at the quick level while the serving thread is late. That saves about 11 µs a change, or 4 s of the run, but costs about a tenth more bytes of payloads. A stored run would also no longer depend on its name alone.
 
-Pages are at most 15 of a node's 35 core-seconds. So even free pages would only just reach the link's 19 s.
+By these times the first pass is about 15 of a node's 35 core-seconds. So even a free one would only just reach the link's 19 s.
