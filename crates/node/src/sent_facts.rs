@@ -2,10 +2,12 @@
 //!
 //! It looks only at the frame and at the bytes on the disk, so it does not depend on how the node orders the two.
 
+use instep_model::NodeIndex;
 use instep_rules::{Agreement, Tally};
 
 use crate::{
     ledger::{self, Ledger},
+    map::Pair,
     protocol::{
         Message, View,
         incoming::{Frame, Incoming},
@@ -14,7 +16,11 @@ use crate::{
 
 /// Names the fact in `sent` that the sender's disk lacks, if there is one. `read_durable` gives a file of that disk as
 /// the worst power cut would leave it.
-pub fn unstored_fact(sent: &Incoming, read_durable: impl Fn(&str) -> Vec<u8>) -> Option<&'static str> {
+pub fn unstored_fact(
+    sent: &Incoming,
+    receiver: NodeIndex,
+    read_durable: impl Fn(&str) -> Vec<u8>,
+) -> Option<&'static str> {
     let Frame::Peer(message, _) = &sent.0 else { return None };
     let durable = || ledger::newest_of(ledger::COPIES.map(&read_durable));
     match message {
@@ -33,9 +39,12 @@ pub fn unstored_fact(sent: &Incoming, read_durable: impl Fn(&str) -> Vec<u8>) ->
             lacks_any(&votes, &gossip.progress.votes).then_some("a vote on a seal")
         }
         Message::Words(words) => {
-            // A later stage may have ended the group.
-            let ledger = durable().filter(|it| it.layout.stage() <= words.said.stage)?;
-            words.left_out().any(|third| !ledger.pledges.leaves_out(third)).then_some("a pledge")
+            let ledger = durable()?;
+            // A later stage may have ended the group, and its pledge with it.
+            let lasts = |third| {
+                ledger.layout.stage() <= words.said.stage || ledger.topology().is_old(Pair::new(receiver, third))
+            };
+            words.left_out().any(|third| lasts(third) && !ledger.pledges.leaves_out(third)).then_some("a pledge")
         }
         Message::Losses(losses) => {
             // A node that leaves forgets what is closed.

@@ -97,7 +97,10 @@ impl World {
                 histories.entry(tree).or_insert_with(|| self.record.history(tree, &heads(tree))).contains(id)
             };
             if self.record.changes[first].author.space == space {
-                let is_live = |tree| !self.record.erased.contains(&tree) && !self.has_dropped(host, tree);
+                let shows_purge =
+                    |tree: TreeId| self.record.erased.contains(&tree) && heads(tree).has(&tree.erased_head());
+                let is_live =
+                    |tree| !self.record.is_erased(tree) && !shows_purge(tree) && !self.has_dropped(host, tree);
                 let batch = Vec::from_iter(batch.iter().filter(|id| is_live(self.record.changes[id].tree)));
                 let shown = batch.iter().filter(|id| is_shown(id)).count();
                 let (name, all) = (self.name(host), batch.len());

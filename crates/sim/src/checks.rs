@@ -366,7 +366,10 @@ impl World {
             return;
         }
         let entry = self.replica(tablet).entry(tablet.space, object);
-        if entry.is_err() && self.record.cutoff_of(object).is_some() {
+        // A node may call it absent before the cutoff has reached the tablet, or anybody has been told that it is saved.
+        let stands =
+            |cutoff| self.is_saved(cutoff) || self.nodes.iter().filter(|it| self.has_record(cutoff, **it)).count() >= 2;
+        if entry.is_err() && (self.has_dropped(tablet, object) || self.record.cutoff_of(object).is_some_and(stands)) {
             return;
         }
         let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });

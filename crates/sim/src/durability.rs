@@ -1,5 +1,6 @@
 //! Checks of when a node writes: it waits for no fsync itself, and tells no peer of a fact that is not yet durable.
 
+use instep_model::NodeIndex;
 use instep_node::Incoming;
 
 use crate::{Host, World, machine::Machine, process::Process};
@@ -28,7 +29,8 @@ impl Machine {
 
 impl World {
     /// Looks at a frame that one node sends to another.
-    pub(crate) fn check_facts_are_durable(&mut self, sender: Host, sent: &Incoming) {
+    pub(crate) fn check_facts_are_durable(&mut self, sender: Host, receiver: Host, sent: &Incoming) {
+        let receiver = self.nodes.iter().position(|node| *node == receiver).expect("it is a node") as NodeIndex;
         let machine = &self.machines[sender.0];
         let read_durable = |name: &str| {
             let mut found = Vec::new();
@@ -40,7 +42,7 @@ impl World {
             });
             found
         };
-        let too_soon = instep_node::unstored_fact(sent, read_durable);
+        let too_soon = instep_node::unstored_fact(sent, receiver, read_durable);
         if let Some(fact) = too_soon.filter(|_| !machine.corrupted && !machine.has_harmed_copy) {
             panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
         }

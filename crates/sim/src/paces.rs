@@ -1,8 +1,8 @@
 //! Setting a device's pace, and what it may then do on its link.
 
-use instep_replica::{Pace, Result};
+use instep_replica::{Pace, Problem, Result};
 
-use crate::{Host, World};
+use crate::{Host, Tablet, World};
 
 impl World {
     /// Changes a device's pace. A faulty disk may refuse.
@@ -15,6 +15,23 @@ impl World {
     /// Any machine but a running device counts as live.
     pub(crate) fn pace_of(&self, host: Host) -> Pace {
         self.try_replica(host).map_or(Pace::Live, |replica| replica.pace())
+    }
+
+    /// Whether a tablet is paused, or thrifty with a large payload in its outbox, behind which other writes may wait.
+    pub(crate) fn is_held_by_its_pace(&self, tablet: Tablet) -> bool {
+        match self.pace_of(tablet.host) {
+            Pace::Live => false,
+            Pace::Thrifty => self.record.changes.values().any(|it| it.author == tablet && it.awaits_verdict()),
+            Pace::Paused => true,
+        }
+    }
+
+    /// Whether a thrifty tablet says that a large payload waits, and its space does have one. It need not get in step then.
+    pub(crate) fn holds_a_payload_back(&self, tablet: Tablet) -> bool {
+        let problem = || self.replica(tablet).status(tablet.space, self.clock(tablet)).ok()?.problem;
+        self.pace_of(tablet.host) == Pace::Thrifty
+            && problem() == Some(Problem::Thrifty)
+            && self.record.changes.values().any(|it| it.author.space == tablet.space && it.is_large())
     }
 
     /// Has every running device go live, since the promises of progress are for that pace.

@@ -2,7 +2,7 @@
 
 use instep_disk::Disk;
 use instep_model::{ChangeId, limits::INLINE_PAYLOAD_BYTES};
-use instep_replica::{Entry, SaveState, State};
+use instep_replica::{Entry, Pace, SaveState, State};
 
 use crate::{
     Crash, Host, Tablet, World, ms,
@@ -10,9 +10,13 @@ use crate::{
 };
 
 impl Written {
+    pub(crate) fn is_large(&self) -> bool {
+        self.payload.as_ref().is_some_and(|payload| payload.len() > INLINE_PAYLOAD_BYTES)
+    }
+
     /// Whether it has a large payload, and no node has yet told a device that it is saved.
     pub(crate) fn awaits_verdict(&self) -> bool {
-        !self.has_verdict && self.payload.as_ref().is_some_and(|payload| payload.len() > INLINE_PAYLOAD_BYTES)
+        !self.has_verdict && self.is_large()
     }
 }
 
@@ -98,7 +102,8 @@ impl World {
             Vec::from_iter(owners.filter(|it| near.iter().any(|near| near == it || self.are_linked(*near, *it))));
         let is_stranded = |change: &ChangeId| {
             let Written { author, saved, .. } = self.record.changes[change];
-            let can_upload = self.can_save(author) && !self.is_on_thin_link(author.host);
+            let can_upload =
+                self.can_save(author) && self.pace_of(author.host) == Pace::Live && !self.is_on_thin_link(author.host);
             saved.is_some()
                 && self.is_left_to_its_author(*change)
                 && !can_upload

@@ -45,7 +45,7 @@ impl World {
         let is_writer = |(grant, role): &(_, Option<Role>)| *role >= Some(Role::Writer) && self.is_saved(*grant);
         self.is_up(tablet)
             && !self.machines[tablet.host.0].corrupted
-            && self.pace_of(tablet.host) == Pace::Live
+            && !self.is_held_by_its_pace(tablet)
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)
             && !self.record.limited.contains(&tablet)
@@ -54,7 +54,8 @@ impl World {
 
     /// A tablet whose disk is full or hung still has to get its durable writes saved.
     fn has_gone_on(&self, tablet: Tablet) -> bool {
-        self.has_its_writes_saved(tablet) && (!self.is_sound(tablet.host) || self.is_in_step(tablet))
+        self.has_its_writes_saved(tablet)
+            && (!self.is_sound(tablet.host) || self.is_in_step(tablet) || self.holds_a_payload_back(tablet))
     }
 
     fn has_its_writes_saved(&self, tablet: Tablet) -> bool {
@@ -127,6 +128,8 @@ impl World {
         waiting.iter().for_each(|tablet| (0..12).for_each(|_| self.write_any(*tablet, Some(8000))));
         self.run_for(WATCH);
         waiting.retain(|tablet| self.is_up(*tablet) && !self.is_in_step(*tablet));
+        // A paused device is quiet whatever the faults are, so it must not count as one that has waited.
+        waiting.retain(|tablet| self.pace_of(tablet.host) != Pace::Paused);
         let hosts = BTreeSet::from_iter(waiting.iter().map(|tablet| tablet.host));
         let before = Vec::from_iter(hosts.iter().map(|host| (self.standstill(*host), self.traffic(*host))));
         let hung = Vec::from_iter(self.nodes.iter().copied().filter(|node| is_hung(self, node)));

@@ -73,7 +73,7 @@ impl World {
                 }
                 let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
                 self.wiretap.shipped_to.entry(from).or_default().extend(sent.has_records().then_some(to));
-                self.check_facts_are_durable(from, &sent);
+                self.check_facts_are_durable(from, to, &sent);
             }
             (true, false) => return self.overhear_node(from, to, frame),
             (false, _) => self.overhear_device(from, to, &frame),

@@ -42,14 +42,21 @@ struct Tablet {
     folder: TempDir,
     choices: BTreeMap<SpaceId, Choice>,
     cursor: Option<ChangedCursor>,
+    /// The objects to which it has written.
+    written: BTreeSet<TreeId>,
 }
 
 impl Tablet {
     fn new(cluster: &TestCluster, spaces: [SpaceId; 2]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let id = Device::init(&folder, cluster.folder().cluster_file()).unwrap();
-        let mut tablet =
-            Self { device: Device::open(&folder).unwrap(), folder, choices: BTreeMap::new(), cursor: None };
+        let mut tablet = Self {
+            device: Device::open(&folder).unwrap(),
+            folder,
+            choices: BTreeMap::new(),
+            cursor: None,
+            written: BTreeSet::new(),
+        };
         for space in spaces {
             cluster.grant(space, &[id], Role::Writer);
             tablet.choose(space, Jobs::Selected);
@@ -100,15 +107,16 @@ impl Tablet {
         let name = NAMES.choose(rng).unwrap();
         let any = space.list(&Query::default())?.items.choose(rng).map_or(space.named_id("job", name)?, |it| it.id);
         let Choice { jobs, pins, .. } = self.choices.get_mut(&id).unwrap();
+        let written = &mut self.written;
         match rng.random_range(0..40) {
-            0..4 => _ = space.create("job", Content::json(&row))?,
+            0..4 => _ = written.insert(space.create("job", Content::json(&row))?.id),
             4..6 => {
-                _ = space
-                    .write(Write::create("job".parse()?, Content::json(&row)).then(Content::bytes(vec![7; 20_000])))?
+                let write = Write::create("job".parse()?, Content::json(&row)).then(Content::bytes(vec![7; 20_000]));
+                written.insert(space.write(write)?.id);
             }
-            6..10 => _ = space.put_named("job", name, &row)?,
-            10..18 => _ = space.change(any, Content::json(&row))?,
-            18 => _ = space.delete(any)?,
+            6..10 => _ = written.insert(space.put_named("job", name, &row)?.id),
+            10..18 => _ = space.change(any, Content::json(&row)).map(|_| written.insert(any))?,
+            18 => _ = space.delete(any).map(|_| written.insert(any))?,
             19..23 => _ = space.pin(any).map(|()| pins.insert(any))?,
             23..25 => _ = space.unpin(any).map(|()| pins.remove(&any))?,
             25..29 => {
@@ -149,8 +157,8 @@ impl Tablet {
         let mut shown = Values::new();
         for entry in space.list(&Query::default()).unwrap().items {
             // A device pins an erased object to which it has written, to get the purge.
-            let state =
-                if is_kept(&entry.id) || entry.is_erased() && entry.pinned { State::Present } else { State::Skipped };
+            let is_pinned_for_purge = entry.is_erased() && entry.pinned && self.written.contains(&entry.id);
+            let state = if is_kept(&entry.id) || is_pinned_for_purge { State::Present } else { State::Skipped };
             assert_eq!((entry.state, entry.held_heads.is_empty()), (state, state == State::Skipped), "{entry:?}");
             assert_eq!(entry.is_erased(), erased.contains(&entry.id), "{entry:?}");
             match space.get(entry.id) {

@@ -54,6 +54,25 @@ fn a_new_node_in_a_cluster_with_zones_names_one() {
     shell.run(&format!("cluster add-node c {address}@east --no-wait"));
 }
 
+/// Of four nodes, the first two die, and the third restarts without them.
+fn lose_the_east(shell: &Shell) -> Vec<Running> {
+    let mut running = start_all(shell, 4, "--pledge-after 1");
+    shell.run("cluster status c --wait 30");
+    create_spaces(shell, 8);
+    running.drain(..3);
+    running.push(start(shell, 2, "--pledge-after 1"));
+    wait_for_status(shell, "the restarted node to be ready", |status| status["nodes"][2]["ready"] == true);
+    running
+}
+
+#[test]
+fn in_groups_one_of_two_dead_nodes_that_share_no_space_is_replaced_without_accepting_a_loss() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &["@east", "@east", "@west", "@north"]);
+    let _nodes = lose_the_east(&shell);
+    shell.run("cluster replace-node c 0 --no-wait");
+}
+
 #[test]
 fn two_dead_nodes_that_share_no_space_are_not_said_to_hold_the_only_copy() {
     let shell = Shell::new();
@@ -63,12 +82,7 @@ fn two_dead_nodes_that_share_no_space_are_not_said_to_hold_the_only_copy() {
     let map =
         instep_model::ClusterMap::new(&admin, read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes).unwrap();
     std::fs::write(shell.path("c/cluster.toml"), map.to_toml()).unwrap();
-    let mut nodes = start_all(&shell, 4, "--pledge-after 1");
-    shell.run("cluster status c --wait 30");
-    create_spaces(&shell, 8);
-    nodes.drain(..3);
-    nodes.push(start(&shell, 2, "--pledge-after 1"));
-    wait_for_status(&shell, "the restarted node to be ready", |status| status["nodes"][2]["ready"] == true);
+    let _nodes = lose_the_east(&shell);
     shell.fails(1, "cluster replace-node c 0", "They need none of its changes");
 }
 

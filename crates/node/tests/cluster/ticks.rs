@@ -129,3 +129,21 @@ fn a_co_owner_that_falls_silent_holds_up_no_save_for_a_further_tick() {
     depots.run(seconds(4));
     assert!(depots.wait_at(100) <= 60 * STEP, "{:?}", depots.wait_at(100));
 }
+
+#[test]
+fn a_large_cluster_rests_quietly_and_co_owners_notice_a_silent_node_as_soon_as_in_a_small_one() {
+    let count = 48;
+    let mut cluster = Cluster::in_groups(count, 0);
+    cluster.run(seconds(2));
+    cluster.node_messages.clear();
+    cluster.run(seconds(10));
+    let each_second = cluster.node_messages.values().sum::<u64>() / 10 / count as u64;
+    assert!((40..=60).contains(&each_second), "{each_second} messages a second for each node");
+
+    let co_owners = Vec::from_iter((1..count).filter(|node| cluster.map.may_share_a_space(0, *node as u16)));
+    let misses_first = |it: &Cluster, node| it.status(node).peers.iter().any(|peer| peer.index == 0 && !peer.connected);
+    assert!(co_owners.len() >= 2 && !co_owners.iter().any(|node| misses_first(&cluster, *node)));
+    cluster.isolate(0);
+    cluster.run(3300 * STEP);
+    assert!(co_owners.iter().all(|node| misses_first(&cluster, *node)));
+}

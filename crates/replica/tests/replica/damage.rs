@@ -163,11 +163,10 @@ fn no_lost_block_has_a_discarded_write_saved() {
             depot.world.select(crew, types);
             depot.world.run_for(secs(2));
         };
-        let mistake = depot.be_refused(|depot| {
-            let mistake = depot.world.create(crew, "order");
-            depot.world.create(crew, "order");
+        let [mistake, other] = depot.be_refused(|depot| {
+            let written = [(); 2].map(|()| depot.world.create(crew, "order"));
             flush(depot, &["order", "log"]);
-            mistake
+            written
         });
         depot.world.call(crew, |replica, _| replica.discard_refused(space, mistake.change)).unwrap();
         flush(&mut depot, &["order"]);
@@ -198,6 +197,7 @@ fn no_lost_block_has_a_discarded_write_saved() {
         depot.catch_up();
         assert!(!depot.office_has(mistake.object, mistake.change), "the discarded write is saved");
         let refused = depot.world.replica(crew).refused(space, None, 9).unwrap().items;
+        assert!(refused.len() == 2 && refused.iter().any(|it| it.id == other.change), "{refused:?}");
         assert!(refused.iter().any(|it| it.id == mistake.change && it.reason.contains("unknown")), "{refused:?}");
         depot.world.call(crew, |replica, now| replica.retry_refused(space, now)).unwrap();
         depot.catch_up();

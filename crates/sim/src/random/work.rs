@@ -132,7 +132,6 @@ impl Run {
         drop(self.world.try_choose(tablet, Chosen { types, on_demand }));
     }
 
-    /// Half the time the object with the most changes, so that edits collide.
     /// Half of them follow a cut, so that the device is behind and looks the object up.
     fn fetch(&mut self, tablet: Tablet, object: TreeId) {
         if self.chance(50) {
@@ -141,6 +140,7 @@ impl Run {
         self.world.start_fetch(tablet, object);
     }
 
+    /// Half the time the object with the most changes, so that edits collide.
     pub(crate) fn some_object(&mut self, tablet: Tablet) -> Option<TreeId> {
         let hot = self.chance(50);
         let trees =

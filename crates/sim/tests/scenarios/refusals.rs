@@ -42,8 +42,12 @@ struct Stranded {
 impl Stranded {
     /// Only the owners at the places of `witnesses` hear the absent one's round.
     fn new(bytes: Option<usize>, witnesses: &[usize]) -> Self {
-        // Without groups, a space goes back to its former owner when the new one is removed.
-        Self::among(cluster(Options { has_groups: false, ..Options::large(5) }), bytes, witnesses)
+        Self::among(cluster(Options::large(5)), bytes, witnesses)
+    }
+
+    /// In such a cluster a space goes back to its former owner when the new one is removed.
+    fn without_groups() -> Self {
+        Self::among(cluster(Options { has_groups: false, ..Options::large(5) }), None, &[0, 1])
     }
 
     fn among(cluster: (World, SpaceId, [Host; 3]), bytes: Option<usize>, witnesses: &[usize]) -> Self {
@@ -268,7 +272,7 @@ impl Stranded {
 /// That owner sees neither change, so it keeps its records.
 #[test]
 fn it_is_in_doubt_although_the_space_has_moved_off_that_owner_since_it_may_move_back() {
-    let mut story = Stranded::new(None, &[0, 1]);
+    let mut story = Stranded::without_groups();
     let added = story.move_the_space_off_the_absent_owner();
     story.world.heal();
     story.world.run_for(secs(10));
@@ -281,7 +285,7 @@ fn it_is_in_doubt_although_the_space_has_moved_off_that_owner_since_it_may_move_
 
 #[test]
 fn it_is_not_saved_once_that_owner_has_learnt_that_the_space_has_moved() {
-    let mut story = Stranded::new(None, &[0, 1]);
+    let mut story = Stranded::without_groups();
     let added = story.move_the_space_off_the_absent_owner();
     story.world.start(story.absent);
     story.world.settle();

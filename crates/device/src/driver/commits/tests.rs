@@ -72,9 +72,9 @@ fn on_a_disk_that_fails_every_fsync_a_call_is_unconfirmed() {
 #[test]
 fn whenever_the_disk_stops_taking_writes_a_call_that_has_failed_has_changed_nothing() {
     for call in [WRITE, SELECT, LEAVE] {
-        let answers = (0..).map(|writes| answer(call, |disk| disk.crash_after(writes), SimDisk::kill));
-        let answers = Vec::from_iter(answers.take_while(|answer| matches!(*answer, "io" | "unconfirmed")));
-        assert!(answers.contains(&"io") && answers.contains(&"unconfirmed"), "{answers:?}");
+        let answers = (0..100).map(|writes| answer(call, |disk| disk.crash_after(writes), SimDisk::kill));
+        let answers = Vec::from_iter(answers.take_while(|answer| *answer != "done"));
+        assert!(answers.contains(&"io") && answers.contains(&"unconfirmed") && answers.len() < 100, "{answers:?}");
     }
 }
 

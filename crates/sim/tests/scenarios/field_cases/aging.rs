@@ -82,14 +82,14 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     world.reach_only(tablet, owners[0]);
     world.set_link(tablet, link(10.0, 100));
     let mut took = secs(0);
-    let served = reads(&mut world, &owners, |world| {
-        took = world.sync(tablet);
+    let first = reads(&mut world, &owners, |world| took = world.sync(tablet));
+    let second = reads(&mut world, &owners, |world| {
         let late = world.join(space, &["board"]);
         world.reach_only(late, owners[0]);
         world.set_link(late, link(10.0, 100));
         world.sync(late);
     });
-    assert!(served < 2 * 2 * 5 * CHANGES, "{served} reads");
+    assert!(first + second < 2 * 2 * 5 * CHANGES && second < CHANGES / 2, "{first} and {second} reads");
     let needed_s = world.traffic(tablet).bytes_down as f64 * 8.0 / 10e6;
     assert!(took.as_secs_f64() < 1.3 * needed_s + 1.2, "{took:?}, of which the link needs {needed_s} s");
 
