@@ -1,6 +1,6 @@
 # A review of the tests that 0.9.0 has changed
 
-A fault test may only be replaced by one as strict. Somebody who wrote none of these changes has read them, and has asked of each whether it is as strict as before, or follows a changed promise. Tightening them showed no bug in the product.
+A fault test may only be replaced by one as strict. Somebody who wrote none of these changes has read them, and has asked of each whether it is as strict as before, or follows a changed promise. Tightening them showed [one bug](bugs/erasure-pauses-once-for-each-period.md) in the product.
 
 ## Weaker without reason, and tightened
 

@@ -133,12 +133,24 @@ impl Store {
         match task.kind {
             Kind::Walk => self.list_records(task, tree)?,
             Kind::Copying => return self.go_on_copying(task, tree, has_room),
-            Kind::Clear | Kind::ClearAndMerge => self.side.wiping.round = Some(Round::begin(&mut self.index)?),
+            Kind::Clear | Kind::ClearAndMerge => match self.copy_to_make_before(task)? {
+                Some(copy) => self.begin_copying(copy)?,
+                None => self.side.wiping.round = Some(Round::begin(&mut self.index)?),
+            },
             Kind::Copy => self.begin_copying(task)?,
             Kind::Merge if self.index.merge_metadata(task.offset) => task.remove(&mut self.index),
             Kind::Merge => return Ok(Wiped::Nothing),
         }
         Ok(Wiped::Some)
+    }
+
+    /// A pause follows each round, so the one that ends a copy waits for the copies of the other types.
+    fn copy_to_make_before(&self, round: Task) -> Result<Option<Task>> {
+        if round.kind != Kind::ClearAndMerge {
+            return Ok(None);
+        }
+        let mut tasks = Task::all(&self.index).map(|entry| entry.map(|(task, _)| task));
+        tasks.find(|task| !task.as_ref().is_ok_and(|it| it.kind != Kind::Copy)).transpose()
     }
 
     /// Each record is checked before it is listed, so damage never leads the zeros to another tree.

@@ -17,4 +17,5 @@ mod packs;
 mod parity;
 mod shards;
 mod spares;
+mod wiping;
 mod world;
