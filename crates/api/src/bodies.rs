@@ -117,6 +117,7 @@ impl From<Selection> for Types {
 
 /// A new selection.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Select {
     /// It replaces the old one.
     pub types: Types,

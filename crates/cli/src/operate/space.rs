@@ -247,6 +247,10 @@ fn grant_of(role: RoleName, rights: TypeRights) -> Result<Grant> {
         return Ok(Grant::Role(role));
     }
     ensure!(role == Role::Writer, bad_input("--types and --create-only go with --role writer"));
+    ensure!(
+        rights.types.union(&rights.create_only).all(|ty| ty.as_str() != "all"),
+        bad_input("`all` does not stand for every type: to grant every type, leave out --types and --create-only")
+    );
     if let Some(ty) = rights.types.intersection(&rights.create_only).next() {
         return Err(bad_input(format!("the type {ty:?} is in both --types and --create-only")));
     }

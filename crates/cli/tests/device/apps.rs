@@ -29,6 +29,7 @@ fn a_tablet_that_skips_photos_takes_one_and_can_change_it_once_it_is_pinned() {
     caption().json(200);
     assert_eq!(tablet.run(&format!("get {photo}")).bytes(), pixels);
     api.send("PUT", JSON, r#"{"types": "all", "on_demand": ["photo"]}"#).fails(400, "invalid");
+    api.send("PUT", JSON, r#"{"types": ["job"], "ondemand": ["photo"]}"#).fails(400, "invalid");
     assert_eq!(api.send("PUT", JSON, r#"{"types": ["job"]}"#).json(200)["on_demand"], json!([]));
     caption().fails(403, "type_not_selected");
 }

@@ -28,6 +28,7 @@ fn a_writer_keeps_to_its_types_also_after_a_restore_of_its_wider_grant() {
     shell.fails(2, &grant("reader --types order"), "go with --role writer");
     shell.fails(2, &grant("writer --types order --create-only order"), "in both");
     shell.fails(2, &grant("writer --types="), "not a type name");
+    shell.fails(2, &grant("writer --types all"), "leave out --types");
     shell.run(&grant("writer --types order,photo --create-only signoff"));
 
     shell.run("select --all --space north --device ada");
