@@ -158,7 +158,6 @@ fn a_device_keeps_nothing_of_an_object_that_was_erased_and_has_expired_in_its_ab
 }
 
 #[test]
-#[should_panic = "rows.sqlite"]
 fn a_table_keeps_nothing_of_an_object_that_was_erased_and_has_expired_in_its_devices_absence() {
     erase_and_expire_in_an_absence(true);
 }

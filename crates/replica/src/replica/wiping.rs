@@ -24,6 +24,8 @@ pub(super) struct Wiping {
 
 impl Replica {
     /// A number that changes whenever an object is erased of which the device may have shown content. It is 0 before that.
+    ///
+    /// It also changes when such an object expires, since that may hide an erasure.
     pub fn last_erasure(&self, space: SpaceId) -> Result<u64> {
         self.space(space)?.local().trees().last_erasure(&self.core)
     }

@@ -67,6 +67,12 @@ impl Trees {
         if !std::mem::take(&mut self.expiry.is_due) {
             return Ok(None);
         }
+        let types = core.store.types(self.space).map(|(ty, _)| ty);
+        let expired = Vec::from_iter(types.filter(|ty| self.has_expired(ty)).cloned());
+        // Tables may have rows of an erased object whose purge has expired unheard.
+        if expired.iter().any(|period| self.keeps_any(period) || core.store.has_strays(self.space, period)) {
+            self.note_erasure(core)?;
+        }
         for period in Vec::from_iter(self.pins.types().filter(|ty| self.has_expired(ty)).cloned()) {
             let pinned = self.pins.remove_type(&period);
             self.changed_log.add_objects(&mut core.store, &period, pinned.iter().copied())?;
@@ -74,8 +80,6 @@ impl Trees {
                 Table::Pins.remove(&mut core.store, self.space, &tree.0)?;
             }
         }
-        let types = core.store.types(self.space).map(|(ty, _)| ty);
-        let expired = Vec::from_iter(types.filter(|ty| self.has_expired(ty)).cloned());
         for period in &expired {
             self.drop_period(core, period)?;
         }
