@@ -5,7 +5,7 @@
 //! periods' digests. If it loses its notes, it waits for that long again.
 //!
 //! A device that has not heard of the rule puts new objects with those from before it. So that period must also have gained
-//! no object for all of `keep`.
+//! no object for all of `keep`, whatever the rule says of edits. Objects that have not been counted before may be new.
 
 use std::collections::BTreeMap;
 
@@ -14,11 +14,12 @@ use serde::{Deserialize, Serialize};
 
 /// Each period that one type had at the last look, by its end.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeriodWatch(Option<BTreeMap<u64, Seen>>);
+pub struct PeriodWatch(BTreeMap<u64, Seen>);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Seen {
-    digest: Digest,
+    /// `None` if its objects have only been counted.
+    digest: Option<Digest>,
     /// When that digest was first seen.
     since_ms: u64,
     objects: u64,
@@ -38,6 +39,12 @@ pub struct Expiry {
 }
 
 impl PeriodWatch {
+    /// Begins with the end and number of objects of each of the `periods` that a type had before it was given its rule.
+    pub fn before_rule(periods: impl IntoIterator<Item = (u64, u64)>) -> Self {
+        let note = |(end_ms, objects)| (end_ms, Seen { digest: None, since_ms: 0, objects, grown_ms: None });
+        Self(periods.into_iter().map(note).collect())
+    }
+
     /// Takes in the end, digest and number of objects of each of the type's `periods`, and decides. They must have been read before `now_ms`.
     pub fn look(
         &mut self,
@@ -47,24 +54,24 @@ impl PeriodWatch {
     ) -> Expiry {
         // A clock that is behind must not make a change look old.
         let seen_ms = now_ms.max(retention.told_ms());
-        let last_look = self.0.take();
+        let last_look = std::mem::take(&mut self.0);
         let note = |(end_ms, digest, objects)| {
-            let earlier = last_look.as_ref().and_then(|periods| periods.get(&end_ms));
+            let (earlier, digest) = (last_look.get(&end_ms), Some(digest));
             let since_ms = earlier.filter(|it| it.digest == digest).map_or(seen_ms, |it| seen_ms.min(it.since_ms));
-            let has_grown = last_look.is_some() && objects > earlier.map_or(0, |it| it.objects);
+            let has_grown = objects > earlier.map_or(0, |it| it.objects);
             let grown_ms =
                 if has_grown { Some(seen_ms) } else { earlier.and_then(|it| it.grown_ms.min(Some(seen_ms))) };
             (end_ms, Seen { digest, since_ms, objects, grown_ms })
         };
-        let periods = self.0.insert(periods.into_iter().map(note).collect());
+        self.0 = periods.into_iter().map(note).collect();
         let mut expiry = Expiry::default();
         let Some((rule, due_ms)) = retention.rule().zip(retention.due_ms(now_ms)) else { return expiry };
-        for (end_ms, seen) in periods.range(..=due_ms) {
-            let mut quiet_ms = seen.since_ms.saturating_add(rule.period_ms());
+        for (end_ms, seen) in self.0.range(..=due_ms) {
+            let mut quiet_ms = if rule.even_if_edited { 0 } else { seen.since_ms.saturating_add(rule.period_ms()) };
             if let Some(grown_ms) = seen.grown_ms.filter(|_| *end_ms == retention.undated_end_ms()) {
                 quiet_ms = quiet_ms.max(grown_ms.saturating_add(rule.keep_ms));
             }
-            if !rule.even_if_edited && now_ms < quiet_ms {
+            if now_ms < quiet_ms {
                 expiry.held_until_ms.get_or_insert(quiet_ms);
             }
             let list = if expiry.held_until_ms.is_some() { &mut expiry.held } else { &mut expiry.expiring };

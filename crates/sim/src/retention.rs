@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{ChangeId, Extension, Kind, Root, SpaceId, TreeId, TypeName};
+use instep_rules::PeriodWatch;
 
 use crate::{Host, Tablet, World, app::type_name, record::Record, world::OPERATOR};
 
@@ -33,14 +34,27 @@ impl World {
     /// Starts to set a type's retention, or to lift it. Returns the change that does so.
     pub fn retain(&mut self, space: SpaceId, ty: &str, keep: Option<Duration>, even_if_edited: bool) -> ChangeId {
         let (ty, keep_ms) = (type_name(ty), keep.map(|keep| keep.as_millis() as u64));
-        let edit = self.edited_members(space).retention(&ty).edit(&ty, keep_ms, even_if_edited, self.true_time_ms());
-        self.extend(space, &edit)
+        let retention = self.edited_members(space).retention(&ty).clone();
+        if retention.rule().is_none() {
+            let mut counts = BTreeSet::new();
+            for store in self.owners_that_serve(space).map(|owner| self.node(owner).store()) {
+                counts.extend(store.periods(space, &ty).map(|it| (it.period_end_ms(), store.summary(space, it).trees)));
+            }
+            // The command sees all that is saved, where one owner may lag. A period's highest count comes last.
+            self.record.watches.insert((space, ty.clone()), PeriodWatch::before_rule(counts));
+        }
+        self.extend(space, &retention.edit(&ty, keep_ms, even_if_edited, self.true_time_ms()))
+    }
+
+    fn owners_that_serve(&self, space: SpaceId) -> impl Iterator<Item = Host> {
+        let serves =
+            move |node: &Host| self.try_node(*node).and_then(|it| it.space(space)).is_some_and(|it| it.serving);
+        self.owners(space).into_iter().filter(serves)
     }
 
     /// Does what `cluster expire` does, if an owner serves the space. Returns the changes that it has begun to offer.
     pub fn expire(&mut self, space: SpaceId) -> Vec<ChangeId> {
-        let serves = |node: &Host| self.try_node(*node).and_then(|it| it.space(space)).is_some_and(|it| it.serving);
-        let Some(owner) = self.owners(space).into_iter().find(serves) else { return Vec::new() };
+        let Some(owner) = self.owners_that_serve(space).next() else { return Vec::new() };
         let (now_ms, mut changes) = (self.true_time_ms(), Vec::new());
         for (ty, retention) in self.edited_members(space).retentions() {
             let store = self.node(owner).store();

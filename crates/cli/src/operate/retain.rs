@@ -11,6 +11,8 @@ use instep_model::{RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
 use instep_net::{Client, Periods, clock_ms};
 use serde_json::json;
 
+use super::cluster::expire::note_before_rule;
+use super::journal::JournalFolder;
 use super::space::{Access, in_space, space_id};
 use super::survey::{Depth, Survey};
 use crate::exit::bad_input;
@@ -102,8 +104,15 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
         let rule = keep_ms.map(|keep_ms| retention.next_rule(keep_ms, even_if_edited, clock_ms()));
         let edit = retention.edit_to(&ty, rule, &[]);
         let change = client.extend(space, &edit).await.map_err(in_space(&given))?;
+        let journal = access.journal(&client);
+        if let JournalFolder::At(folder) = &journal
+            && retention.rule().is_none()
+            && let Err(error) = note_before_rule(folder, space, &ty, &periods)
+        {
+            note(format_args!("warning: {error:#}, so the objects so far age from the next `cluster expire`"));
+        }
         let (name, intent) = (members.name().unwrap_or_default(), Intent::Retain { ty, rule });
-        access.journal(&client).record(space, name, intent, vec![change])?;
+        journal.record(space, name, intent, vec![change])?;
         periods = client.periods(space).await.map_err(in_space(&given))?;
     }
     show(&periods, format)

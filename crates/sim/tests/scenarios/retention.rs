@@ -150,19 +150,25 @@ fn objects_from_before_the_rule_wait_for_all_of_it_and_so_they_do_when_it_is_set
 
 #[test]
 fn an_object_lives_for_all_of_the_rule_although_its_author_had_not_heard_of_that() {
-    create_without_the_rule(false);
+    create_without_the_rule(false, expire);
 }
 
 #[test]
-#[should_panic = "it has expired early"]
 fn an_object_whose_author_had_not_heard_of_the_rule_lives_as_long_where_edits_hold_nothing_back() {
-    create_without_the_rule(true);
+    create_without_the_rule(true, expire);
 }
 
-fn create_without_the_rule(even_if_edited: bool) {
+#[test]
+fn an_object_whose_author_had_not_heard_of_the_rule_lives_as_long_if_it_comes_before_the_first_run() {
+    for even_if_edited in [false, true] {
+        create_without_the_rule(even_if_edited, |_, _| {});
+    }
+}
+
+fn create_without_the_rule(even_if_edited: bool, at_first: fn(&mut World, SpaceId)) {
     let (mut world, space, _) = cluster(Options::small(2));
     retain(&mut world, space, "photo", even_if_edited);
-    expire(&mut world, space);
+    at_first(&mut world, space);
     world.run_for(KEEP - PERIOD);
     let writer = world.join(space, &["photo"]);
     let photo = world.create(writer, "photo").object;

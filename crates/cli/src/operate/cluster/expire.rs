@@ -1,13 +1,14 @@
 //! `instep cluster expire`: telling each space with retention the time, and signing the cutoffs that are due.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
 use instep_backup::{Intent, Journal};
 use instep_model::{OWNERS, Retention, SpaceId, TypeName};
-use instep_net::{Client, ClusterFolder, clock_ms};
+use instep_net::{Client, ClusterFolder, Periods, clock_ms};
 use instep_rules::{Expiry, PeriodWatch};
 use serde_json::json;
 
@@ -31,6 +32,17 @@ pub struct Expire {
 
 /// What earlier runs have seen of each space's periods.
 type Notes = BTreeMap<SpaceId, BTreeMap<TypeName, PeriodWatch>>;
+
+const NOTES_FILE: &str = "periods.json";
+
+/// Notes the `periods` that a type had before it was given its rule, so that the next run can tell whether objects came since.
+pub fn note_before_rule(folder: &Path, space: SpaceId, ty: &TypeName, periods: &Periods) -> Result<()> {
+    let path = folder.join(NOTES_FILE);
+    let mut notes: Notes = notes::read(&path)?;
+    let counts = periods.of(ty).into_iter().map(|(end_ms, state)| (end_ms, state.trees));
+    notes.entry(space).or_default().insert(ty.clone(), PeriodWatch::before_rule(counts));
+    notes::write(&path, &notes)
+}
 
 /// One type with a rule, as it was last looked at.
 struct Finding {
@@ -102,7 +114,7 @@ impl Visit {
 pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
-    let (journal, path) = (journal::read(&folder)?, folder.0.join("periods.json"));
+    let (journal, path) = (journal::read(&folder)?, folder.0.join(NOTES_FILE));
     // Without them, each period is watched anew before it expires.
     let mut notes: Notes = notes::read(&path).unwrap_or_default();
     // Nothing is deleted unless the journal can be written.
@@ -162,7 +174,7 @@ fn report(visits: &[Visit], format: Format) -> Result<()> {
         if let Some(until_ms) = expiry.held_until_ms {
             note(format_args!(
                 "warning: {}: held back {} of type {ty:?}, since one may be new or have been edited lately. They expire \
-                 from {} on if none is edited until then, or under `space retain --even-if-edited`",
+                 from {} on if none is added or edited until then. Under `space retain --even-if-edited`, edits do not count",
                 space.label(),
                 count(held, "old object"),
                 date(until_ms)

@@ -4,7 +4,7 @@ mod abort;
 mod backup;
 mod devices;
 mod drafting;
-mod expire;
+pub mod expire;
 mod listing;
 mod lost_payloads;
 mod notes;
