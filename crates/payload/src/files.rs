@@ -268,6 +268,13 @@ impl Files {
         result
     }
 
+    /// Removes a folder with all that is in it. Only a sweep may, since that keeps new files out meanwhile.
+    pub(crate) fn remove_folder(&self, folder: &str) -> io::Result<()> {
+        self.disk.remove_dir(folder)?;
+        self.state().synced_folders.retain(|synced| synced != folder && folder_of(synced) != folder);
+        Ok(())
+    }
+
     /// Gives fsynced files their payloads' names, durably, with one sync for each folder.
     pub(crate) fn publish(&self, files: &[(String, &PayloadKey)]) -> io::Result<()> {
         self.reserve.ensure(&*self.disk)?;
@@ -426,4 +433,22 @@ fn a_file_that_cannot_be_opened_is_no_copy_and_stays() {
     let key = PayloadKey { space, ty: "photo".parse().unwrap(), tree, hash, len: 20_000 };
     std::fs::create_dir_all(folder.path().join(path(&key))).unwrap();
     assert_eq!((files.holds(&key), folder.path().join(path(&key)).exists()), (Some(false), true));
+}
+
+#[test]
+fn removed_folders_are_forgotten() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = Files::open(Arc::new(instep_disk::RealDisk::open(folder.path()).unwrap())).unwrap();
+    let [left, other] = [SpaceId([1; 32]), SpaceId([2; 32])];
+    let [photo, photos] = ["photo", "photos"].map(|name| TypeName::new(name).unwrap());
+    for (space, ty) in [(left, &photo), (left, &photos), (other, &photo)] {
+        std::fs::create_dir_all(folder.path().join(type_folder(space, ty))).unwrap();
+    }
+    files.sync_folders();
+    assert_eq!(files.state().synced_folders.len(), 3);
+
+    files.sweep().remove_dead_type(left, &photo).unwrap();
+    assert_eq!(files.state().synced_folders, [type_folder(left, &photos), type_folder(other, &photo)].into());
+    files.remove_space(left).unwrap();
+    assert_eq!(files.state().synced_folders, [type_folder(other, &photo)].into());
 }

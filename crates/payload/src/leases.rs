@@ -208,7 +208,7 @@ impl Sweep {
     /// Removes all payloads of a type that is dead, and its folder.
     pub fn remove_dead_type(&self, space: SpaceId, ty: &TypeName) -> io::Result<()> {
         let folder = type_folder(space, ty);
-        match self.unless_spared(format!("{folder}/"), || self.files.disk.remove_dir(&folder))? {
+        match self.unless_spared(format!("{folder}/"), || self.files.remove_folder(&folder))? {
             true => Ok(()),
             false => self.remove_type(space, ty, |_| false),
         }
@@ -235,7 +235,7 @@ impl Sweep {
         if !self.files.spaces()?.contains(&space) {
             return Ok(());
         }
-        if self.unless_spared(format!("{folder}/"), || disk.remove_dir(&folder))? {
+        if self.unless_spared(format!("{folder}/"), || self.files.remove_folder(&folder))? {
             return disk.sync_dir("payloads");
         }
         self.files.types(space)?.iter().try_for_each(|ty| {
