@@ -42,7 +42,7 @@ pub(crate) struct Stash {
     trees: BTreeMap<TreeId, Waiting>,
     bytes: usize,
     room_bytes: usize,
-    /// For each type, how many trees wait for payloads.
+    /// How many trees wait for payloads, for each type that has any.
     downloading: BTreeMap<TypeName, usize>,
 }
 
@@ -174,6 +174,9 @@ impl Stash {
         self.bytes -= waiting.changes.iter().map(cost).sum::<usize>();
         if let Some(count) = self.downloading.get_mut(&waiting.ty).filter(|_| !waiting.payloads.is_empty()) {
             *count -= 1;
+            if *count == 0 {
+                self.downloading.remove(&waiting.ty);
+            }
         }
         assert!(!self.trees.is_empty() || self.bytes == 0, "an empty stash counts {} bytes", self.bytes);
         (waiting.changes, waiting.payloads)
@@ -191,4 +194,24 @@ pub(super) fn detached(change: Change) -> Result<Change> {
     let Payload::Inline(bytes) = &change.payload else { return Ok(change) };
     let payload = Payload::Inline(Bytes::copy_from_slice(bytes));
     Ok(Change::new(change.tree(), Body { payload, ..change.into_body() })?)
+}
+
+#[test]
+fn a_type_is_forgotten_with_its_last_download() {
+    use instep_model::{Kind, SecretKey, SpaceId, large_payload_hash};
+
+    let (mut stash, ty) = (Stash::new(1 << 20), TypeName::new("photo").unwrap());
+    let (author, hash) = (SecretKey::from_seed([1; 32]), large_payload_hash(20_000, &[[2; 32]]));
+    let trees = [TreeId([1; 32]), TreeId([2; 32])];
+    for tree in trees {
+        let key = PayloadKey { space: SpaceId::default(), ty: ty.clone(), tree, hash, len: 20_000 };
+        let payload = Payload::Large { hash, len: key.len };
+        let change = Change::sign(&author, tree, Heads::one(tree.as_change()), 0, Kind::Opaque, payload).unwrap();
+        assert!(stash.keep(&ty, change, Some(&key)));
+    }
+
+    stash.take(trees[0]);
+    assert_eq!(stash.downloading(&ty), 1);
+    stash.take(trees[1]);
+    assert_eq!(stash.downloading.len(), 0);
 }
