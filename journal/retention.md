@@ -55,8 +55,48 @@ The first run has the tool's defaults. Disks and the backup meet the aim there. 
 That run's writer fell behind, and made up for it with 5% more objects in the tenth `keep`. Before that, the node's peaks were between 553 and 581 MB, and the tablet's were flat from the fourth on.
 In another such run, at a load of up to 300, a `keep` had between 200,000 and 550,000 objects. Peaks rose by 7 to 39% then, and the tablet's memory from 89 to 120 MB.
 
-At lower rates the tablet's disk grows with its log of changed objects, until that has its million ids. Memory creeps up for longer too, and the cause is not known.
-In the short run it had all but stopped after the 21st `keep`.
+At lower rates the tablet's disk grows with its log of changed objects, until that has its million ids.
+
+### Why memory grows
+
+The guess was a leak for each period. There were two, but of a few hundred bytes each. Nearly all of the growth of a node's live heap is two buffers that fill by bytes written, whatever `keep` is.
+
+The soak ran under heaptrack with a `keep` of 4 s and 500 objects a second, for 20 and for 105 `keep`s, in a debug build. The nodes used the system's allocator, since heaptrack does not see mimalloc.
+Live bytes were summed by call site.
+
+| live heap in MB, after | 35 s | 70 s | 105 s | 140 s | 210 s | 280 s | 385 s |
+|---|---|---|---|---|---|---|---|
+| a node | 43.7 | 55.9 | 65.1 | 68.8 | 69.0 | 70.1 | 71.3 |
+| of that, batches kept for shipping | 9.0 | 19.7 | 29.5 | 33.3 | 33.3 | 33.3 | 33.3 |
+| the tablet | 4.7 | 4.9 | 5.6 | 4.4 | 4.9 | 5.1 | 4.8 |
+
+| what grows | where | how far |
+|---|---|---|
+| batches kept for shipping | node | 32 MiB (`TAIL_BYTES`), after two minutes at this rate |
+| the log's end in memory | node | its buffer reached 16 MiB within 30 s, and stayed there |
+| the feed's cache of runs | node | 2 MB by the end, of 256 MiB. That is most of the rise after 140 s |
+| recent events | device | 1 to 3 MB, within 30 s |
+| the names of synced payload folders | both | **a leak**, of 54 kB in 420 periods. Fixed |
+| the stash's count of downloads for each type | device | **a leak**, of 18 kB in 420 periods, and their names. Fixed |
+| the list of cutoffs | node | **no limit**, by design: 166 kB after 420 periods of three types |
+| vouched edits of the membership | node | 47 kB by the end. It is cleared at 65,536 edits |
+
+Twice the tablet's heap showed 35 MB more. That is the overlay's reservation, which takes no memory until it is written.
+
+A plain run of the same build, with mimalloc and a `keep` of 8 s, agrees. Its node stops climbing at the 15th `keep`, which is after two minutes.
+
+| peak resident MB in `keep` | 3 | 10 | 15 | 25 | 35 | 45 | 55 | 64 |
+|---|---|---|---|---|---|---|---|---|
+| a node | 100 | 133 | 162 | 163 | 164 | 173 | 171 | 178 |
+| the tablet | 41 | 46 | 50 | 51 | 52 | 53 | 53 | 53 |
+
+So the aim is still missed as it is worded: it counts the filling of buffers. They were not made smaller, since they serve peers that are behind. All these figures are from before the two fixes, which are far too small to show in them.
+
+Not explained by measurement:
+
+- The node's resident memory rose by another 10% from the 15th `keep` to the 64th. Under heaptrack it also rose further than the live heap, from 155 to 184 MB. The cache of runs and the allocator are the likely causes.
+- The run at 3,000 objects a second was not profiled. Both buffers are full within its first `keep`, so its 10% has another cause, of which the writer's uneven rate may be half.
+- In both long runs under heaptrack the writer fell behind, and its disk grew from 7 MB to about 80 MB. In the plain run it stayed at 11 MB. With so short a `keep`, late writes may have filled the refused list.
 
 ## Tests
 
