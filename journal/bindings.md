@@ -20,3 +20,10 @@ Neither source has a Swift compiler. Debian 13 has one: see [other platforms](pl
 
 **The guide's programs are the tested ones.** CI cuts them out of the page and builds them as a reader would, outside the
 checkout. That took 2.5 minutes with 4 jobs; separate example files would be quicker, but could differ from the page.
+
+## The generator builds apart
+
+As a program of `instep-ffi`, the generator made each `pip install` build the library a second time, and UniFFI's own code with full optimization: nine minutes.
+It is now a crate of its own, whose large dependencies are not optimized. A cold build took about two minutes on a busy machine, 101 s of that in `uniffi_bindgen`.
+
+Python's package mends the generated module in `_mending.py`. Its records' `repr` had no fields, and comparing one with `None` raised.

@@ -125,6 +125,19 @@ pub async fn settled(client: &Client) -> Result<Survey> {
     }
 }
 
+/// Asks until a node answers, for as long as [`settled`] would. A restore follows straight on the start of its nodes.
+pub async fn started(client: &Client) -> Result<Survey> {
+    let waiting = Stopwatch::start();
+    loop {
+        let survey = Survey::take(client, Depth::Nodes).await;
+        match survey.require_newest() {
+            Ok(_) => return Ok(survey),
+            Err(silence) if waiting.elapsed() >= SETTLING => return Err(silence.into()),
+            Err(_) => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
 /// Why more spaces, or more of their members, may yet turn up.
 pub fn why_unsettled(survey: &Survey) -> Option<String> {
     let Some(map) = survey.in_force() else { return Some("no node answers".into()) };

@@ -16,13 +16,12 @@ use instep_net::{Client, ClusterFolder};
 use instep_wire::Record;
 
 use super::listing::Listing;
-use super::open::settled;
+use super::open::{settled, started};
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, JournalFolder, Membership, SPACES_AT_ONCE};
 use crate::operate::retain::span;
-use crate::operate::survey::{Depth, Survey};
 use crate::output::{count, is_answered_yes, note, print, spinner};
 
 /// So many objects are named of those that are incomplete.
@@ -83,8 +82,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     let journal = journal::read(&folder)?;
     let sources = restore.sources.iter().map(|path| open_source(path, client.id(), restore.until));
     let sources = sources.collect::<Result<Vec<_>>>()?;
-    let survey = Survey::take(&client, Depth::Nodes).await;
-    survey.require_newest()?;
+    let survey = started(&client).await?;
     client.go_by(survey.in_force().context("no node answers")?);
 
     let bar = spinner("reading the sources");
