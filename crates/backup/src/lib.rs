@@ -1,7 +1,7 @@
 //! Backing up a running cluster, and restoring into one. It has no sockets and no clock: the caller gives it a [`Network`].
 //!
 //! A backup holds changes, not disks. So it fits any map, and a restore is a union, which can be interrupted and repeated.
-//! `docs/restoring.md` has the design.
+//! `docs/internals/restoring.md` has the design.
 //!
 //! | module | job |
 //! |---|---|

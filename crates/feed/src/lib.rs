@@ -8,7 +8,7 @@
 //! [`Port`], which runs on the thread that owns the socket, and is all that a device in step needs.
 //!
 //! Each folder is one part, and uses only those before it: `history`, `seam`, `port`, `space`, `relay`, `requests`, `runs`,
-//! `stream`, `ring`, `session`, `connection`, `feed`. `docs/catch-up.md` follows a change through them.
+//! `stream`, `ring`, `session`, `connection`, `feed`. `docs/internals/catch-up.md` follows a change through them.
 
 mod config;
 mod connection;

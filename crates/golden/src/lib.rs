@@ -61,7 +61,7 @@ impl Golden {
         let difference = pinned.lines().zip(self.text.lines()).find(|(pinned, now)| pinned != now);
         assert!(
             pinned == self.text,
-            "a format is not as {path} has it: {difference:#?}\nIf the change keeps to the rules in docs/wire-format.md, \
+            "a format is not as {path} has it: {difference:#?}\nIf the change keeps to the rules in docs/internals/wire-format.md, \
              run this test with INSTEP_PIN=1 and check the file's difference."
         );
     }

@@ -6,7 +6,7 @@
 //!
 //! A change's path: `protocol` checks its signature, `intake` its author's membership, `log` holds it, `links` ships it
 //! and collects the acknowledgement, `replication` says when that counts, and `saver` makes it visible to `sessions`.
-//! `docs/replication.md` has the protocol.
+//! `docs/internals/replication.md` has the protocol.
 //!
 //! Each module is one part, and uses only those before it in this table, which a test reads.
 //!

@@ -2,7 +2,7 @@
 //!
 //! A [`Pact`] has no clock, no links and no disk, and knows nothing of what is fast. It is told what has happened, asks
 //! [`Facts`] about the log, and says whom the node may work with. `cargo test` has a model checker explore this very
-//! code, in `model`. `docs/starting.md` explains the rule.
+//! code, in `model`. `docs/internals/starting.md` explains the rule.
 //!
 //! [`Agreement`] chooses the next map, and [`Change`] moves spaces to other owners.
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.

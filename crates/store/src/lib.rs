@@ -6,7 +6,7 @@
 //!
 //! `log` and `table` are the two general structures. `index` builds commits, the catalog of types and the jobs on
 //! them. A node's [`Store`] and a [device's](device::Store) share all that, and differ in their [`Side`], which keeps the
-//! changes. The other modules each add one family of operations to one or both. `docs/disk-format.md` has the bytes.
+//! changes. The other modules each add one family of operations to one or both. `docs/internals/disk-format.md` has the bytes.
 
 mod by_offset;
 mod census;

@@ -1,4 +1,4 @@
-//! How messages grow without locking an earlier release out. `docs/wire-format.md` has the rules.
+//! How messages grow without locking an earlier release out. `docs/internals/wire-format.md` has the rules.
 //!
 //! The encoding is positional, so something new goes at the end of what has a known length: a frame, or a type that is
 //! [`extensible`](crate::extensible).

@@ -45,7 +45,7 @@ pub struct Event {
 /// The `do` of an event.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "docs/workloads.md has the table")]
+#[allow(missing_docs, reason = "docs/internals/workloads.md has the table")]
 pub enum Verb {
     Offline,
     Crash,

@@ -169,7 +169,7 @@ pub(super) fn clone_folder(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 /// Whether a store never writes to this file again: a sorted run, a whole large payload, a pack, or a segment of changes that
-/// another follows. docs/disk-format.md has the names.
+/// another follows. docs/internals/disk-format.md has the names.
 fn is_finished(file: &Path) -> bool {
     let name = file.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     // A node cuts a copy, or a log of an earlier format, shorter as it packs it.

@@ -22,7 +22,7 @@ pub use self::wait::{Crowd, Visit, Wait};
 pub use self::{fill::Fill, summary::Summary};
 use crate::record::Violation;
 
-/// What a run measured, and which promises it broke. docs/workloads.md explains each key.
+/// What a run measured, and which promises it broke. docs/internals/workloads.md explains each key.
 #[derive(Debug, Deserialize, Serialize)]
 #[allow(missing_docs, reason = "the manual has the table")]
 pub struct Report {

@@ -1,4 +1,4 @@
-//! What nodes say to each other. `docs/node-messages.md` tells the story.
+//! What nodes say to each other. `docs/internals/node-messages.md` tells the story.
 //!
 //! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
 //! [`instep_wire::added`] says how a released message gains a field.

@@ -1,4 +1,4 @@
-//! What nodes say to each other, and parsing what they and devices send. `docs/node-messages.md` tells the story.
+//! What nodes say to each other, and parsing what they and devices send. `docs/internals/node-messages.md` tells the story.
 
 pub(crate) mod audit;
 pub(crate) mod copy;
