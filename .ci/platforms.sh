@@ -7,7 +7,7 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 cross_cargo() {
   local home=$target/cross packages=({rust,rust-src,rust-std-aarch64-{unknown-linux-gnu,linux-android,apple-ios}}"=1.93.1")
   installing sh -c '[ -x "$0/bin/cargo" ] || micromamba create -q -y -p "$0" -c conda-forge "$@"' "$home" "${packages[@]}" >&2
-  PATH=$home/bin:$PATH CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 nice cargo --quiet "$@"
+  PATH=$home/bin:$PATH nice cargo --quiet "$@"
 }
 
 # Builds tests, and lists their programs.
